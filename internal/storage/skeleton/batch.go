@@ -14,8 +14,8 @@ import (
 const BatchSize = 64
 
 const (
-	// A check is left undecided at a record of over longRecord links, or after descentLinks in all. The exact walk
-	// solves cycles through gates, and tests a long run against the subject's side, so it does better with those.
+	// A check is left undecided at a record of over longRecord links that may matter to its subject, or after
+	// descentLinks in all. The exact walk solves cycles through gates and can give way, so it does better with those.
 	longRecord, descentLinks = 256, 2048
 	// A check remembers where it has been only after forgottenLinks, which few pass unless they go round or through diamonds.
 	forgottenLinks, maxRepeats = 96, 16
@@ -108,12 +108,14 @@ type Evaluator struct {
 	seeds         []membership
 	// kept holds the links that last until the batch ends, and brief those of one visit.
 	kept, brief scratch
-	memo        memo
-	counts      BatchCounts
+	// narrower climbs from a subject, for a check that has come to a long record.
+	narrower Reader
+	memo     memo
+	counts   BatchCounts
 }
 
-// BatchCounts tells how many checks were decided, and how many gates, searches from both ends and trails they all took.
-type BatchCounts struct{ Decided, Gates, Meetings, Trails int }
+// BatchCounts tells how many checks were decided, and how many gates, searches from both ends and hubs they all took.
+type BatchCounts struct{ Decided, Gates, Meetings, Hubs int }
 
 // checking is the state of one check.
 type checking struct {
@@ -288,5 +290,6 @@ func (e *Evaluator) end() {
 	clear(e.runs)
 	clear(e.payloads)
 	e.kept.reset()
+	e.narrower.Release()
 	e.View, e.inputs, e.payloads = View{}, nil, e.payloads[:0]
 }

@@ -104,7 +104,7 @@ func (w *world) holdBatchTo(truths []string, at *snapshot, queries []reference.Q
 		}
 		paths[mode+", gates"] += counts.Gates
 		paths[mode+", meetings"] += counts.Meetings
-		paths[mode+", trails"] += counts.Trails
+		paths[mode+", hubs"] += counts.Hubs
 		paths[mode+", numbered entries"] += in.numberedEntries
 		paths[mode+", conditions"] += in.conditions
 	}

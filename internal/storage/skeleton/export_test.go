@@ -62,3 +62,10 @@ func (k *Keeper) Skip(to Vertex, types ...string) {
 		}
 	}
 }
+
+// DropHubCredit forgets what meetings have paid towards the next hubs.
+func (k *Keeper) DropHubCredit() {
+	for places, i := &k.published().graph.hubs.places, 0; i < len(places); i++ {
+		places[i].credit.Store(0)
+	}
+}

@@ -236,8 +236,8 @@ func (e *Evaluator) stepMeeting(c *checking) bool {
 	case outcome != apart:
 		c.done, c.Long = true, outcome == searching
 	}
-	if c.meeting.tookTrail {
-		e.counts.Trails++
+	if c.meeting.crossedHub {
+		e.counts.Hubs++
 	}
 	c.meeting.release()
 	e.spareMeetings = append(e.spareMeetings, c.meeting)

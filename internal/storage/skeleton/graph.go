@@ -92,8 +92,7 @@ type graph struct {
 	subjectEpoch atomic.Uint64
 	// labelEpoch is odd while the labels may be wrong, and changes whenever one that a reader may rely on does.
 	labelEpoch atomic.Uint64
-	// trails is written by readers. The first that has a trail to leave makes it.
-	trails atomic.Pointer[trails]
+	hubs       hubs
 
 	// The rest is the writer's, and the padding keeps it out of the readers' cache lines.
 	_ [64]byte
@@ -144,7 +143,7 @@ func newGraph(at tuple.Revision, vertexBits, maxBytes, maxObjects int) *graph {
 	if maxObjects > 0 {
 		g.maxBlocks = min(g.maxBlocks, 1+maxObjects/blockSize)
 	}
-	g.shelves[0] = new(shelf)
+	g.shelves[0], g.hubs.wanted = new(shelf), make(chan struct{}, 1)
 	g.publishSlabs()
 	for p := range parts {
 		g.raiseOldest(p, at)
@@ -299,6 +298,9 @@ func (g *graph) apply(c *stamped, l *lanes) error {
 			from, to := d.orient(resource, subject)
 			g.edit(from, d, edit{Link: Link{g.edge(l.along[d], to), payload}, remove: c.remove}, c.revision)
 		}
+	}
+	if isPlain := !c.remove && payload == (tuple.Payload{}); l.kept.has(up) && !isPlain {
+		g.hubs.cut(nesting{resource, subject})
 	}
 	if l.kept.has(up) && !c.remove {
 		g.noteNesting(resource, subject)

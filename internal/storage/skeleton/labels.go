@@ -10,13 +10,21 @@ import (
 // label rules out that one group is below another. It has a level above a word of origins, and both only grow along a
 // nesting edge: a parent's level is at most its child's, and its origins are among the child's. That holds for every
 // edge that a reader can see, so removing an edge needs nothing. A vertex that has never been nested has label zero.
+//
+// The origins are some bits for its connected part, one for each region of that which it lies below, and one for each that it
+// misses, which is to say that it holds none of the region's groups.
 type label uint64
 
 const (
-	originBits       = 48
-	origins    label = 1<<originBits - 1
-	oneLevel   label = 1 << originBits
-	topLevel         = ^origins
+	partBits, regionBits = 32, 8
+	missedShift          = partBits + regionBits
+	originBits           = missedShift + regionBits
+
+	partOrigins   label = 1<<partBits - 1
+	missedRegions label = (1<<regionBits - 1) << missedShift
+	origins       label = 1<<originBits - 1
+	oneLevel      label = 1 << originBits
+	topLevel            = ^origins
 )
 
 type labelPage [blockSize]atomic.Uint64
@@ -35,12 +43,15 @@ func (l label) level() int { return int(l >> originBits) }
 
 func (l label) deeper() label { return l + min(oneLevel, topLevel-l&^origins) }
 
-// origin picks a bit in each third of the word for a connected part, so that of 4,096 parts in a row none has another's
+// origin picks a bit in each byte of its bits for a connected part, so that of 4,096 parts in a row none has another's
 // bits among its own. Parts that share theirs are only harder to tell apart.
 func origin(part int) label {
-	const third, scatter = originBits / 3, 2531 // Any odd number.
-	digits := uint(part * scatter)
-	return 1<<(digits%third) | 1<<(third+digits/third%third) | 1<<(2*third+digits/third/third%third)
+	const scatter = 2531 // Any odd number.
+	bits := missedRegions
+	for first, digits := uint(0), uint(part*scatter); first < partBits; first, digits = first+8, digits/8 {
+		bits |= 1 << (first + digits%8)
+	}
+	return bits
 }
 
 func (g *graph) label(v Vertex) label {
@@ -69,12 +80,17 @@ func (g *graph) setLabel(v Vertex, l label) {
 
 type nesting struct{ parent, child Vertex }
 
+type changedLabel struct {
+	vertex Vertex
+	toward direction
+}
+
 // labelling is the writer's account of the labels.
 type labelling struct {
 	// unflooded holds the edges that may break the rule. While it has any, the epoch is odd or they are unpublished.
 	unflooded []nesting
-	// raised holds the vertices whose edges have yet to be put there.
-	raised []Vertex
+	// changed holds the vertices whose edges in one direction have yet to be put there.
+	changed []changedLabel
 	// sinceRelabel holds the edges added while relabel runs, and is nil otherwise.
 	sinceRelabel []nesting
 	// wear counts the labels that floods have raised, and labelled those that the last relabelling gave.
@@ -104,26 +120,26 @@ func (g *graph) doubtLabels() {
 // new edges. If that takes more than about so many links, it reports false, and searches do without labels until
 // a later call has finished. With mayOverrun it makes progress even past a vertex of more links than that.
 func (g *graph) flood(links int, mayOverrun bool) bool {
-	for links > 0 && len(g.unflooded)+len(g.raised) > 0 {
+	for links > 0 && len(g.unflooded)+len(g.changed) > 0 {
 		if n := len(g.unflooded); n > 0 {
 			g.relax(g.unflooded[n-1])
 			g.unflooded, links = g.unflooded[:n-1], links-1
 			continue
 		}
-		v := g.raised[0]
-		if words, at := g.entry(v, down); at.weight(words) > links && !mayOverrun {
+		v, d := g.changed[0].vertex, g.changed[0].toward
+		if words, at := g.entry(v, d); at.weight(words) > links && !mayOverrun {
 			break
 		}
-		g.raised = g.raised[1:]
+		g.changed = g.changed[1:]
 		// Links that are no nesting lead to vertices with no label, or raise one needlessly, which is safe.
-		g.eachEver(&g.scratch, v, down, func(child Vertex) {
-			if g.label(child) != 0 {
-				g.unflooded = append(g.unflooded, nesting{v, child})
+		g.eachEver(&g.scratch, v, d, func(next Vertex) {
+			if parent, child := d.orient(v, next); g.label(next) != 0 {
+				g.unflooded = append(g.unflooded, nesting{parent, child})
 			}
 		})
 		links--
 	}
-	done := len(g.unflooded)+len(g.raised) == 0
+	done := len(g.unflooded)+len(g.changed) == 0
 	if done != g.labelsHold() {
 		g.labelEpoch.Add(1)
 	}
@@ -143,9 +159,18 @@ func (g *graph) relax(n nesting) {
 	case child == 0:
 		g.setLabel(n.child, parent.deeper())
 	case !parent.mayHold(child):
+		// It is the parent that misses fewer regions now. Raising the child instead would blur all of those.
+		parent &^= missedRegions &^ child
+		g.changeLabel(n.parent, parent, up)
+		g.changeLabel(n.child, child.join(parent), down)
+	}
+}
+
+func (g *graph) changeLabel(v Vertex, l label, toward direction) {
+	if l != g.label(v) {
 		g.doubtLabels()
-		g.setLabel(n.child, child.join(parent))
-		g.raised = append(g.raised, n.child)
+		g.setLabel(v, l)
+		g.changed = append(g.changed, changedLabel{v, toward})
 		g.wear++
 	}
 }

@@ -17,6 +17,9 @@ const (
 	markSetBits        = wordBits - 2
 )
 
+// spread scatters numbers over the high bits of their products with it.
+const spread = 0x9e3779b97f4a7c15
+
 type markResult uint8
 
 const (
@@ -39,7 +42,6 @@ func markOf(s state) uint64 { return uint64(s.set)<<(64-markSetBits) | markFlag 
 
 // cell returns that of a mark, whose side is left out, or else the empty one where it belongs.
 func (m *marks) cell(mark uint64) *uint64 {
-	const spread = 0x9e3779b97f4a7c15
 	for i, _ := bits.Mul64(mark*spread, uint64(len(m.cells))); ; i++ {
 		if c := &m.cells[i&uint64(len(m.cells)-1)]; *c == 0 || *c&^(1<<markSideBit) == mark {
 			return c

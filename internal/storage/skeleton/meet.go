@@ -38,9 +38,9 @@ type meeting struct {
 	begun bool
 	// step is how many links each side is allowed in this step.
 	step, allowed int
-	// steps counts those that it has taken. tookTrail is set once it has gone down all of a trail.
-	steps     int
-	tookTrail bool
+	// steps counts those that it has taken. crossedHub is set if it needed none.
+	steps      int
+	crossedHub bool
 	// work is what the last choice has cost: the links that it is to follow, and one for each other group that it examined.
 	// Along a chain that is far less than the step.
 	work   int
@@ -49,20 +49,24 @@ type meeting struct {
 
 	// below is a stack of the groups to descend from. Those in beside are as deep as the climb's newest, so the two
 	// sides have probably passed each other there, and they come last.
-	below, beside []descended
-	// passed holds the groups that the descent has gone on from.
-	passed []descended
+	below, beside []state
+	// middle is the deepest group down to middleLevel that the descent has gone on from, with its own label.
+	middle      reached
+	middleLevel int
 	// climbed holds groups that the subject is in. The climb has left, or ruled out, the first so many.
 	climbed []reached
 	left    int
+	// roots and seeds are the groups at its two ends, and sown those seeds that may lie below a root.
+	roots   []state
 	seeds   []membership
+	sown    []reached
 	chosen  [2][]chosenGroup
 	scratch scratch
 
 	labelEpoch uint64
 	labelled   bool
 	// floor may hold whatever any of the first groups may: it has their least level, and the origins that they share.
-	// anyOrigin has the origins of all, and is zero if the labels rule out nothing.
+	// anyOrigin has the parts' origins of all, and is zero if the labels rule out nothing.
 	floor, anyOrigin label
 	// A way down to the subject passes through a group that the climb had yet to leave when ceiling was the join of
 	// their bounds. That is renewed once it has left them all, which are the first ceilingOf.
@@ -79,7 +83,7 @@ type reached struct {
 }
 
 type chosenGroup struct {
-	descended
+	state
 	label label
 	words *slabTable
 	at    entry
@@ -89,20 +93,17 @@ func (m *meeting) begin(v *View, groups []state, seeds []membership, mayUseLabel
 	m.outcome, m.step, m.allowed, m.credit, m.passedCondition = searching, firstStep, 0, [2]int{}, false
 	m.below, m.beside, m.seeds = m.below[:0], m.beside[:0], append(m.seeds[:0], seeds...)
 	m.climbed, m.left, m.ceilingOf = m.climbed[:0], 0, 0
-	m.passed, m.steps, m.tookTrail = m.passed[:0], 0, false
+	m.roots, m.middle, m.steps, m.crossedHub = append(m.roots[:0], groups...), reached{}, 0, false
 	m.labelEpoch = v.graph.labelEpoch.Load()
 	m.labelled, m.anyOrigin = mayUseLabels && m.labelEpoch%2 == 0, 0
 	m.begun = true
-	m.marks.reset()
-	for _, s := range groups {
-		m.descendTo(&m.below, descended{s, noParent})
-	}
 }
 
 // appendNext adds to a burst what choose will read.
 func (m *meeting) appendNext(b prefetch.Burst, g *graph) prefetch.Burst {
 	stack := *m.nextStack()
 	if m.allowed == 0 {
+		stack = m.roots
 		for _, s := range m.seeds {
 			b = g.appendLabelled(b, s.vertex, up)
 		}
@@ -133,15 +134,15 @@ func (m *meeting) release() {
 	m.begun = false
 	clear(m.chosen[down][:cap(m.chosen[down])])
 	clear(m.chosen[up][:cap(m.chosen[up])])
-	if m.marks.count > keptMeeting || cap(m.seeds) > keptMeeting {
+	if m.marks.count > keptMeeting || max(cap(m.roots), cap(m.seeds)) > keptMeeting {
 		*m = meeting{outcome: m.outcome, labelled: m.labelled}
 	}
 }
 
 const keptMeeting = 1 << 11
 
-func (m *meeting) descendTo(stack *[]descended, s descended) {
-	switch m.marks.mark(s.state, down) {
+func (m *meeting) descendTo(stack *[]state, s state) {
+	switch m.marks.mark(s, down) {
 	case unmarked:
 		*stack = append(*stack, s)
 	case markedOpposite:
@@ -178,26 +179,47 @@ func (m *meeting) mayLieBetween(l label) bool {
 }
 
 // sow begins the climb, once the labels of both ends have come.
-func (m *meeting) sow(g *graph) {
+func (m *meeting) sow(v *View) {
+	g := v.graph
 	if m.labelled {
 		m.setFloor(g)
 	}
+	m.sown = m.sown[:0]
 	for _, s := range m.seeds {
-		if l := g.label(s.vertex); m.mayLieBetween(l) {
-			m.climbTo(g, s, l)
+		switch l := g.label(s.vertex); {
+		case !m.mayLieBetween(l):
+		case s.conditional:
+			m.end(doubtful)
+		default:
+			m.sown = append(m.sown, reached{s.state, l})
 		}
+	}
+	if m.crossedHub = m.crossesHub(v); m.crossedHub {
+		m.end(met)
+	} else if len(m.sown) > 0 {
+		m.markEnds(g)
+	}
+}
+
+func (m *meeting) markEnds(g *graph) {
+	m.marks.reset()
+	for _, s := range m.roots {
+		m.descendTo(&m.below, s)
+	}
+	for _, s := range m.sown {
+		m.climbTo(g, membership{state: s.state}, s.bound)
 	}
 }
 
 func (m *meeting) setFloor(g *graph) {
 	level, shared := topLevel, origins
-	for _, s := range m.below {
+	for _, s := range m.roots {
 		l := g.label(s.vertex)
 		if l == 0 {
 			m.anyOrigin = 0
 			return
 		}
-		level, shared, m.anyOrigin = min(level, l&^origins), shared&l, m.anyOrigin|l&origins
+		level, shared, m.anyOrigin = min(level, l&^origins), shared&l, m.anyOrigin|l&partOrigins
 	}
 	m.floor = level | shared
 }
@@ -225,7 +247,7 @@ func (m *meeting) choose(v *View) {
 	g := v.graph
 	m.work = 0
 	if m.allowed == 0 {
-		m.sow(g)
+		m.sow(v)
 	}
 	if m.outcome != searching {
 		return
@@ -245,9 +267,7 @@ func (m *meeting) choose(v *View) {
 		m.setCeiling()
 	}
 	if m.allowed == 0 {
-		if m.seekTrail(v); m.outcome != searching {
-			return
-		}
+		m.middleLevel = (m.floor.level() + m.ceiling.level()) / 2
 	}
 	m.allowed += m.step
 	m.steps++
@@ -257,7 +277,7 @@ func (m *meeting) choose(v *View) {
 	for end := min(m.left+m.nextGroups(), len(m.climbed)); m.left < end; m.left++ {
 		s := m.climbed[m.left].state
 		m.work++
-		if l := g.label(s.vertex); m.mayLieBetween(l) && !m.take(g, descended{state: s}, l, up) {
+		if l := g.label(s.vertex); m.mayLieBetween(l) && !m.take(g, s, l, up) {
 			break
 		}
 	}
@@ -275,7 +295,7 @@ func (m *meeting) choose(v *View) {
 	}
 }
 
-func (m *meeting) nextStack() *[]descended {
+func (m *meeting) nextStack() *[]state {
 	if len(m.below) > 0 {
 		return &m.below
 	}
@@ -290,7 +310,7 @@ func (m *meeting) endApart(g *graph) {
 }
 
 // take chooses a group, if its side has the credit. A few links more than that cost no wait of their own.
-func (m *meeting) take(g *graph, s descended, l label, d direction) bool {
+func (m *meeting) take(g *graph, s state, l label, d direction) bool {
 	words, at := g.entry(s.vertex, d)
 	weight := at.weight(words)
 	if weight > m.credit[d]+4*usualLinks {
@@ -299,7 +319,6 @@ func (m *meeting) take(g *graph, s descended, l label, d direction) bool {
 	m.credit[d] -= weight
 	if weight > 0 {
 		m.work += weight - 1
-		at.prefetch(words)
 		m.chosen[d] = append(m.chosen[d], chosenGroup{s, l, words, at})
 	}
 	return true
@@ -312,7 +331,10 @@ func (m *meeting) follow(v *View) {
 		v.eachNested(from.set, up, m.scratch.read(from.words, from.at, v.revision), func(parent membership) { m.climbTo(g, parent, from.label) })
 	}
 	for _, from := range m.chosen[down] {
-		stack, parent := &m.below, m.pass(from.descended)
+		if level := from.label.level(); m.middle.bound.level() < level && level <= m.middleLevel {
+			m.middle = reached{from.state, from.label}
+		}
+		stack := &m.below
 		if m.isBeside(from.label.deeper()) {
 			stack = &m.beside
 		}
@@ -320,21 +342,14 @@ func (m *meeting) follow(v *View) {
 			if child.conditional {
 				m.passedCondition = true
 			} else {
-				m.descendTo(stack, descended{child.state, parent})
+				m.descendTo(stack, child.state)
 			}
 		})
 	}
 	m.scratch.reset()
-	m.setStep()
-	if m.outcome == met {
-		m.leaveTrail(g)
-	}
-}
-
-func (m *meeting) setStep() {
 	m.step = min(firstStep+m.allowed/stepGrowth, maxStep)
-	if m.tookTrail {
-		m.step = max(m.step, trailStep)
+	if m.outcome == met {
+		m.nominate(g)
 	}
 }
 

@@ -153,7 +153,66 @@ func (r *Reader) narrowRuns(from *set, links Links, visit func(Links)) {
 
 // selectTargets returns the links of a run that lead to the object of a reachable set.
 func (r *Reader) selectTargets(s *scratch, run Links) Links {
-	all := &r.reachable
+	vertices := r.reachable.sortedVertices()
+	plain, guarded := len(s.plain), len(s.guarded)
+	g, edges, links := r.graph, run.Plain, run.Guarded
+	for i := 0; i < len(vertices) && edges.Len() > 0; i++ {
+		// Each search is of the whole run, so that it need not wait for the last.
+		if e := g.edge(g.lane(edges.At(0)), vertices[i]); edges.has(e) {
+			s.plain = appendEdge(s.plain, e, edges.wide)
+		}
+	}
+	for i := 0; i < len(vertices) && len(links) > 0; i++ {
+		at, found := position(links, g.edge(g.lane(links[0].Edge), vertices[i]))
+		if links = links[at:]; found {
+			s.guarded = append(s.guarded, links[0])
+		}
+	}
+	return Links{Edges{s.plain[plain:], edges.wide}, s.guarded[guarded:]}
+}
+
+// Allows implements Budget.
+func (c *checking) Allows(links int) bool {
+	c.budget -= links
+	return c.budget >= 0
+}
+
+// readNarrowed returns those of a long record's links that may put the subject in a union, until the next call.
+// If those are not few, it leaves the check undecided.
+func (e *Evaluator) readNarrowed(c *checking, o *opened, u *union) Links {
+	r := &e.narrower
+	r.Reset(e.View, c)
+	r.seek(c.SubjectType, c.subject)
+	mayNarrow := slices.ContainsFunc(u.byLane, func(a action) bool { return a&bounded != 0 })
+	isQuick := c.subject.count <= longRecord && c.Allows(1+c.subject.count+o.at.cost(o.words)/editCost)
+	if !mayNarrow || !isQuick || !r.climbAll(longRecord) {
+		c.done = true
+		return Links{}
+	}
+	s, g := &r.walked, e.graph
+	record, edits := s.gatherEdits(o.words, o.at, e.revision, func(edge Edge) bool {
+		a := u.along(g.lane(edge))
+		if a&bounded == 0 {
+			return a != 0
+		}
+		_, found := slices.BinarySearch(r.reachable.sortedVertices(), g.target(edge))
+		return found
+	})
+	defer clear(edits)
+	all, chosen := s.read(o.words, record, e.revision), Links{Plain: Edges{wide: g.isWide()}}
+	for l, a := range u.byLane[:len(u.byLane)-1] {
+		run := g.run(all, lane(l))
+		if a&bounded != 0 {
+			run = r.selectTargets(s, run)
+		}
+		if a != 0 && run.Len() > 0 && c.spend(run.Len()) {
+			chosen = s.overlay(chosen, run)
+		}
+	}
+	return s.merge(chosen, edits)
+}
+
+func (all *reachable) sortedVertices() []Vertex {
 	if len(all.vertices) == 0 {
 		for _, s := range all.sets {
 			all.vertices = append(all.vertices, s.vertex)
@@ -161,20 +220,5 @@ func (r *Reader) selectTargets(s *scratch, run Links) Links {
 		slices.Sort(all.vertices)
 		all.vertices = slices.Compact(all.vertices)
 	}
-	plain, guarded := len(s.plain), len(s.guarded)
-	g, edges, links := r.graph, run.Plain, run.Guarded
-	for i := 0; i < len(all.vertices) && edges.Len() > 0; i++ {
-		e := g.edge(g.lane(edges.At(0)), all.vertices[i])
-		_, after, found := edges.cut(e)
-		if edges = after; found {
-			s.plain = appendEdge(s.plain, e, edges.wide)
-		}
-	}
-	for i := 0; i < len(all.vertices) && len(links) > 0; i++ {
-		at, found := position(links, g.edge(g.lane(links[0].Edge), all.vertices[i]))
-		if links = links[at:]; found {
-			s.guarded = append(s.guarded, links[0])
-		}
-	}
-	return Links{Edges{s.plain[plain:], edges.wide}, s.guarded[guarded:]}
+	return all.vertices
 }

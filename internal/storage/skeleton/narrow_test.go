@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 )
 
@@ -82,4 +83,42 @@ func TestALongRunIsTestedAgainstTheSubjectsFewSets(t *testing.T) {
 			t.Errorf("the answers were only %v", answers)
 		}
 	})
+}
+
+func TestABatchDecidesAtALongRecordUnderManyEdits(t *testing.T) {
+	const count, users = 400, 12
+	for _, isWide := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			m, paths := &mesh{world: newWorld(t, roomy), random: rand.New(rand.NewPCG(4, 4)), oddity: 0.3}, map[string]int{}
+			if isWide {
+				m.world = newWideWorld(t, 0)
+			}
+			m.setSchema(grants)
+			rows := testcluster.Touch("doc:plan#space@space:low", "role:0#read@user:*", "space:top#grant@grant:0", "space:top#guest@group:1#member")
+			for i := range count {
+				rows = append(rows, testcluster.Touch(fmt.Sprintf("grant:%d#role@role:%d", i, i%5/4), fmt.Sprintf("space:low#grant@grant:%d", i),
+					fmt.Sprintf("grant:%d#holder@group:%d#member", i, i), fmt.Sprintf("group:%d#member@user:%d", i, i))...)
+			}
+			m.importRows(rows)
+			settle()
+			for range 12 {
+				time.Sleep(700 * time.Millisecond)
+				before := m.head
+				var queries []reference.Query
+				for user := range users {
+					edit := m.odd(fmt.Sprintf([]string{"space:low#grant@grant:%d", "space:low#guest@group:%d#member"}[user%2], m.random.IntN(users)))
+					parent := testcluster.Touch("space:low#parent@space:top")
+					edit.Delete, parent[0].Delete = m.random.IntN(2) == 0, m.random.IntN(2) == 0
+					m.write(append(parent, edit))
+					queries = append(queries, query(fmt.Sprintf("doc:plan#%s@user:%d", []string{"read", "enter"}[m.random.IntN(2)], user)))
+					queries[user].Context = map[string]any{"level": float64(m.random.IntN(8))}
+				}
+				m.compareBatch(before, queries, paths)
+				m.compareBatch(m.head, queries, paths)
+			}
+			if requirePaths(t, paths, "answer yes", "answer no", "conditions"); paths["numbered true, answer "]+paths["numbered false, answer "] > 0 {
+				t.Errorf("some were left undecided: %v", paths)
+			}
+		})
+	}
 }

@@ -117,7 +117,7 @@ func (r *Reader) SizeBytes() int {
 	cells, states := len(r.marks.cells), len(r.queue)+len(r.deferred)+len(r.roots)+2*len(r.seeds)
 	if m := &r.meeting; m.begun {
 		cells += len(m.marks.cells) + m.marks.count
-		states += 2 * (len(m.below) + len(m.beside) + len(m.passed) + len(m.climbed) + len(m.seeds))
+		states += 2 * (len(m.below) + len(m.beside) + len(m.roots) + len(m.sown) + len(m.climbed) + len(m.seeds))
 	}
 	if r.subjectType != nil && r.reachable.begun {
 		cells, states = cells+len(r.reachable.marks.cells), states+len(r.reachable.sets)

@@ -277,18 +277,24 @@ func (s *scratch) read(words *slabTable, at entry, revision tuple.Revision) Link
 	if plain, ok := s.readPlain(words, at, revision); ok {
 		return Links{Plain: plain}
 	}
-	edits := s.edits[:0]
+	record, edits := s.gatherEdits(words, at, revision, func(Edge) bool { return true })
+	defer clear(edits)
+	return s.merge(s.read(words, record, revision), edits)
+}
+
+// gatherEdits returns the entry beneath a vertex's edits, and those of them that count at a revision and are wanted.
+func (s *scratch) gatherEdits(words *slabTable, at entry, revision tuple.Revision, wants func(Edge) bool) (entry, []edit) {
+	s.edits = s.edits[:0]
 	for at.edited() {
 		before, made, link := at.lastEdit(words)
-		if e := readLink(link); counts(made, e.remove, revision) {
-			e.age = int32(len(edits))
-			edits = append(edits, e)
+		if counts(made, nameLen(link) == removal, revision) && wants(linkEdge(link)) {
+			e := readLink(link)
+			e.age = int32(len(s.edits))
+			s.edits = append(s.edits, e)
 		}
 		at = before
 	}
-	s.edits = edits
-	defer clear(edits)
-	return s.merge(s.read(words, at, revision), edits)
+	return at, s.edits
 }
 
 // readPlain is read for a short record under a few edits that have no payloads, as most are. It reports false for any other.

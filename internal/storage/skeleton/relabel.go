@@ -2,6 +2,7 @@ package skeleton
 
 import (
 	"math"
+	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/platform/hugepage"
 )
@@ -36,8 +37,8 @@ type relabelled struct {
 	// order counts from one as vertices are reached, and low is the least that this one leads back to.
 	order, low uint32
 	// part leads, in the end, to the vertex that stands for its connected part. Zero is itself.
-	part  Vertex
-	level uint16
+	part           Vertex
+	level, parents uint16
 }
 
 // settled is the low of a vertex whose level is final.
@@ -78,7 +79,7 @@ func (r *relabeller) compute() {
 			r.settleAbove(&c, v)
 		}
 	}
-	r.writeLabels()
+	r.markRegions(r.writeLabels())
 }
 
 // touchedPerEdge bounds the vertices that are labelled afresh for each new edge, to a few times the cost of reading it.
@@ -101,7 +102,9 @@ func (r *relabeller) computeTouched(edges []nesting, firstPart int) (parts int, 
 	if r.count > r.limit {
 		return 0, false
 	}
-	return r.writeLabels(), true
+	parts = r.writeLabels()
+	r.markRegions(parts)
+	return parts, true
 }
 
 // computeNew is compute for the ends of new edges that have no labels, as if there were no others. It returns the number
@@ -117,7 +120,7 @@ func (r *relabeller) computeNew(edges []nesting, firstPart int) (parts int) {
 	return r.writeLabels()
 }
 
-// writeLabels returns the number of connected parts.
+// writeLabels returns the number of connected parts, and leaves that of each vertex's part as its low.
 func (r *relabeller) writeLabels() int {
 	parts, pages := uint32(0), 0
 	for _, nodes := range r.nodes {
@@ -140,11 +143,21 @@ func (r *relabeller) writeLabels() int {
 			if part.low == settled {
 				part.low, parts = parts, parts+1
 			}
+			nodes[i].low = part.low
 			r.labels[b][i].Store(uint64(label(n.level)<<originBits | origin(r.firstPart+int(part.low))))
 		}
 		r.pace()
 	}
 	return int(parts)
+}
+
+// labelPlace returns where it has written a vertex's label, or nil if it has not.
+func (r *relabeller) labelPlace(v Vertex) *atomic.Uint64 {
+	b := int(v / blockSize)
+	if b >= len(r.labels) || r.labels[b] == nil || r.labels[b][v%blockSize].Load() == 0 {
+		return nil
+	}
+	return &r.labels[b][v%blockSize]
 }
 
 // climb holds the stacks of Tarjan's algorithm.
@@ -204,6 +217,7 @@ func (r *relabeller) enter(c *climb, v Vertex) {
 			c.parents = append(c.parents, parent)
 		}
 	})
+	r.node(v).parents = uint16(min(len(c.parents)-c.path[len(c.path)-1].parentsBelow, math.MaxUint16))
 	if r.scope == touchedParts {
 		r.eachEver(&r.scratch, v, down, func(child Vertex) { c.children = append(c.children, child) })
 	}

@@ -29,6 +29,8 @@ const (
 	gated
 	// meets is set if it is a group that can be searched from both ends.
 	meets
+	// bounded is set if whoever is in it is in a nested set of the same object.
+	bounded
 	// lacks is set if the graph does not have those links. The object's list has.
 	lacks
 	// These stand alone. A link proves its goal if it leads to everyone, or names the subject. Or else it cannot be decided.
@@ -171,6 +173,7 @@ func (t *table) ofRelations(subject *plan.Type, relations ...*plan.Relation) act
 		for _, r := range relations {
 			p.addRelation(r)
 		}
+		p.bounded = !slices.ContainsFunc(relations, func(r *plan.Relation) bool { return !t.layout.sets[r.Index].bounded })
 		if len(relations) == 1 && t.layout.sets[relations[0].Index].nested {
 			p.group = relations[0]
 		}
@@ -252,6 +255,9 @@ func (t *table) flagsOf(p *unionParts) (a action) {
 	if p.group != nil {
 		a |= meets
 	}
+	if p.bounded {
+		a |= bounded
+	}
 	return a
 }
 
@@ -299,6 +305,7 @@ type unionParts struct {
 	targets        map[*plan.Kind][]*plan.Relation
 	gates          []operands
 	group          *plan.Relation
+	bounded        bool
 
 	met map[*plan.Relation]bool
 	// left is negative once the union has too many parts, or one that a table cannot express.

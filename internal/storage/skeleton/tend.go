@@ -38,6 +38,7 @@ func (f *follower) run() error {
 	}
 	workers.Go(func() { f.end(f.keepUp()) })
 	workers.Go(func() { f.end(f.keepSweeping()) })
+	workers.Go(func() { f.end(f.keepHubs()) })
 	f.end(f.tend())
 	workers.Wait()
 	return context.Cause(f.ctx)

@@ -146,16 +146,18 @@ func (e *Evaluator) follow(c *checking, o *opened) {
 		}
 		c.effort -= weight
 	}
-	if !c.spend(max(weight, 1)) {
-		return
-	}
+	u := &e.table.unions[o.action.index()]
 	var links Links
-	if o.at.isShort() {
+	switch {
+	case weight > longRecord && o.action&gated == 0:
+		links = e.readNarrowed(c, o, u)
+	case !c.spend(max(weight, 1)):
+		return
+	case o.at.isShort():
 		links.Plain = o.at.shortEdges(o.words, &o.single)
-	} else {
+	default:
 		links = e.memo.read(&e.brief, o.words, o.at, e.revision)
 	}
-	u := &e.table.unions[o.action.index()]
 	e.followPlain(c, o.goal, u, links.Plain)
 	for _, link := range links.Guarded {
 		e.followGuarded(visit{vertex: e.graph.target(link.Edge), goal: o.goal, action: u.along(e.graph.lane(link.Edge))}, link.Payload)

@@ -12,8 +12,20 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// Each chain is the only way down, so a trail that is believed past a link that no longer holds gives a wrong answer.
-func TestATrailIsTakenOnlyAsFarAsItsLinksHold(t *testing.T) {
+// earnHubs repeats a batch until so many of its meetings cross hubs.
+func (w *world) earnHubs(queries []reference.Query, meetings int) {
+	w.Helper()
+	for range 10_000 {
+		if _, counts := w.decide(&w.evaluator, w.View(w.head.Snapshot), &inputs{snapshot: w.head, queries: queries}); counts.Hubs >= meetings {
+			return
+		}
+		synctest.Wait()
+	}
+	w.Fatal("the meetings earned no hubs")
+}
+
+// Each chain is the only way down, so a hub that is believed when one of its links does not hold gives a wrong answer.
+func TestAHubIsBelievedOnlyWhileItsLinksHold(t *testing.T) {
 	const chains, depth = 2, 40
 	synctest.Test(t, func(t *testing.T) {
 		w, random, paths := newWorld(t, roomy), rand.New(rand.NewPCG(1, 2)), map[string]int{}
@@ -56,14 +68,56 @@ definition group {
 				cut = []tuple.Update{{Tuple: link.Tuple, Delete: true}, nesting(chain, level, "member", "guest")}
 			}
 			whole := w.head
+			w.earnHubs(queries, chains)
 			w.compareBatch(whole, queries, paths)
-			broken := w.write(cut)
+			commit := w.write
+			if round%3 == 0 {
+				commit = w.importRows
+			}
+			broken := commit(cut)
+			synctest.Wait()
 			w.compareBatch(whole, queries, paths)
+			w.compareBatch(broken, queries, paths)
 			time.Sleep(time.Duration(random.IntN(2)) * 10 * time.Second) // The edit is folded, or not.
-			w.write([]tuple.Update{link})
+			mended := []tuple.Update{link}
+			for _, detour := range cut[1:] {
+				mended = append(mended, tuple.Update{Tuple: detour.Tuple, Delete: true})
+			}
+			w.write(mended)
+			w.earnHubs(queries, chains)
 			w.compareBatch(broken, queries, paths)
 			w.compare(broken, queries[random.IntN(len(queries))])
 		}
-		requirePaths(t, paths, "answer yes", "answer no", "trails")
+		requirePaths(t, paths, "answer yes", "answer no", "hubs")
+	})
+}
+
+func TestAHubIsVoidIfALinkIsCutWhileItIsMade(t *testing.T) {
+	const depth = 40
+	inOffice(t, roomy, func(w *world) {
+		rows := []string{fmt.Sprintf("group:%d#member@user:ana", depth)}
+		for level := range depth {
+			rows = append(rows, fmt.Sprintf("group:%d#member@group:%d#member", level, level+1))
+		}
+		for _, row := range rows {
+			w.write(testcluster.Touch(row))
+		}
+		settle()
+		queries, paths := []reference.Query{query("group:0#member@user:ana")}, map[string]int{}
+		w.busy.Store(true)
+		before := w.State().Bytes
+		for range 200 {
+			w.decide(&w.evaluator, w.View(w.head.Snapshot), &inputs{snapshot: w.head, queries: queries})
+		}
+		synctest.Wait()
+		w.write(testcluster.Delete(rows[depth/3]))
+		cutBytes := w.State().Bytes - before
+		w.DropHubCredit()
+		w.busy.Store(false)
+		time.Sleep(time.Second / 10)
+		if w.compareBatch(w.head, queries, paths); w.State().Bytes == before+cutBytes {
+			t.Error("no hub was made")
+		}
+		requirePaths(t, paths, "answer no")
 	})
 }

@@ -1,0 +1,253 @@
+package skeleton
+
+import (
+	"math/bits"
+	"slices"
+	"sync/atomic"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+const (
+	// A graph has places for 1 << hubBits hubs. Together they take at most a hubShare of its budget.
+	hubBits, hubShare = 6, 128
+	// Each side of a hub has at most hubGroups, and is found within hubLinks.
+	hubGroups, hubLinks = 1 << 14, 1 << 17
+	// Only a meeting of longMeeting steps or more asks for a hub.
+	longMeeting = 10
+	// A hub is made once meetings have marked hubPrice groups for each link that the last one took, or firstHubPrice in all.
+	// That doubles, up to mostHubDoublings times, for each hub in a row that served fewer meetings than it failed.
+	hubPrice, firstHubPrice, mostHubDoublings = 4, 1 << 12, 6
+	// A meeting looks in a hub for hubTries of the groups at each of its ends.
+	hubTries = 8
+)
+
+// hub is a group half way down a hierarchy that long meetings keep crossing, with the groups above it and below it.
+// Each of the first holds each of the second, so a meeting between those is over at once.
+//
+// Invariant: until it is void, it is true under its layout at every published revision from its own on. Each of its groups
+// was reached by one link, and the log voids it before any of those is removed or given a payload.
+type hub struct {
+	centre state
+	layout *layout
+	since  tuple.Revision
+	// sides has the groups below the centre, and those above it.
+	sides [2]hubSide
+	links int
+	void  atomic.Bool
+}
+
+// hubPlace is for the hierarchies whose origins have one hash.
+type hubPlace struct {
+	hub atomic.Pointer[hub]
+	// price is the credit at which the next hub is made.
+	price atomic.Int64
+	// Only the goroutine that makes hubs uses doublings. The padding keeps what readers write in a cache line of its own.
+	doublings int
+	_         [40]byte
+
+	// Since the last hub was made, so many meetings were served, and so many long ones failed and marked credit groups.
+	served, failed, credit atomic.Int64
+	// nominee is the middle of the last that failed, as a set above a vertex.
+	nominee atomic.Uint64
+	_       [32]byte
+}
+
+type hubs struct {
+	places [1 << hubBits]hubPlace
+	// wanted wakes the goroutine that makes them.
+	wanted chan struct{}
+	// cuts is the writer's. It holds the nesting that has been cut while a hub is being made, and is nil otherwise.
+	cuts []nesting
+}
+
+func (h *hubs) place(of label) *hubPlace {
+	return &h.places[uint64(of&partOrigins)*spread>>(64-hubBits)]
+}
+
+func (p *hubPlace) isDue() bool { return p.credit.Load() >= max(p.price.Load(), firstHubPrice) }
+
+// hubSide is a hash table that is probed linearly, and at most half full. A cell is a group above the one that led to it.
+type hubSide []uint64
+
+func (s hubSide) cell(v Vertex) *uint64 {
+	for i, _ := bits.Mul64(uint64(v)*spread, uint64(len(s))); ; i++ {
+		if c := &s[i&uint64(len(s)-1)]; *c == 0 || Vertex(*c>>wordBits) == v {
+			return c
+		}
+	}
+}
+
+// from returns the group that led to one, or zero if it lacks that.
+func (s hubSide) from(v Vertex) Vertex { return Vertex(*s.cell(v)) }
+
+func (h *hub) relies(on nesting) bool {
+	return h.sides[down].from(on.child) == on.parent || h.sides[up].from(on.parent) == on.child
+}
+
+func (h *hub) sizeBytes() int {
+	if h == nil {
+		return 0
+	}
+	return 2 * wordBytes * (len(h.sides[down]) + len(h.sides[up]))
+}
+
+// cut is the writer's, and precedes the publishing of an edit after which a nesting link is not plainly there.
+func (h *hubs) cut(link nesting) {
+	if h.cuts != nil {
+		h.cuts = append(h.cuts, link)
+	}
+	for i := range h.places {
+		if each := h.places[i].hub.Load(); each != nil && !each.void.Load() && each.relies(link) {
+			each.void.Store(true)
+		}
+	}
+}
+
+// crossesHub reports whether one lies between the meeting's first groups and the subject's.
+func (m *meeting) crossesHub(v *View) bool {
+	for _, low := range m.sown[:min(len(m.sown), hubTries)] {
+		place := v.graph.hubs.place(low.bound)
+		h := place.hub.Load()
+		if h == nil || h.void.Load() || h.layout != v.layout || h.since > v.revision {
+			continue
+		}
+		has := func(side direction, s state) bool { return s.set == h.centre.set && h.sides[side].from(s.vertex) != 0 }
+		if has(down, low.state) && slices.ContainsFunc(m.roots[:min(len(m.roots), hubTries)], func(high state) bool { return has(up, high) }) {
+			place.served.Add(1)
+			return true
+		}
+	}
+	return false
+}
+
+// nominate asks for a hub in the middle of a meeting that has met, if that took long.
+func (m *meeting) nominate(g *graph) {
+	if m.steps < longMeeting || m.middle.vertex == 0 {
+		return
+	}
+	place := g.hubs.place(m.middle.bound)
+	place.nominee.Store(uint64(m.middle.set)<<wordBits | uint64(m.middle.vertex))
+	place.failed.Add(1)
+	place.credit.Add(int64(m.marks.count))
+	if place.isDue() {
+		pause.Wake(g.hubs.wanted)
+	}
+}
+
+// keepHubs makes the hubs that meetings have paid for, until the graph is given up.
+func (f *follower) keepHubs() error {
+	all := &f.graph.hubs
+	for {
+		select {
+		case <-all.wanted:
+		case <-f.ctx.Done():
+			return f.ctx.Err()
+		}
+		for i := range all.places {
+			if place := &all.places[i]; place.isDue() {
+				if err := f.replaceHub(place); err != nil {
+					return err
+				}
+			}
+		}
+	}
+}
+
+// nextCentre closes the account of a place's hub. One that has served well is made again.
+func (p *hubPlace) nextCentre() state {
+	p.credit.Store(0)
+	old, nominee := p.hub.Load(), p.nominee.Load()
+	if p.served.Swap(0) > p.failed.Swap(0) && old != nil {
+		p.doublings = 0
+		return old.centre
+	}
+	if old != nil {
+		p.doublings = min(p.doublings+1, mostHubDoublings)
+	}
+	return state{Vertex(nominee), setIndex(nominee >> wordBits)}
+}
+
+// replaceHub does not give way to checks, since it costs a small part of what they have spent for want of it.
+func (f *follower) replaceHub(place *hubPlace) error {
+	g, centre := f.graph, place.nextCentre()
+	var at View
+	err := f.locked(func() error {
+		// The nominee may be of an earlier layout. While changes are being applied, some cuts have passed already.
+		if int(centre.set) < len(f.layout.sets) && f.layout.sets[centre.set].nested && !f.applying {
+			at, g.hubs.cuts = View{graph: g, layout: f.layout, revision: f.through.Revision}, []nesting{}
+		}
+		return nil
+	})
+	if at.graph == nil {
+		return err
+	}
+	made := at.makeHub(centre)
+	f.keeper.yield()
+	place.price.Store(int64(hubPrice*made.links) << place.doublings)
+	return f.locked(func() error {
+		made.void.Store(!at.Exact() || slices.ContainsFunc(g.hubs.cuts, made.relies))
+		g.hubs.cuts = nil
+		g.Bytes += made.sizeBytes() - place.hub.Swap(made).sizeBytes()
+		g.limitHubs(f.keeper.config.MaxBytes / hubShare)
+		f.reserve(g.Bytes)
+		return nil
+	})
+}
+
+// limitHubs drops those that have served least, until the rest fit.
+func (g *graph) limitHubs(maxBytes int) {
+	for {
+		var idlest *hubPlace
+		sizeBytes := 0
+		for i := range g.hubs.places {
+			if p := &g.hubs.places[i]; p.hub.Load() != nil {
+				sizeBytes += p.hub.Load().sizeBytes()
+				if idlest == nil || p.served.Load() < idlest.served.Load() {
+					idlest = p
+				}
+			}
+		}
+		if sizeBytes <= maxBytes {
+			return
+		}
+		g.Bytes -= idlest.hub.Swap(nil).sizeBytes()
+		idlest.doublings = mostHubDoublings
+	}
+}
+
+func (v *View) makeHub(centre state) *hub {
+	h := &hub{centre: centre, layout: v.layout, since: v.revision}
+	for _, d := range [...]direction{down, up} {
+		reached := v.reachPlainly(centre, d, &h.links)
+		h.sides[d] = make(hubSide, 2<<bits.Len(uint(len(reached)-1)))
+		for _, cell := range reached {
+			*h.sides[d].cell(Vertex(cell >> wordBits)) = cell
+		}
+	}
+	return h
+}
+
+// reachPlainly returns, as the cells of a hubSide, the like sets that links with no payloads lead to from one. It counts those links.
+func (v *View) reachPlainly(first state, d direction, links *int) (reached []uint64) {
+	var seen marks
+	var s scratch
+	from, limit := first.vertex, *links+hubLinks
+	reach := func(to membership) {
+		if to.set == first.set && len(reached) < hubGroups && seen.mark(to.state, down) == unmarked {
+			reached = append(reached, uint64(to.vertex)<<wordBits|uint64(from))
+		}
+	}
+	seen.reset()
+	reach(membership{state: first})
+	for i := 0; i < len(reached); i++ {
+		from = Vertex(reached[i] >> wordBits)
+		if words, at := v.graph.entry(from, d); *links+at.weight(words) <= limit {
+			*links += at.weight(words)
+			v.eachNested(first.set, d, Links{Plain: s.read(words, at, v.revision).Plain}, reach)
+			s.reset()
+		}
+	}
+	return reached
+}

@@ -1,0 +1,142 @@
+package skeleton
+
+const (
+	// A part is searched for regions if it has denseLinks for each group. A region has at least leastRegion groups.
+	denseLinks, leastRegion = 2, 128
+	// Each of so many samples of the edges tells apart regionsEach regions of a part.
+	regionSamples = 2
+	regionsEach   = regionBits / regionSamples
+)
+
+// markRegions follows writeLabels. It finds the dense hierarchies that only an edge or two join into one part, and has the
+// labels of that part say which of them each group lies below, and which it misses. Otherwise a search from one to the other
+// would go through all of both.
+//
+// Each edge is in one of two samples. A dense hierarchy holds together in both, and a lone edge is absent from one.
+// Any set of groups would give true labels, so a poor choice costs only time.
+func (r *relabeller) markRegions(parts int) {
+	groups := r.denseGroups(parts)
+	for sample := range uint64(regionSamples) {
+		regions := r.findRegions(groups, sample)
+		if len(regions) == 0 {
+			continue
+		}
+		for _, d := range [...]direction{down, up} {
+			var changed []Vertex
+			for _, v := range groups {
+				if region, found := regions[r.part(v)]; found {
+					changed = r.appendMarked(changed, v, d, 1<<region)
+				}
+			}
+			r.spreadRegions(changed, d)
+		}
+	}
+}
+
+// eachLabelled visits the vertices that it has reached.
+func (r *relabeller) eachLabelled(visit func(Vertex, *relabelled)) {
+	for b, nodes := range r.nodes {
+		for i := 0; nodes != nil && i < blockSize; i++ {
+			if nodes[i].order != 0 {
+				visit(Vertex(b*blockSize+i), &nodes[i])
+			}
+		}
+		if nodes != nil {
+			r.pace()
+		}
+	}
+}
+
+// denseGroups returns those of the parts that may have several regions.
+func (r *relabeller) denseGroups(parts int) (groups []Vertex) {
+	sizes := make([]struct{ groups, links uint32 }, parts)
+	r.eachLabelled(func(_ Vertex, n *relabelled) {
+		sizes[n.low].groups++
+		sizes[n.low].links += uint32(n.parents)
+	})
+	r.eachLabelled(func(v Vertex, n *relabelled) {
+		if size := sizes[n.low]; size.groups >= 2*leastRegion && size.links/denseLinks >= size.groups {
+			groups = append(groups, v)
+		}
+	})
+	return groups
+}
+
+// findRegions joins the groups afresh by one sample of their edges. It returns the number of each region, by the vertex that
+// stands for it, but for those that are alone in their parts.
+func (r *relabeller) findRegions(groups []Vertex, sample uint64) map[Vertex]int {
+	for _, v := range groups {
+		r.node(v).part, r.node(v).order = 0, 1
+	}
+	for i, v := range groups {
+		if i%blockSize == 0 {
+			r.pace()
+		}
+		r.eachEver(&r.scratch, v, up, func(parent Vertex) {
+			if sampleOf(parent, v) != sample || r.labelPlace(parent) == nil {
+				return
+			}
+			if above, here := r.part(parent), r.part(v); above != here {
+				r.joinBySize(above, here)
+			}
+		})
+	}
+	byPart := map[uint32][]Vertex{}
+	for _, v := range groups {
+		if n := r.node(v); n.part == 0 && n.order >= leastRegion {
+			byPart[n.low] = append(byPart[n.low], v)
+		}
+	}
+	regions := map[Vertex]int{}
+	for _, some := range byPart {
+		for i := 0; i < len(some) && len(some) > 1; i++ {
+			regions[some[i]] = int(sample)*regionsEach + i%regionsEach
+		}
+	}
+	return regions
+}
+
+func sampleOf(parent, child Vertex) uint64 {
+	mixed := (uint64(parent)<<wordBits | uint64(child)) * spread
+	return (mixed ^ mixed>>wordBits) * spread >> wordBits % regionSamples
+}
+
+// joinBySize makes one of two regions, whose vertices have their sizes as their orders.
+func (r *relabeller) joinBySize(larger, smaller Vertex) {
+	if r.node(larger).order < r.node(smaller).order {
+		larger, smaller = smaller, larger
+	}
+	r.node(smaller).part = larger
+	r.node(larger).order += r.node(smaller).order
+}
+
+// appendMarked notes that a group lies below some regions or, going up, that it does not miss them. It appends the group if that is new.
+func (r *relabeller) appendMarked(changed []Vertex, v Vertex, d direction, regions label) []Vertex {
+	place := r.labelPlace(v)
+	if place == nil {
+		return changed
+	}
+	old := label(place.Load())
+	marked := old | regions<<partBits
+	if d == up {
+		marked = old &^ (regions << missedShift)
+	}
+	if marked == old {
+		return changed
+	}
+	place.Store(uint64(marked))
+	return append(changed, v)
+}
+
+func (r *relabeller) spreadRegions(changed []Vertex, d direction) {
+	for steps := 1; len(changed) > 0; steps++ {
+		if steps%blockSize == 0 {
+			r.pace()
+		}
+		v := changed[len(changed)-1]
+		changed = changed[:len(changed)-1]
+		l := label(r.labelPlace(v).Load())
+		regions := [...]label{down: l >> partBits, up: ^l >> missedShift}[d] % (1 << regionBits)
+		r.eachEver(&r.scratch, v, d, func(next Vertex) { changed = r.appendMarked(changed, next, d, regions) })
+	}
+}
