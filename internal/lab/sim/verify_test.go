@@ -133,7 +133,8 @@ func (op *write) made(r change.Record) bool {
 	case op.load != loading.ID{}:
 		return loadOf(r) == op.load
 	case op.schema != "":
-		return r.Text == change.MarkSchema(op.schema, format.Newest)
+		retained := change.UnmarkSchema(r.Text).Retained // The node that proposed it chose those.
+		return r.Text == change.MarkSchema(change.WithRetained(op.schema, retained), format.Newest)
 	default:
 		return len(op.updates) > 0 && slices.Equal(r.Updates, op.updates)
 	}

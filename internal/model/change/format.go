@@ -101,10 +101,36 @@ func MarkSchema(text string, level format.Level) string {
 	return text + level2Mark
 }
 
-// UnmarkSchema is the inverse of MarkSchema.
-func UnmarkSchema(stored string) (text string, _ format.Level) {
-	if text, marked := strings.CutSuffix(stored, level2Mark); marked {
-		return text, format.Level2
+// retainedMark ends, from format.Level4 on, the Text of a proposed Schema record whose last line names the kinds of
+// relationship that its plan retains. No schema ends so.
+const retainedMark = "\n\x03"
+
+// WithRetained returns a Schema record's Text with the names of the kinds that its plan is to retain.
+func WithRetained(text string, kinds []string) string {
+	if len(kinds) == 0 {
+		return text
 	}
-	return stored, format.Level1
+	return text + "\n" + strings.Join(kinds, " ") + retainedMark
+}
+
+// StoredSchema is the parts of a Schema record's Text.
+type StoredSchema struct {
+	Text string
+	// Layout and Retained say how its lists are laid out.
+	Layout   format.Level
+	Retained []string
+}
+
+// UnmarkSchema is the inverse of MarkSchema and WithRetained.
+func UnmarkSchema(stored string) StoredSchema {
+	text, marked := strings.CutSuffix(stored, level2Mark)
+	if !marked {
+		return StoredSchema{Text: text, Layout: format.Level1}
+	}
+	withKinds, retains := strings.CutSuffix(text, retainedMark)
+	end := strings.LastIndexByte(withKinds, '\n')
+	if !retains || end < 0 {
+		return StoredSchema{Text: text, Layout: format.Level2}
+	}
+	return StoredSchema{Text: withKinds[:end], Layout: format.Level2, Retained: strings.Fields(withKinds[end:])}
 }

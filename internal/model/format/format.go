@@ -49,6 +49,7 @@ const (
 	//   - unsorted rows of imports, orders to sort them, and the posts of the clients of one load.
 	//   - the lists that go with a check which is handed over.
 	//   - the labels of tangled hierarchies, referrals to their homes, and searches there.
+	//   - the kinds of relationship that resources' lists retain, in schemas.
 	Level4
 
 	// Newest is the highest level that this program reads.

@@ -13,18 +13,18 @@ const leastTag, shortTags = 1 << 7, 1 << 14
 
 // Load returns the plan of a schema as the log stores it, which says in what format its lists are laid out.
 func Load(stored string) (*Plan, error) {
-	text, level := change.UnmarkSchema(stored)
-	s, err := schema.Load(text)
+	parts := change.UnmarkSchema(stored)
+	s, err := schema.Load(parts.Text)
 	if err != nil {
 		return nil, err
 	}
-	return compile(s, level), nil
+	return compile(s, parts.Layout, parts.Retained...), nil
 }
 
 // Compile returns the plan of a schema in the newest format. A nil schema has an empty plan.
 func Compile(s *schema.Schema) *Plan { return compile(s, format.Newest) }
 
-func compile(s *schema.Schema, level format.Level) *Plan {
+func compile(s *schema.Schema, level format.Level, retained ...string) *Plan {
 	p := &Plan{Schema: s, types: map[string]*Type{}, tags: map[Tag]*Kind{}, byName: map[string]*Kind{}}
 	if s == nil {
 		return p
@@ -52,6 +52,8 @@ func compile(s *schema.Schema, level format.Level) *Plan {
 	}
 	p.Relations, p.Arrows = relations, arrows.distinct
 	p.chooseHomes(level)
+	p.retain(retained)
+	p.sumUpHomes()
 	p.Fingerprint = p.fingerprint()
 	return p
 }
@@ -150,6 +152,10 @@ func (p *Plan) chooseHomes(level format.Level) {
 	for _, k := range p.Kinds {
 		share(k.Userset)
 	}
+}
+
+// sumUpHomes tells types and relations where their kinds are.
+func (p *Plan) sumUpHomes() {
 	for _, k := range p.Kinds {
 		k.Subject.Inner = k.Subject.Inner || k.Userset != nil
 		if k.Held {

@@ -21,6 +21,9 @@ func (p *Plan) fingerprint() uint64 {
 	}
 	for _, k := range p.Kinds {
 		fmt.Fprintln(h, "kind", k.Index, k, k.Tag, k.Walked, k.Held)
+		if k.Retained {
+			fmt.Fprintln(h, "retained")
+		}
 	}
 	d := describer{Writer: h, numbers: map[*Step]int{}}
 	for _, r := range p.Relations {

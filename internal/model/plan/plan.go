@@ -41,6 +41,8 @@ type Type struct {
 	LastHeld string
 	// Inner is set if a check can reach its objects from other objects.
 	Inner bool
+	// Retains is set if any of its relations has a kind that is Retained.
+	Retains bool
 
 	relations map[string]*Relation
 }
@@ -75,6 +77,9 @@ type Kind struct {
 	Walked bool
 	// Held is set if the subject's list holds the relationship. Then a group of any size is never read.
 	Held bool
+	// Retained is set if the resource's list holds it although it is Held. A schema that makes a kind Held when it has many
+	// relationships does that, so that checks of those resources go on as they were while the subjects' lists gain it.
+	Retained bool
 }
 
 // Expr is a permission's body, or a part of it.
@@ -139,7 +144,7 @@ func (k *Kind) SubjectRelation() string {
 }
 
 // Listed reports whether the resource's list holds relationships of this kind.
-func (k *Kind) Listed() bool { return k.Walked || !k.Held }
+func (k *Kind) Listed() bool { return k.Walked || !k.Held || k.Retained }
 
 func (k *Kind) String() string {
 	name := k.Relation.Type.Name + "#" + k.Relation.Name + "@" + k.Subject.Name
@@ -160,11 +165,11 @@ func (p *Plan) Keeps(old *Plan) bool { return len(Homes(nil).With(old).Moved(p))
 type Homes map[string]home
 
 type home struct {
-	tag          Tag
-	walked, held bool
+	tag                  Tag
+	walked, listed, held bool
 }
 
-func (k *Kind) home() home { return home{k.Tag, k.Walked, k.Held} }
+func (k *Kind) home() home { return home{k.Tag, k.Walked, k.Listed(), k.Held} }
 
 // With adds the kinds of a plan, and forgets those whose tags it has given to others.
 func (h Homes) With(p *Plan) Homes {
@@ -179,9 +184,21 @@ func (h Homes) With(p *Plan) Homes {
 
 // Moved returns the tags to which a plan gives another meaning: the old and the new one of each kind that it lays
 // out in another way, and that of a kind which it lacks, if it gives that to another.
-func (h Homes) Moved(p *Plan) (tags []Tag) {
+func (h Homes) Moved(p *Plan) []Tag {
+	return h.moved(p, func(was, is home) bool { return was == is })
+}
+
+// MovedInResources is Moved, as far as resources' lists are concerned.
+func (h Homes) MovedInResources(p *Plan) []Tag {
+	return h.moved(p, func(was, is home) bool {
+		was.held = is.held
+		return was == is
+	})
+}
+
+func (h Homes) moved(p *Plan, alike func(was, is home) bool) (tags []Tag) {
 	for name, was := range h {
-		if k := p.byName[name]; k != nil && k.home() != was {
+		if k := p.byName[name]; k != nil && !alike(was, k.home()) {
 			tags = append(tags, was.tag, k.Tag)
 		} else if k == nil && p.tags[was.tag] != nil {
 			tags = append(tags, was.tag)

@@ -82,7 +82,7 @@ func (e *exporter) add(ctx context.Context, r *change.Record, key *trail.Key, la
 			c.Filter = tuple.AppendFilter(nil, *r.Filter)
 		}
 	case change.Schema:
-		stored, _ := change.UnmarkSchema(r.Text)
+		stored := change.UnmarkSchema(r.Text).Text
 		if _, c.Schema, err = change.SplitSchema(stored); err != nil {
 			return err
 		}

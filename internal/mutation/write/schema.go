@@ -62,6 +62,9 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: strand.Filter, Variant: variant})
 		}
 		a.proposal.Body = a.snap.Origin.Schema(text)
+		if a.snap.Format >= format.Level4 {
+			a.proposal.Text = change.WithRetained(a.proposal.Text, a.snap.Plan.ToRetain(next, w.graph.IsLarge))
+		}
 		return nil
 	})
 	return receipt.Revision, err

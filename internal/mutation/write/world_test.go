@@ -131,6 +131,8 @@ func (n *node) Head() *replica.Snapshot { return n.stale }
 
 func (n *node) Pin(tuple.Revision) func() { return func() {} }
 
+func (*node) IsLarge(string) bool { return false }
+
 func (n *node) KnowsRoom() bool { return !n.mustLook }
 
 func (n *node) CheckRoom(*change.Proposal) error { return n.noRoom }

@@ -52,6 +52,7 @@ type Graph interface {
 	Scan(context.Context, *replica.Snapshot, tuple.Filter, replica.Cursor, int) ([]tuple.Tuple, replica.Cursor, error)
 	EachImported(context.Context, tuple.Revision, []tuple.Filter, func([]tuple.Update) error) error
 	CursorAfter(tuple.Filter, tuple.Key) replica.Cursor
+	IsLarge(typeName string) bool
 	KnowsRoom() bool
 	CheckRoom(*change.Proposal) error
 	WorthMeasuring(*replica.Snapshot, []tuple.Update) bool

@@ -92,7 +92,7 @@ func (t *task) goOn(c *skeleton.Check, u *turn) {
 	switch {
 	case c.Verdict != skeleton.Undecided:
 		t.finish(Outcome{Result: Result{Answer: answerOfBatch(c.Verdict), Rounds: t.rounds}})
-	case c.LacksResource && !c.Permission.Type.Inner: // A pass could learn nothing but that.
+	case c.LacksResource && c.Permission.Type.Starts(): // A pass could learn nothing but that.
 		t.fetchOwnLists(c, u)
 	case c.Long: // A quick pass would only run out in the same search.
 		t.goLong()

@@ -72,9 +72,9 @@ func (s *NumberedSource) Reset(v *View, by list.Numbering) {
 // Release lets go of the numbering.
 func (s *NumberedSource) Release() { s.by, s.hot, s.hasHot = nil, hotView{}, false }
 
-// starts reports whether a list only starts checks. No other is numbered.
+// starts reports whether a list is one that checks begin with. No other is numbered.
 func (s *NumberedSource) starts(ref list.Ref) bool {
-	return ref.Side() == list.Resource && !ref.Type(s.view.Plan).Inner
+	return ref.Side() == list.Resource && ref.Type(s.view.Plan).Starts()
 }
 
 // Prefetch makes Stored of each of the lists quicker, if it follows soon.

@@ -145,6 +145,9 @@ func (r *Replica) Close() error {
 // Store returns the node's disk.
 func (r *Replica) Store() *store.Store { return r.store }
 
+// IsLarge is the store's.
+func (r *Replica) IsLarge(typeName string) bool { return r.store.IsLarge(typeName) }
+
 // CheckRoom returns an error that is change.ErrNoRoom, if this node's disk is too full for a proposal.
 func (r *Replica) CheckRoom(p *change.Proposal) error {
 	if err := r.store.Admit(p); err != nil {

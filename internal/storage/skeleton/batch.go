@@ -186,7 +186,7 @@ func (e *Evaluator) begin(checks []Check) {
 			continue
 		}
 		c.start = e.table.start(c.Permission, c.SubjectType)
-		c.subject.numbered, c.subject.list = e.HasSubjects(c.SubjectType, c.Permission), nil
+		c.subject.numbered, c.subject.list = e.hasMembers(c.SubjectType, c.start.lacksMembers), nil
 		if c.subject.numbered {
 			c.subjectName, e.subjects = int32(len(e.subjects)), append(e.subjects, name{id: c.Subject})
 		} else {

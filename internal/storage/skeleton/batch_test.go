@@ -281,6 +281,36 @@ func TestAChangeOfSchemaCostsOnlyTheMembersThatItAdds(t *testing.T) {
 	})
 }
 
+func TestAResourceThatRetainsItsSubjectsNeedsNoNewMembers(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		const drafts = documents + `
+definition draft { relation owner: user
+	relation banned: user
+	relation parent: folder
+	permission view = (owner + parent->view) - banned }
+definition note { relation draft: draft
+	%s }`
+		w.setSchema(fmt.Sprintf(drafts, ""))
+		w.write(testcluster.Touch("note:one#draft@draft:one", "draft:one#owner@user:bob", "draft:one#parent@folder:top",
+			"draft:two#parent@folder:top", "draft:two#banned@user:ana"))
+		w.retained = []string{"draft#owner@user", "draft#banned@user"}
+		w.stalled.Store(true)
+		w.setSchema(fmt.Sprintf(drafts, "permission view = draft->view"))
+		for range 2 {
+			settle()
+			atDrafts := w.subjectLists("draft:one#view@user:ana") + w.subjectLists("draft:one#view@user:bob") + w.subjectLists("draft:two#view@user:ana")
+			if atDrafts != 0 {
+				t.Error("checks of drafts read subjects' lists")
+			}
+			w.compare(w.head, query("note:one#view@user:bob"))
+			w.stalled.Store(false)
+		}
+		if w.subjectLists("note:one#view@user:bob") != 0 {
+			t.Error("the new members were not read")
+		}
+	})
+}
+
 func TestASubjectWithManyFreshEditsIsReadFromItsList(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
 		var rows []string

@@ -69,3 +69,6 @@ func (k *Keeper) DropHubCredit() {
 		places[i].credit.Store(0)
 	}
 }
+
+// Retire has a successor read.
+func (k *Keeper) Retire() { k.serving.Load().retire(errGarbage) }

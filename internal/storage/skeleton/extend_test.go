@@ -116,3 +116,19 @@ func TestRandomCasesMatchTheReferenceWhileLinksAreLacking(t *testing.T) {
 		t.Errorf("only %d searches met a skeleton that lacked links", searches)
 	}
 }
+
+func TestASuccessorTakesOverOnlyWithItsSubjects(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		settle()
+		first := w.Numbering()
+		w.stallSubjects.Store(true)
+		w.Retire()
+		if time.Sleep(time.Minute); w.subjectLists(anaViews) != 0 {
+			t.Error("checks need their subjects' lists while the successor reads those")
+		}
+		w.stallSubjects.Store(false)
+		if settle(); w.subjectLists(anaViews) != 0 || w.Numbering() == first {
+			t.Error("the successor has not taken over, or lacks subjects")
+		}
+	})
+}

@@ -276,7 +276,7 @@ func (k *Keeper) begin(ctx context.Context) *follower {
 	defer k.mu.Unlock()
 	if n := len(k.followers); n > 0 && k.followers[n-1].filled.Load() {
 		k.failingSince = time.Time{}
-		if n > 1 {
+		if n > 1 && !k.followers[0].servesBetterThan(k.followers[1]) {
 			k.drop(k.followers[0], errReplaced)
 		}
 	}

@@ -155,6 +155,8 @@ func (f *follower) nextRead(p part) (r *read, waiting int, err error) {
 				r = f.reads[p][0]
 			} else if p == innerPart {
 				f.noteFilled()
+			} else {
+				pause.Wake(f.keeper.wake) // It may take over now.
 			}
 			return nil
 		})

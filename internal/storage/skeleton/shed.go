@@ -33,6 +33,21 @@ func (f *follower) awaitsSubjects() bool {
 	return !f.filled.Load() || slices.ContainsFunc(f.reads[subjectPart], func(r *read) bool { return !r.imported })
 }
 
+// servesBetterThan reports whether it has subjects that its successor is still reading, and has given up no inner object's links.
+func (f *follower) servesBetterThan(successor *follower) bool {
+	successor.mu.Lock()
+	awaits := successor.awaitsSubjects()
+	successor.mu.Unlock()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name, t := range f.tracks.named {
+		if t.lost && name.direction != member {
+			return false
+		}
+	}
+	return awaits && f.keepsSubjects
+}
+
 // weighSubjects takes subjects in if there is room to spare, and sheds them if there is none.
 func (f *follower) weighSubjects() {
 	if f.keeper.config.SubjectRoom == nil || !f.filled.Load() {

@@ -54,6 +54,8 @@ type union struct {
 	byTag tagActions
 	// group is the set that a search from both ends begins with.
 	group setIndex
+	// lacksMembers is set if, but for its gates, it leads to a kind whose member links are not whole.
+	lacksMembers bool
 }
 
 type heldKind struct {
@@ -100,8 +102,8 @@ type gate struct {
 // start is how a check of one permission begins.
 type start struct {
 	action action
-	// listed is set if it needs the resource's list.
-	listed bool
+	// listed is set if it needs the resource's list, and lacksMembers if the graph's links cannot stand for the subject's.
+	listed, lacksMembers bool
 }
 
 // table is a layout's schema as an automaton: a union and the lane of a link give the next union.
@@ -124,9 +126,21 @@ type startKey struct {
 	subject    *plan.Type
 }
 
+// sought is a type of subject, and where a union looks for those that are directly in it.
+type sought struct {
+	*plan.Type
+	// inList is set on the resource of a check, whose own list serves for the kinds that it retains.
+	inList bool
+}
+
+func (s sought) holds(k *plan.Kind) bool {
+	isInList := s.inList && k.Retained
+	return k.Held && !isInList
+}
+
 // unionKey names the union of some relations, or an expression without its first so many operands.
 type unionKey struct {
-	subject   *plan.Type
+	subject   sought
 	relations string
 	expr      *plan.Expr
 	skipped   int
@@ -146,23 +160,30 @@ func (t *table) start(permission *plan.Relation, subject *plan.Type) start {
 	s, known := t.starts[key]
 	if !known {
 		t.limit = min(len(t.unions)+maxUnionsAtOnce, maxUnions)
-		s.action = t.ofRelations(subject, permission)
-		s.listed = t.needsList(s.action, map[action]bool{})
+		s.action = t.ofRelations(sought{subject, permission.Type.Retains}, permission)
+		t.noteNeeds(&s, s.action, map[action]bool{})
 		t.starts[key] = s
 	}
 	recent.startKey, recent.start = key, s
 	return s
 }
 
-func (t *table) needsList(a action, seen map[action]bool) bool {
-	if a&lacks != 0 || seen[a] {
-		return a&lacks != 0
+// noteNeeds goes through the unions of the resource itself.
+func (t *table) noteNeeds(s *start, a action, seen map[action]bool) {
+	if seen[a] {
+		return
 	}
 	seen[a] = true
-	return slices.ContainsFunc(t.unions[a.index()].gates, func(g gate) bool { return t.needsList(g.first, seen) || t.needsList(g.second, seen) })
+	u := &t.unions[a.index()]
+	s.listed = s.listed || a&lacks != 0
+	s.lacksMembers = s.lacksMembers || u.lacksMembers
+	for _, g := range u.gates {
+		t.noteNeeds(s, g.first, seen)
+		t.noteNeeds(s, g.second, seen)
+	}
 }
 
-func (t *table) ofRelations(subject *plan.Type, relations ...*plan.Relation) action {
+func (t *table) ofRelations(subject sought, relations ...*plan.Relation) action {
 	slices.SortFunc(relations, func(a, b *plan.Relation) int { return int(a.Index) - int(b.Index) })
 	relations = slices.Compact(relations)
 	var indexes []byte
@@ -181,7 +202,7 @@ func (t *table) ofRelations(subject *plan.Type, relations ...*plan.Relation) act
 }
 
 // ofOperands compiles an expression's operands from one on, which are intersected.
-func (t *table) ofOperands(subject *plan.Type, e *plan.Expr, skipped int) action {
+func (t *table) ofOperands(subject sought, e *plan.Expr, skipped int) action {
 	if skipped == len(e.Args)-1 {
 		return t.ofExpr(subject, e.Args[skipped])
 	}
@@ -190,7 +211,7 @@ func (t *table) ofOperands(subject *plan.Type, e *plan.Expr, skipped int) action
 	})
 }
 
-func (t *table) ofExpr(subject *plan.Type, e *plan.Expr) action {
+func (t *table) ofExpr(subject sought, e *plan.Expr) action {
 	if e.Op == schema.OpRef {
 		return t.ofRelations(subject, e.Ref)
 	}
@@ -198,7 +219,7 @@ func (t *table) ofExpr(subject *plan.Type, e *plan.Expr) action {
 }
 
 // ofAll compiles the links of an arrow that must all hold. One to a type that lacks the target holds for nobody.
-func (t *table) ofAll(subject *plan.Type, e *plan.Expr) action {
+func (t *table) ofAll(subject sought, e *plan.Expr) action {
 	return t.compile(unionKey{subject: subject, expr: e, skipped: -1}, func(p *unionParts) {
 		for _, s := range e.Steps {
 			p.addStep(s.Kind, s.Target)
@@ -235,7 +256,7 @@ func (t *table) isInTable(k *plan.Kind) bool {
 func (t *table) flagsOf(p *unionParts) (a action) {
 	for _, k := range p.direct {
 		switch {
-		case k.Held:
+		case p.subject.holds(k):
 			a |= tests
 		case k.Wildcard && t.isInTable(k):
 			a |= descends
@@ -272,8 +293,9 @@ func (t *table) build(p *unionParts) (u union) {
 	}
 	for _, k := range p.direct {
 		switch {
-		case k.Held:
+		case p.subject.holds(k):
 			u.held = append(u.held, t.layout.heldKind(k))
+			u.lacksMembers = u.lacksMembers || !t.layout.kinds[k.Index].whole.has(member)
 		case k.Wildcard:
 			link(k, proves)
 		default:
@@ -281,7 +303,8 @@ func (t *table) build(p *unionParts) (u union) {
 		}
 	}
 	for _, k := range p.walked {
-		link(k, t.ofRelations(p.subject, p.targets[k]...))
+		u.lacksMembers = u.lacksMembers || slices.ContainsFunc(p.targets[k], func(r *plan.Relation) bool { return t.layout.lacksMembers[r.Index] })
+		link(k, t.ofRelations(sought{Type: p.subject.Type}, p.targets[k]...))
 	}
 	u.byLane, u.byTag = append(u.byLane, 0), newTagActions(byTag)
 	for _, g := range p.gates {
@@ -299,7 +322,7 @@ func (t *table) build(p *unionParts) (u union) {
 
 // unionParts is what a union is made of.
 type unionParts struct {
-	subject *plan.Type
+	subject sought
 	// direct holds the kinds that name such subjects, and walked those that lead to the targets.
 	direct, walked []*plan.Kind
 	targets        map[*plan.Kind][]*plan.Relation
@@ -327,7 +350,7 @@ func (p *unionParts) addRelation(r *plan.Relation) {
 		return
 	}
 	for _, k := range r.Direct {
-		if k.Subject == p.subject {
+		if k.Subject == p.subject.Type {
 			p.direct = append(p.direct, k)
 		}
 	}

@@ -53,7 +53,14 @@ func (v *View) Remaining() View {
 
 // HasSubjects reports whether the view has all that a check of a relation may need from the list of a subject of a type.
 func (v *View) HasSubjects(t *plan.Type, r *plan.Relation) bool {
-	return v.graph != nil && (!t.Holds || v.subjects && !v.layout.lacksMembers[r.Index])
+	return v.graph != nil && v.hasMembers(t, v.layout.lacksMembers[r.Index])
+}
+
+func (v *View) hasMembers(t *plan.Type, lacksSome bool) bool {
+	if !t.Holds {
+		return true
+	}
+	return v.subjects && !lacksSome
 }
 
 // Find returns an object's number.

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
@@ -44,6 +45,8 @@ type world struct {
 	forkedAt tuple.Revision
 	// While stalled is set the owners do not answer, and while stallImports is, not about imports. While broken is, they fail.
 	stalled, stallImports, broken atomic.Bool
+	// While stallSubjects is set, they do not answer about the kinds that only subjects hold.
+	stallSubjects atomic.Bool
 	// While busy is set, background work gets no time.
 	busy atomic.Bool
 	// While slow is set, each of its steps takes a second.
@@ -57,6 +60,8 @@ type world struct {
 	gets int
 	// subjectLimit is the longest run that a subject's list keeps.
 	subjectLimit int
+	// retained names the kinds that the next schemas retain.
+	retained []string
 }
 
 // snapshot has all the lists of one revision.
@@ -160,6 +165,9 @@ func (w *world) EachEdge(ctx context.Context, q replica.EdgeQuery, visit func([]
 			}
 		}
 	}
+	for !q.Kinds[0].Walked && w.stallSubjects.Load() && ctx.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
 	err := w.answer(ctx, q.Imported)
 	for page := range slices.Chunk(edges, 1+len(edges)/7) {
 		if err == nil {
@@ -177,7 +185,7 @@ func (w *world) commit(body change.Body, updates []tuple.Update, next *schema.Sc
 	s.Revision, s.Time = s.Revision+1, tuple.TimeOf(time.Now())
 	if w.history.Apply(s.Revision, updates); next != nil {
 		w.history.SetSchema(s.Revision, next)
-		s.Schema, s.SchemaRevision, s.Plan, s.lists, updates = next, s.Revision, plan.Compile(next), map[list.Key]list.List{}, nil
+		s.Schema, s.SchemaRevision, s.Plan, s.lists, updates = next, s.Revision, w.compile(next), map[list.Key]list.List{}, nil
 		for _, t := range w.history.Tuples(s.Revision, 0) {
 			updates = append(updates, tuple.Update{Tuple: t})
 		}
@@ -199,6 +207,13 @@ func (w *world) commit(body change.Body, updates []tuple.Update, next *schema.Sc
 	w.log.Store(s.Revision, record)
 	w.Apply([]list.Resolved{list.Resolve(record, before.Plan, &w.cluster, nil)}, s.Snapshot)
 	return s
+}
+
+func (w *world) compile(s *schema.Schema) *plan.Plan {
+	if w.retained == nil {
+		return plan.Compile(s)
+	}
+	return must.Get(plan.Load(change.MarkSchema(change.WithRetained(s.Text, w.retained), format.Newest)))
 }
 
 func (w *world) write(updates []tuple.Update) *snapshot {

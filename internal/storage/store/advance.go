@@ -170,6 +170,12 @@ func (s *Store) replan(record *change.Record) error {
 				d.since = max(d.since, d.written[tag])
 			}
 		}
+		for _, tag := range v.earlier.MovedInResources(p) {
+			for shard := range v.deltas {
+				d := &v.deltas[shard]
+				d.resourcesSince = max(d.resourcesSince, d.written[tag])
+			}
+		}
 		v.plan, v.schemaRevision = p, record.Revision
 		v.rebind()
 	})

@@ -69,7 +69,8 @@ type Layers struct {
 // shardDelta holds every edit to a shard's lists after the revision since, that their bases lack.
 type shardDelta struct {
 	*delta.Table
-	since tuple.Revision
+	// resourcesSince <= since is the like for the lists of resources alone.
+	since, resourcesSince tuple.Revision
 	// written has the last revision that gave the shard a row of each kind, on either side, but for those in Store.written. headMu guards it.
 	written map[plan.Tag]tuple.Revision
 }
@@ -81,8 +82,8 @@ type stack struct {
 	base      tuple.Revision
 	residents []*residentCell
 	layers    []*layer
-	// readable is set if the layers and the delta together give the slots' lists.
-	readable bool
+	// readable is set if the layers and the delta together give the slots' lists, and resourcesReadable if they give those of resources.
+	readable, resourcesReadable bool
 }
 
 // Layers returns the store's present state, from which checks read.
@@ -113,7 +114,7 @@ func (v *Layers) restack() {
 				kind = 1
 			}
 			if kinds[kind] == nil {
-				kinds[kind] = &stack{delta: d.Table, readable: kind == 1}
+				kinds[kind] = &stack{delta: d.Table, readable: kind == 1, resourcesReadable: kind == 1}
 			}
 			v.stacks[slot] = kinds[kind]
 		}
@@ -132,7 +133,9 @@ func (v *Layers) restack() {
 		}
 	}
 	for slot, st := range v.stacks {
-		st.readable = st.readable && st.base >= v.deltas[shardOf(ident.Slot(slot))].since
+		d := &v.deltas[shardOf(ident.Slot(slot))]
+		st.readable = st.readable && st.base >= d.since
+		st.resourcesReadable = st.resourcesReadable && st.base >= d.resourcesSince
 	}
 }
 
@@ -144,6 +147,14 @@ func (st *stack) with(l *layer) *stack {
 		next.base, next.residents = l.Last, l.residents
 	}
 	return &next
+}
+
+// gives reports whether the layers and the delta together give a list.
+func (st *stack) gives(ref list.Ref) bool {
+	if ref.Side() == list.Resource {
+		return st.resourcesReadable
+	}
+	return st.readable
 }
 
 // resident returns the base's table of a list, if that is in memory.

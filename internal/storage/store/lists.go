@@ -60,7 +60,7 @@ func (v *Layers) InPlace(ref list.Ref, at tuple.Revision) (list.List, bool) {
 func (v *Layers) Stored(ref list.Ref, at tuple.Revision, by list.Numbering) (list.Stored, bool) {
 	st := v.stacks[ref.ID.Slot()]
 	resident := st.resident(ref)
-	if resident == nil || !st.readable || st.base > at || st.mayAddTo(ref) {
+	if resident == nil || !st.gives(ref) || st.base > at || st.mayAddTo(ref) {
 		return nil, false
 	}
 	l := resident.Stored(ref.ID)
@@ -115,7 +115,7 @@ func (s *Store) Read(v *Layers, ref list.Ref, at tuple.Revision, reader *segment
 // assemble applies to a base's list what the imports add, and then the edits. Without a reader it must be quick.
 func (v *Layers) assemble(ref list.Ref, at tuple.Revision, chain delta.Chain, scratch *Scratch, reader *segment.ListReader) (l list.List, from tuple.Revision, ok bool, _ error) {
 	st, quick := v.stacks[ref.ID.Slot()], reader == nil
-	if !st.readable {
+	if !st.gives(ref) {
 		return nil, 0, false, nil
 	}
 	from, uppers, size := v.since(st), scratch.uppers[:0], 0
@@ -259,7 +259,7 @@ func (v *Layers) Prefetch(refs, others []list.Ref) []list.Ref {
 
 // PrefetchEdits follows Prefetch, for a list that will be put together.
 func (v *Layers) PrefetchEdits(ref list.Ref) {
-	if st := v.stacks[ref.ID.Slot()]; st.readable {
+	if st := v.stacks[ref.ID.Slot()]; st.gives(ref) {
 		st.delta.PrefetchNewest(ref.Key())
 	}
 }

@@ -276,7 +276,7 @@ func (v *Layers) chooseResident(maxBytes, skeletonBytes int, spared *Spared) (wa
 				c.class = sparedLists
 			case (list.Ref{Table: uint32(i)}).Side() == list.Subject:
 				c.class = subjectLists
-			case !v.plan.Types[i/2].Inner:
+			case v.plan.Types[i/2].Starts():
 				c.class = startingLists
 			case skeletonBytes > 0 && !slices.Contains(spared.Solved, v.plan.Types[i/2].Name):
 				c.class = partlySparedLists
@@ -363,6 +363,14 @@ func (v *Layers) CensusOf(typeName string) (c TypeCensus) {
 	return c
 }
 
+// largeMerges times the rows that are worth a merge take some tens of milliseconds to lay out afresh.
+const largeMerges = 4
+
+// IsLarge reports whether checks would suffer while the lists of a type of resource were laid out afresh.
+func (s *Store) IsLarge(typeName string) bool {
+	return s.Layers().CensusOf(typeName).Entries/largeMerges >= s.mergeRowsAtLeast
+}
+
 // Census counts the lists.
 func (v *Layers) Census() (c Census) {
 	for _, l := range v.all {
@@ -371,7 +379,7 @@ func (v *Layers) Census() (c Census) {
 			case t.Table == nil:
 			case (list.Ref{Table: uint32(i)}).Side() == list.Subject:
 				c.SubjectBytes, c.Subjects, c.Memberships = c.SubjectBytes+t.ResidentBytes(), c.Subjects+t.Lists, c.Memberships+t.Entries
-			case !v.plan.Types[i/2].Inner:
+			case v.plan.Types[i/2].Starts():
 				c.ResourceBytes += t.ListBytes
 			}
 		}

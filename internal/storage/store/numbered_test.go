@@ -9,6 +9,8 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
+	"quillhouse.example/pemba/internal/model/change"
+	formats "quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
@@ -59,5 +61,28 @@ func TestNumbersMakeRoomForListsAndChangeNone(t *testing.T) {
 	}
 	if count := inMemory(nil); count == 0 || count == docs {
 		t.Errorf("with IDs again, %d of %d lists are in memory", count, docs)
+	}
+}
+
+func TestListsThatRetainTheirSubjectsStayInMemoryUnderANewArrow(t *testing.T) {
+	s := groupsStore(t)
+	writeRange(s, viewer, 0, 10, false)
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	writeRange(s, viewer, 0, 2, true)
+	text := groupsSchema + "\ndefinition file { relation doc: doc\n permission view = doc->viewer }"
+	applyOne(s, change.Body{Kind: change.Schema, Text: change.MarkSchema(change.WithRetained(text, []string{"doc#viewer@user"}), formats.Newest)})
+	writeRange(s, viewer, 2, 3, true)
+	for _, merged := range []bool{false, true} {
+		must.Do(s.balance(t.Context(), overdue))
+		if l, _, ok := s.Layers().Get(refOf(s, "doc", "plan"), s.Applied(), new(Scratch)); !ok || l.Count() != 7 {
+			t.Errorf("the document's list is in memory: %v, with %d entries", ok, l.Count())
+		}
+		for user, want := range map[string]int{"1": 0, "2": 0, "3": 1} {
+			ref := list.RefOf(list.Subject, s.Layers().plan.Type("user"), refOf(s, "user", user).ID)
+			if l, _, ok := s.Layers().Get(ref, s.Applied(), new(Scratch)); ok != merged || ok && l.Count() != want {
+				t.Errorf("the list of user:%s is in memory: %v, with %d entries", user, ok, l.Count())
+			}
+		}
+		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
 	}
 }

@@ -27,7 +27,7 @@ func (s *Store) loadDeltas() error {
 			complete, err := s.loadDelta(d, shard, &room)
 			if !complete {
 				room.Add(int64(d.SizeBytes()))
-				d.Table, d.since = new(delta.Table), s.Applied()
+				d.Table, d.since, d.resourcesSince = new(delta.Table), s.Applied(), s.Applied()
 			}
 			return err
 		})
