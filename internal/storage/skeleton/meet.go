@@ -62,6 +62,7 @@ type meeting struct {
 	sown    []reached
 	chosen  [2][]chosenGroup
 	scratch scratch
+	next    []membership
 
 	labelEpoch uint64
 	labelled   bool
@@ -134,7 +135,7 @@ func (m *meeting) release() {
 	m.begun = false
 	clear(m.chosen[down][:cap(m.chosen[down])])
 	clear(m.chosen[up][:cap(m.chosen[up])])
-	if m.marks.count > keptMeeting || max(cap(m.roots), cap(m.seeds)) > keptMeeting {
+	if m.marks.count > keptMeeting || max(cap(m.next), cap(m.roots), cap(m.seeds)) > keptMeeting {
 		*m = meeting{outcome: m.outcome, labelled: m.labelled}
 	}
 }
@@ -328,7 +329,9 @@ func (m *meeting) take(g *graph, s state, l label, d direction) bool {
 func (m *meeting) follow(v *View) {
 	g := v.graph
 	for _, from := range m.chosen[up] {
-		v.eachNested(from.set, up, m.scratch.read(from.words, from.at, v.revision), func(parent membership) { m.climbTo(g, parent, from.label) })
+		for _, parent := range m.nested(v, &from, up) {
+			m.climbTo(g, parent, from.label)
+		}
 	}
 	for _, from := range m.chosen[down] {
 		if level := from.label.level(); m.middle.bound.level() < level && level <= m.middleLevel {
@@ -338,19 +341,36 @@ func (m *meeting) follow(v *View) {
 		if m.isBeside(from.label.deeper()) {
 			stack = &m.beside
 		}
-		v.eachNested(from.set, down, m.scratch.read(from.words, from.at, v.revision), func(child membership) {
+		for _, child := range m.nested(v, &from, down) {
 			if child.conditional {
 				m.passedCondition = true
 			} else {
 				m.descendTo(stack, child.state)
 			}
-		})
+		}
 	}
-	m.scratch.reset()
 	m.step = min(firstStep+m.allowed/stepGrowth, maxStep)
 	if m.outcome == met {
 		m.nominate(g)
 	}
+}
+
+// nested returns the groups directly above or below one, until the next call.
+func (m *meeting) nested(v *View, from *chosenGroup, d direction) []membership {
+	g, moves := v.graph, v.layout.sets[from.set].moves[d]
+	m.next = m.next[:0]
+	if isSimple := from.at.isShort() && len(moves) == 1 && len(moves[0].to) == 1; !isSimple {
+		v.eachNested(from.set, d, m.scratch.read(from.words, from.at, v.revision), func(to membership) { m.next = append(m.next, to) })
+		m.scratch.reset()
+		return m.next
+	}
+	edges, along, to := from.at.shortEdges(from.words, new([2]uint32)), moves[0].lane, moves[0].to[0]
+	for i := range edges.Len() {
+		if e := edges.At(i); g.lane(e) == along {
+			m.next = append(m.next, membership{state: state{g.target(e), to}})
+		}
+	}
+	return m.next
 }
 
 // eachNested visits the groups directly above or below one, given its links that way.
