@@ -10,6 +10,7 @@ import (
 )
 
 func TestAPlainCheckAfterAnImportDoesNotWaitForAnOwnerThatTrails(t *testing.T) {
+	testcluster.SkipOnRealClock(t) // The mark would take a skip for a fix.
 	knownbug.Expect(t, "check-waits-for-owner-after-import", "after the import, a check waited", func(t *testing.T) {
 		const lag = 250 * time.Millisecond
 		testcluster.Simulate(t, testcluster.Options{Regions: 3, Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
