@@ -45,3 +45,19 @@ On 887e7250 every step but the queue had then ended by 511 s. The queue ended at
 
 Starting the chaos tests earlier had a cost. With the detector, on a full machine, an import of theirs took 4 to 17 s, and `kill-layering` used up its two minutes without catching a merge of layers.
 We first gave it more tries. A reviewer (a model) objected that this loosened a fault test, so the limit stays, and those tests run at a higher priority instead.
+
+## Looking for a quarter less processor time
+
+We did not find it. Profiles of eight tests with the race detector are flat: apart from the detector, the largest part is the voters' envelopes, at 5 to 21% in the tests that have voters.
+Each figure below is processor time from one pair of runs side by side, on a busy machine.
+
+| Try | Before | After | Kept |
+|---|---|---|---|
+| Build each shard's set of slots once (`TestStorageSeeds/0`, with the next row and other changes of that hour) | 65.4 s | 61.7 s | Yes |
+| Convert a stream's runs only when they change (`TestWritesGoRoundASlowLinkToTheVoter`). We had guessed that they were most of an envelope's cost | 71.0 s | 70.1 s | No. See "voter: convert a stream's runs only when they change" and "voter: convert the runs of every envelope again" |
+| Huge pages for the heap and the detector's shadow (`TestSeeds/0`) | 48.2 s | 44.8 s | No. That is within the noise, as the next row shows |
+| `GORACE=clear_shadow_mmap_threshold`, raised | 48.2 and 51.8 s | 44.8 and 52.0 s | No |
+| `GOGC=400`, `GOGC=50`, and no shrinking of stacks | 48.2 s | 46.7, 47.1 and 47.6 s | No |
+| Four processors in place of 32 for `lab/sim`, without the detector | 481 s | 452 s | No |
+
+Each step now prints its processor time. On a busy machine, compiling took 2,190 s, the plain tests 2,390, the upgrades 1,750, the tests in real time with the detector 460, lint 410 and the answers on the real clock 140.

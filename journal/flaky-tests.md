@@ -19,11 +19,14 @@ We considered making the node wait for a check's token before it asks whether it
 
 `kill-layering` still depends on the processor. On four cores with the detector an import took up to 26 s, which leaves it less than one chance in its two minutes.
 
+A slow run of `TestChaosOnSegments` also grows slower. One had lasted 900 s with the detector, on the full machine. A node then spent 62% of its time on scans for other nodes, most of that gathering and sorting the delta's rows.
+Refilling a node took 78 s and later 197 s. This is not mended. A scan of one snapshot could drop superseded versions before it sorts, or count them towards a merge.
+
 ## Starvation
 
 Nothing but the queue gave way to the tests on the real clock. They ran beside the compiler, and beside the simulations of the plain run.
 Now the tests are compiled first, and `.ci/prioritize` gives each package one priority in every step.
-The run with `-real-clock` also repeated some 120 tests that never use that clock, in the same process. It now skips them.
+The run with `-real-clock` also repeated the tests that never use that clock, in the same process. It now skips those that use `testcluster.Simulate`, about 90.
 
 To find short deadlines, we stopped each package's test process for 0.1 to 0.6 s, about twice a second. No test failed. That left out `lab/sim`, `lab/e2e`, `gateway` and `skeleton`.
 At the lowest priority on the full machine, `TestANodeJoinsAndAnotherLeavesWithoutAFailure` once missed its 3 s of traffic, and the floor's test once timed out in a dial. Their packages now come first too.
