@@ -255,3 +255,17 @@ func TestManyNodesJoinAtOnce(t *testing.T) {
 		ledger.Verify(c.Nodes[len(c.Nodes)-3:]...)
 	})
 }
+
+func TestRegionsThatLoseNodesTogetherDoNotWaitForEachOther(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3, Nodes: 2, Cells: 1, Delays: true}, func(t *testing.T, c *testcluster.Cluster, _ *testcluster.Ledger) {
+		dead := []*testcluster.Process{c.Nodes[3], c.Nodes[5]}
+		isGivenUp := func(p *testcluster.Process) bool { return placementOf(c).Member(p.Name).State.IsGivenUp() }
+		for _, p := range dead {
+			p.Crash()
+		}
+		c.Await("a verdict", func() bool { return slices.ContainsFunc(dead, isGivenUp) })
+		if time.Sleep(1500 * time.Millisecond); !isGivenUp(dead[0]) || !isGivenUp(dead[1]) {
+			t.Error("one region's verdict waits for its next survey")
+		}
+	})
+}

@@ -12,11 +12,13 @@ package controller
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
@@ -37,6 +39,8 @@ const (
 	// A node starts to survey when no node ahead of it has for patience, plus patienceStep for each of those.
 	patience     = 3 * surveyInterval
 	patienceStep = 250 * time.Millisecond
+	// maxSurveys bounds those that follow each other without a pause.
+	maxSurveys = 8
 	// proposalTimeout bounds one call to the log.
 	proposalTimeout = 10 * time.Second
 )
@@ -153,11 +157,26 @@ func rankOf(routes *replica.Routes, name string) int {
 	return slices.IndexFunc(routes.Region(), func(m *placement.Member) bool { return m.Name == name })
 }
 
-// tendRegion surveys the region, and changes the placement if moves are complete or nodes are dead.
+// tendRegion surveys the region, and changes the placement if that is called for. Regions that have suffered together
+// decide together, and the log takes only one of their changes. So the others survey again at once.
 func (s *Controller) tendRegion(ctx context.Context) {
+	for attempt := 1; ; attempt++ {
+		err := s.surveyAndDecide(ctx)
+		if errors.Is(err, change.ErrConflict) && attempt < maxSurveys && s.sync(ctx) == nil {
+			continue
+		}
+		if err != nil {
+			s.logger.Info("the placement was not changed; the next survey will try again", "error", err)
+		}
+		return
+	}
+}
+
+// surveyAndDecide proposes a placement if moves are complete, or nodes are dead or back.
+func (s *Controller) surveyAndDecide(ctx context.Context) error {
 	routes := s.onDuty()
 	if routes == nil {
-		return
+		return nil
 	}
 	s.mu.Lock()
 	advice := &advice{From: routes.Self.Name, Retention: s.retention.Merge(s.remote)}
@@ -167,21 +186,24 @@ func (s *Controller) tendRegion(ctx context.Context) {
 
 	var next *placement.Placement
 	var err error
-	if dead, cells := survey.replaceable(s.longSilent(survey)), survey.settled(); len(cells) > 0 {
+	switch dead, cells, back := survey.replaceable(s.longSilent(survey)), survey.settled(), survey.returned(); {
+	case len(cells) > 0:
 		s.logger.Info("slot moves are complete", "cells", len(cells))
 		next, err = routes.Placement.Settle(cells...)
-	} else if len(dead) > 0 {
+	case len(dead) > 0:
 		s.logger.Warn("nodes have stayed silent, so their slots will be copied again", "nodes", dead, "after", s.config.DeadAfter)
 		next, err = routes.Placement.Fail(dead...)
-	} else {
-		return
-	}
-	if err == nil {
-		err = s.propose(ctx, routes, next)
+	case len(back) > 1: // Each would enter itself, but only one at a time.
+		s.logger.Info("nodes have come back", "nodes", back)
+		routes = s.replica.Routes() // This rests on no report of slots, so it holds under a later placement too.
+		next, err = routes.Placement.Readmit(back...)
+	default:
+		return nil
 	}
 	if err != nil {
-		s.logger.Info("the placement was not changed; the next survey will try again", "error", err)
+		return err
 	}
+	return s.propose(ctx, routes, next)
 }
 
 // longSilent returns the nodes that have missed every one of an unbroken run of surveys for DeadAfter.

@@ -62,7 +62,7 @@ func (s *Controller) describes(routes *replica.Routes) bool {
 	}
 	self, m := s.config.Self, routes.Placement.Member(s.config.Self.Name)
 	return m != nil && m.Region == self.Region && m.Addr == self.Addr && m.API == self.API &&
-		m.State != placement.Failed && m.State != placement.Out
+		!m.State.IsGivenUp()
 }
 
 // enrol returns the placement with this node in it, or nil if it is in it already.
@@ -96,9 +96,7 @@ func (s *Controller) answersElsewhere(ctx context.Context, m *placement.Member) 
 // ends or the change refuses. A change that returns no placement has nothing to do.
 func (s *Controller) edit(ctx context.Context, change func(*replica.Routes) (*placement.Placement, error)) error {
 	for backoff := 50 * time.Millisecond; ; backoff = min(2*backoff, maxBackoff) {
-		attempt, cancel := context.WithTimeout(ctx, proposalTimeout)
-		_, err := s.replica.Sync(attempt)
-		cancel()
+		err := s.sync(ctx)
 		if err == nil {
 			routes := s.replica.Routes()
 			next, refusal := change(routes)
@@ -113,6 +111,14 @@ func (s *Controller) edit(ctx context.Context, change func(*replica.Routes) (*pl
 			return fmt.Errorf("change the placement: %w", errors.Join(err, ctx.Err()))
 		}
 	}
+}
+
+// sync waits until this node has the log's current placement.
+func (s *Controller) sync(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
+	defer cancel()
+	_, err := s.replica.Sync(ctx)
+	return err
 }
 
 // propose commits a placement in place of that of the routes, and waits until this node has it.

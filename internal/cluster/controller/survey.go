@@ -241,6 +241,16 @@ func (s *survey) settled() []*placement.Cell {
 	return cells
 }
 
+// returned returns the nodes that were taken for dead, and have answered from where they were.
+func (s *survey) returned() (names []string) {
+	for _, m := range s.region.Members {
+		if r := s.reports[m.Name]; m.State.IsGivenUp() && r != nil && r.Addr == m.Addr && r.Fresh {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // replaceable returns those of the dead nodes whose cells can take their slots. A cell that has lost more than
 // half of its nodes, or whose disks are too full, cannot: the load would bring down the rest.
 func (s *survey) replaceable(dead map[string]bool) []string {

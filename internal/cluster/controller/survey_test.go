@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/placement"
 )
 
@@ -54,5 +55,31 @@ func TestNodesThatAreOutDoNotCountAgainstTheirCell(t *testing.T) {
 	s := &survey{region: p.Region("east"), reports: map[string]*report{"alive": {Fresh: true}}}
 	if got := s.replaceable(map[string]bool{"dead": true, "gone": true}); !slices.Equal(got, []string{"dead"}) {
 		t.Errorf("it would replace %v", got)
+	}
+}
+
+func TestNodesThatAnswerAgainFromWhereTheyWereAreReadmittedTogether(t *testing.T) {
+	nodes := map[string]struct {
+		before, after placement.State
+		report        *report
+	}{
+		"failed":  {placement.Failed, placement.Active, &report{Fresh: true}},
+		"out":     {placement.Out, placement.Joining, &report{Fresh: true}},
+		"leaving": {placement.Leaving, placement.Leaving, &report{Fresh: true}},
+		"silent":  {placement.Out, placement.Out, nil},
+		"behind":  {placement.Out, placement.Out, &report{}},
+		"moved":   {placement.Out, placement.Out, &report{Fresh: true, Addr: "elsewhere"}},
+	}
+	var members []placement.Member
+	s := &survey{reports: map[string]*report{}}
+	for name, n := range nodes {
+		members, s.reports[name] = append(members, placement.Member{Name: name, Region: "east", State: n.before}), n.report
+	}
+	p := must.Get(placement.New(members))
+	s.region = p.Region("east")
+	for _, m := range must.Get(p.Readmit(s.returned()...)).Members() {
+		if m.State != nodes[m.Name].after {
+			t.Errorf("the %s node is %s", m.Name, m.State)
+		}
 	}
 }

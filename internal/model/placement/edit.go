@@ -68,15 +68,29 @@ func (p *Placement) rejoin(old *Member, node Member) (*Placement, error) {
 	return p.edit(func(m *Member) bool {
 		if m.Name == node.Name {
 			m.Machine, m.Addr, m.API = node.Machine, node.Addr, node.API
-			switch m.State {
-			case Failed:
-				m.State = Active
-			case Out:
-				m.State = Joining
-			}
+			m.readmit()
 		}
 		return true
 	})
+}
+
+// Readmit takes back any verdict that the named nodes have failed.
+func (p *Placement) Readmit(names ...string) (*Placement, error) {
+	return p.edit(func(m *Member) bool {
+		if slices.Contains(names, m.Name) {
+			m.readmit()
+		}
+		return true
+	})
+}
+
+func (m *Member) readmit() {
+	switch m.State {
+	case Failed:
+		m.State = Active
+	case Out:
+		m.State = Joining
+	}
 }
 
 // neighbour returns another member on the node's machine, or nil.

@@ -39,6 +39,9 @@ var stateNames = [...]string{"active", "joining", "leaving", "failed", "out"}
 
 func (s State) String() string { return stateNames[s] }
 
+// IsGivenUp reports whether the member has been taken for dead.
+func (s State) IsGivenUp() bool { return s == Failed || s == Out }
+
 func (s State) inCurrent() bool { return s == Active || s == Leaving || s == Failed }
 func (s State) inTarget() bool  { return s == Active || s == Joining }
 
