@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -18,6 +20,10 @@ type nodeFlags struct {
 	address, listen, machine string
 	cell                     int
 	serving                  config.Cluster
+
+	// listed is what listedVoters last found, and listedIn the config file's text then.
+	listed   []string
+	listedIn []byte
 }
 
 func newNodeCommand() *cobra.Command {
@@ -51,16 +57,22 @@ func newNodeCommand() *cobra.Command {
 	return cmd
 }
 
-// listedVoters returns nothing while the config file is not valid, as in the middle of an edit.
-func (f *nodeFlags) listedVoters() (addrs []string) {
+// listedVoters returns nothing while the config file is not valid, as in the middle of an edit. It parses the file only if
+// that has changed: every node asks again and again while the log is down, and the file may list a thousand.
+func (f *nodeFlags) listedVoters() []string {
+	text, _ := os.ReadFile(f.configFile) // Without one, the flags list them.
+	if f.listed != nil && bytes.Equal(text, f.listedIn) {
+		return f.listed
+	}
 	file, err := f.cluster()
 	if err != nil {
 		return nil
 	}
+	f.listed, f.listedIn = nil, text
 	for _, v := range file.Voters {
-		addrs = append(addrs, v.Address)
+		f.listed = append(f.listed, v.Address)
 	}
-	return addrs
+	return f.listed
 }
 
 func (f *nodeFlags) register(cmd *cobra.Command) {
