@@ -124,14 +124,14 @@ func (f *follower) replay(after tuple.Revision) error {
 		if rows == nil && len(changes) < sliceLinks {
 			return nil
 		}
-		err := cmp.Or(f.applyAll(changes, allDirections), f.replayImport(rows, record.Revision))
+		err := cmp.Or(f.replayChanges(changes), f.replayImport(rows, record.Revision))
 		if changes = changes[:0]; err == nil && f.lastImport == 0 && f.graph.isCluttered() {
 			err = f.fold(&replica.Snapshot{Revision: record.Revision, Time: record.Time})
 		}
 		return err
 	})
 	if err == nil {
-		err = cmp.Or(f.applyAll(changes, allDirections), f.fold(head)) // That also gives up the snapshots before the head.
+		err = cmp.Or(f.replayChanges(changes), f.fold(head)) // That also gives up the snapshots before the head.
 	}
 	if err != nil {
 		return err
@@ -141,6 +141,14 @@ func (f *follower) replay(after tuple.Revision) error {
 		f.extend(func(*plan.Kind) bool { return false }, down, up)
 		f.reveal()
 		return nil
+	})
+}
+
+// replayChanges is applyAll without its yields. The log waits for nothing yet, and each would lose a turn to the loading of lists.
+func (f *follower) replayChanges(changes []stamped) error {
+	return f.locked(func() error {
+		defer f.graph.flood(len(changes)*editCost, false)
+		return f.apply(changes, allDirections)
 	})
 }
 

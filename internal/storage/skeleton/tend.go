@@ -137,9 +137,11 @@ func (f *follower) fold(oldest *replica.Snapshot) error {
 	}
 	var chains []chain
 	var through [parts]tuple.Revision
-	var urgent bool
+	pace := func() {}
 	err := f.locked(func() error {
-		urgent = f.graph.isCluttered() || f.replaying
+		if !f.replaying {
+			pace = f.pacer(f.graph.isCluttered())
+		}
 		chains = f.graph.forget(oldest.Revision, oldest.Time)
 		for p, reads := range f.reads {
 			if through[p] = oldest.Revision; len(reads) > 0 {
@@ -149,7 +151,7 @@ func (f *follower) fold(oldest *replica.Snapshot) error {
 		return nil
 	})
 	var s scratch
-	links, pace := 0, f.pacer(urgent)
+	links := 0
 	for i := 0; i < len(chains) && err == nil; i++ {
 		if i%overlap == 0 {
 			f.graph.warmChains(chains[i:min(i+overlap, len(chains))])

@@ -16,7 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/storage/segment"
 )
 
-// IsLoaded reports whether the lists that the store was opened with are in memory, as far as they fit.
+// IsLoaded reports whether the lists that the store was opened with are in memory, as far as they fit and are not spared.
 // Reads do not wait for that.
 func (s *Store) IsLoaded() bool {
 	select {
@@ -101,6 +101,7 @@ func (s *Store) keepLoaded(ctx context.Context) error {
 		}
 		if level == overdue {
 			close(s.loaded)
+			continue // The spared lists are still to come.
 		}
 		select {
 		case <-s.layersChanged:
@@ -186,6 +187,9 @@ func (s *Store) exchange(ctx context.Context, wanted, unwanted []candidate, leve
 	loading, ctx := errgroup.WithContext(ctx)
 	loading.SetLimit(s.loaders(level))
 	wanted = slices.DeleteFunc(slices.Clone(wanted), func(c candidate) bool { return c.Resident() != nil })
+	if level == overdue && len(unwanted) == 0 {
+		wanted = unsparableFirst(wanted)
+	}
 	var outgrown error
 	reservedBytes := int(s.reservedBytes.Load())
 	for _, c := range wanted {
@@ -193,13 +197,35 @@ func (s *Store) exchange(ctx context.Context, wanted, unwanted []candidate, leve
 			outgrown = errOutgrown
 			break
 		}
-		loading.Go(func() error { return s.loadTable(ctx, c, s.pacer(level)) })
+		if mayWait := level == overdue && s.isSpared(c); !mayWait {
+			loading.Go(func() error { return s.loadTable(ctx, c, s.pacer(level)) })
+		}
 	}
 	if err := loading.Wait(); err != nil || len(wanted) == 0 {
 		return err
 	}
 	s.rebind()
 	return outgrown
+}
+
+// unsparableFirst begins with the lists that only start a check. A saved skeleton is restored meanwhile, and a starting node
+// then need not wait for the rest.
+func unsparableFirst(tables []candidate) []candidate {
+	var first, rest []candidate
+	for _, c := range tables {
+		if c.class == startingLists {
+			first = append(first, c)
+		} else {
+			rest = append(rest, c)
+		}
+	}
+	return append(first, rest...)
+}
+
+// isSpared reports whether a table is so now, whatever it was when it was chosen.
+func (s *Store) isSpared(c candidate) bool {
+	spared := s.spared.Load()
+	return spared != nil && spared.SchemaRevision == s.layers.Load().schemaRevision && c.table < len(spared.Tables) && spared.Tables[c.table]
 }
 
 // loaders returns how many tables are loaded at once.

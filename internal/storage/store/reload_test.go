@@ -43,3 +43,25 @@ func TestAStoreOpensWithinItsBudgetWhateverItsDelta(t *testing.T) {
 		t.Errorf("after merges it has %d relationships, and %d lists in memory", rows, lists)
 	}
 }
+
+func TestAStartingStoreLeavesSparedListsForLater(t *testing.T) {
+	s := groupsStore(t)
+	writeRange(s, viewer, 0, 100, false)
+	writeRange(s, subgroup, 0, 100, false)
+	settle(t, s)
+	doc, group := refOf(s, "doc", "plan"), refOf(s, "group", "top")
+	spared := Spared{Tables: make([]bool, 2*len(s.Layers().plan.Types)), SchemaRevision: s.Layers().schemaRevision}
+	spared.Tables[group.Table] = true
+	s.Spare(spared)
+	s.Reserve(2 * s.listBytes)
+	must.Do(s.balance(t.Context(), needed))
+	s.Reserve(0)
+	for _, level := range []urgency{overdue, needed} {
+		must.Do(s.balance(t.Context(), level))
+		_, _, hasDoc := s.Layers().Get(doc, s.Applied(), new(Scratch))
+		_, _, hasGroup := s.Layers().Get(group, s.Applied(), new(Scratch))
+		if !hasDoc || hasGroup != (level == needed) {
+			t.Errorf("at urgency %d, the document's list is in memory: %v, and the group's: %v", level, hasDoc, hasGroup)
+		}
+	}
+}
