@@ -11,7 +11,8 @@ root=$WORK
 
 metric() { curl -sf -H "Authorization: Bearer $PEMBA_KEY" "http://127.0.0.1:$((PORT + $1))/metrics" | awk -v name="$2" 'index($0, name) == 1 { sum += $NF } END { printf "%.0f", sum }'; }
 serving() { curl -sf "http://127.0.0.1:$((PORT + $1))/healthz"; }
-whole() { serving "$1" && (($(metric "$1" pemba_skeleton_subjects))); }
+whole() { serving "$1" && (($(metric "$1" pemba_skeleton_subjects) && !$(metric "$1" pemba_warming))); }
+saved() { whole 0 && (($(stat -c %s "$WORK/node-0/skeleton") * 2 > $(metric 0 'pemba_resident_bytes{kind="skeleton"}'))); }
 each() { awk "BEGIN { printf \"%.1f\", $1 / $TUPLES }"; }
 
 # start NUMBER CORES
@@ -55,9 +56,9 @@ for TUPLES in "$@"; do
 	start 0 "$LOAD_CORES"
 	await serving 0
 	echo -n "$TUPLES tuples, with CPU and bytes for each: "
-	bench load --endpoint "127.0.0.1:$PORT" >"$WORK/runs.txt" 2>&1 && note loaded
-	touch "$scratch/loaded"
-	await test "$WORK/node-0/skeleton" -nt "$scratch/loaded" && note saved
+	bench load --endpoint "127.0.0.1:$PORT" --streams 24 >"$WORK/runs.txt" 2>&1 && note loaded
+	await whole 0 && note "with its skeleton"
+	await saved && note saved
 	echo "disk $(each "$(du -sb "$WORK/node-0" | cut -f1)") B, resident $(each "$(metric 0 pemba_resident_bytes)") B, $(peak)"
 	for step in $STEPS; do
 		echo -n "  $step: "

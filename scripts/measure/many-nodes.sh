@@ -2,11 +2,12 @@
 # What grows with the number of nodes. For each argument it runs five regions of two cells so wide, with no delay between
 # regions, and measures an idle node, the log's delay and status. It then kills a tenth of the nodes, times their repair,
 # which includes a dead_after of 10 s, and times their return with empty disks. It needs jq, and 80 MB for each node.
+# Give the voters VOTER_CORES of their own, or hundreds of starting nodes will starve them.
 #
 #   scripts/measure/many-nodes.sh 4 24 96
-: "${TUPLES:=200000}"
+: "${TUPLES:=50000}"
 source "$(dirname "$0")/common.sh"
-: "${SERVER_CORES:=0-$last_core}" "${GENERATOR_CORES:=$SERVER_CORES}" "${IDLE:=10}"
+: "${SERVER_CORES:=0-$last_core}" "${GENERATOR_CORES:=$SERVER_CORES}" "${VOTER_CORES:=$SERVER_CORES}" "${IDLE:=10}"
 if [[ -z ${LOGDELAY:-} ]]; then LOGDELAY=$scratch/logdelay && go build -C "$(dirname "$0")/../.." -o "$LOGDELAY" ./tools/logdelay; fi
 root=$WORK regions=5
 
@@ -26,7 +27,7 @@ count() {
 # timed WHAT COMMAND...
 timed() {
 	local began=$EPOCHREALTIME
-	"${@:2}" >>"$WORK/runs.txt"
+	"${@:2}" >>"$WORK/runs.txt" 2>&1
 	awk "BEGIN { printf \"$1 %.2f s; \", $EPOCHREALTIME - $began }"
 }
 
@@ -55,7 +56,7 @@ for width in "$@"; do
 		done
 	} >"$WORK/cluster.yaml"
 	for ((r = 0; r < regions; r++)); do
-		launch "log-$r.log" env GOMAXPROCS=4 taskset -c "$SERVER_CORES" "$PEMBA" voter --config "$WORK/cluster.yaml" --name "log-$r"
+		launch "log-$r.log" env GOMAXPROCS=2 taskset -c "$VOTER_CORES" "$PEMBA" voter --config "$WORK/cluster.yaml" --name "log-$r"
 	done
 	for ((n = 0; n < nodes; n++)); do start "$n"; done
 	region=$(seq -s, -f 127.0.0.1:%g "$PORT" $((PORT + 2 * width - 1)))
