@@ -86,8 +86,9 @@ for run in "$@"; do
 		fi
 		echo "$leader is stopped; the slowest second, and the mean:"
 		SECONDS_EACH=8 flood -endpoint "$(list 'select(.role == "node").api')" -start $((EPOCHSECONDS + 4)) >"$WORK/flood-1"
-		sort -n -k 5 <(sed '1d;$d' "$WORK/flood-1") | tail -n 1
+		sort -n -k 5 <(sed '1,2d;$d' "$WORK/flood-1") | tail -n 1
 		tail -n 1 "$WORK/flood-1"
+		head -n 1 "$WORK/flood-1"
 		sleep 5 # The lead may go back.
 		;;
 	esac

@@ -59,13 +59,19 @@ type second struct {
 	failed         int
 }
 
+// pause follows the gaps between one node's acknowledgements.
+type pause struct{ since, longest time.Duration }
+
+func (p *pause) end(now time.Duration) { p.since, p.longest = now, max(p.longest, now-p.since) }
+
 func run() error {
 	requests, err := encode(min(*rate**seconds, maxRequests))
 	if err != nil {
 		return err
 	}
 	time.Sleep(time.Until(time.Unix(*start, 0)))
-	var mu sync.Mutex // guards outcomes
+	var mu sync.Mutex // guards outcomes and pauses
+	pauses := make([]pause, len(strings.Split(*endpoints, ",")))
 	outcomes, began := make([]second, *seconds), time.Now()
 	due := func(n int) time.Duration { return time.Duration(n) * time.Second / time.Duration(*rate) }
 	config := lean.Config[int]{
@@ -78,6 +84,7 @@ func run() error {
 			switch s, took := &outcomes[*n / *rate], time.Since(began)-due(*n); code {
 			case codes.OK:
 				s.saved = append(s.saved, took)
+				pauses[*n%len(pauses)].end(time.Since(began))
 			case codes.Unavailable:
 				s.refused = append(s.refused, took)
 			default:
@@ -108,6 +115,11 @@ func run() error {
 			busy = conn.Flush() || !conn.Idle() || busy
 		}
 	}
+	fmt.Print("each node's longest time with no write saved, in ms:")
+	for _, p := range pauses {
+		fmt.Print(" ", p.longest.Milliseconds())
+	}
+	fmt.Println()
 	report(outcomes, <-used, <-used)
 	return nil
 }
