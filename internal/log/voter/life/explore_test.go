@@ -78,7 +78,7 @@ func (w *world) decided() bool {
 			return false
 		}
 	}
-	return w.left.Elections == 0 && leaders.size() < 2
+	return !w.epochs && w.left.Elections == 0 && leaders.size() < 2
 }
 
 func (e *explorer) descend(w *world, path []move) {
@@ -163,6 +163,13 @@ func fingerprintOf(w *world) []byte {
 	}
 	b := w.left
 	f.add(int(b.Writes), int(b.Elections), int(b.Changes), int(b.LostAcks), int(b.Overrides), int(b.Restarts), int(b.Losses), int(b.Twins), int(b.Demotions))
+	f.add(int(b.Snapshots), int(b.Strays), bit(w.undeclared))
+	if w.epochs {
+		f.add(len(w.issued))
+		for _, r := range w.issued {
+			f.add(int(r.Revision), int(r.Epoch), int(r.term), r.election)
+		}
+	}
 	f.addLog(w.committed)
 	for _, i := range f.order {
 		f.addHost(w.hosts[i])
@@ -190,7 +197,7 @@ func (f *fingerprint) addRun(run uint64) {
 func (f *fingerprint) addLog(log []entry) {
 	f.add(len(log))
 	for _, e := range log[min(len(log), 2):] { // The first two are the same everywhere.
-		f.add(int(e.term), f.rank[e.author], bit(e.roster != nil))
+		f.add(int(e.term), f.rank[e.author], bit(e.roster != nil), bit(e.empty), bit(e.beginsEpoch), e.election*bit(f.epochs))
 		for _, i := range f.order {
 			if e.roster != nil {
 				s, seated := e.roster.Seat(f.hosts[i].machine.id)
@@ -204,7 +211,7 @@ func (f *fingerprint) addHost(h *host) {
 	m := &h.machine
 	f.addLog(h.log)
 	f.add(f.rank[h.Name[0]-'a'], h.commit, int(h.term), h.starts, bit(h.forgot), bit(h.leads), bit(m.displaced()))
-	f.add(int(m.phase[0]), len(m.phase), bit(m.note.Lossy), bit(m.warm), int(m.roster.Index))
+	f.add(int(m.phase[0]), len(m.phase), bit(m.note.Lossy), bit(m.warm), int(m.roster.Index), bit(h.strayed), int(m.note.Rollback.Revision))
 	if m.phase.InRaft() {
 		f.add(int(m.surveyed)*bit(!m.warm), int(m.floor.Term)*bit(!m.Sound()), int(m.floor.Index)*bit(!m.Sound()))
 	}

@@ -128,7 +128,7 @@ func (m *Machine) judge(h Hello) *Refusal {
 		return refuse("voter %s, looking for %s, has the wrong address or the data of another cluster", h.From.Name, h.To)
 	case m.discarded(h.history()):
 		return refuse("voter %s at %s has a disk from a history that `pemba voter rollback` has discarded: start it with an empty one", h.From.Name, h.From.Addr)
-	case h.Cluster == noCluster && m.note.Rollback.Revision != 0 && h.Rollback != m.note.Rollback:
+	case m.uninformed(h.Cluster, h.Rollback):
 		return refuse("voter %s has an empty disk, and must first hear that the log was put back", h.From.Name)
 	case h.Incarnation == held.Run:
 		return nil
@@ -149,7 +149,7 @@ func (m *Machine) judge(h Hello) *Refusal {
 
 func (r *Refusal) happen(m *Machine) {
 	m.hearDeclaration(r.From, r.Cluster, r.Rollback)
-	if m.discarded(r.history()) {
+	if m.discarded(r.history()) || m.uninformed(r.Cluster, r.Rollback) {
 		return
 	}
 	if r.Later != nil {

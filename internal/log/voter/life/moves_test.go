@@ -32,7 +32,7 @@ func (s hostSet) String() (names string) {
 
 // budget bounds the moves that make a search deeper. Pings, appends, timeouts and cuts are not bounded.
 type budget struct {
-	Writes, Elections, Changes, LostAcks, Overrides int8
+	Writes, Elections, Changes, LostAcks, Overrides, Snapshots, Strays int8
 	// Demotions counts the changes that a leader makes by itself, in either direction.
 	Demotions int8
 	// Restarts keep their disks. Losses restart with an empty or an old one, and Twins start beside a voter that lives on.
@@ -41,7 +41,7 @@ type budget struct {
 	Forgetful int8
 }
 
-var ample = budget{Writes: 99, Elections: 99, Changes: 99, LostAcks: 99, Overrides: 99, Restarts: 99, Losses: 99, Twins: 99, Demotions: 99, Forgetful: 99}
+var ample = budget{Writes: 99, Elections: 99, Changes: 99, LostAcks: 99, Overrides: 99, Restarts: 99, Losses: 99, Twins: 99, Demotions: 99, Snapshots: 99, Strays: 99, Forgetful: 99}
 
 func spend(left *int8) bool {
 	*left--
@@ -55,6 +55,7 @@ func spend(left *int8) bool {
 //	a writes         the leader a appends a batch
 //	a sends b 4      b takes a's entries through the fourth, and acknowledges them
 //	a leaks b 4      the same, but the acknowledgement is lost
+//	a refills b 4    b takes a's snapshot at the fourth entry
 //	a promotes d     a proposes that the learner d votes
 //	a removes c      a proposes that c leaves
 //	a tends bc 4     a hears b and c, and demotes or promotes a voter. Of the silent ones, the fourth was heard last
@@ -62,6 +63,10 @@ func spend(left *int8) bool {
 //	a forgets 3 2    a restarts with an old disk that has 3 entries, 2 of them committed, or with an empty one
 //	a doubles 3 2    a new host starts under a's name with such a disk, while a lives on
 //	a overrides b    a hears b, and the operator tells it to go on without accepting a loss
+//	a opens bc       a hears b and c, and appends its first batch. See histories
+//	a reverts        every voter restarts with its first disk
+//	a declares       the operator declares that rollback to the leader a
+//	a strays         a new host starts with the disk that a had before it
 type move struct {
 	verb            string
 	who             int
@@ -116,15 +121,27 @@ func (w *world) attempt(m move) bool {
 	case "wins":
 		return spend(&w.left.Elections) && w.elect(m.who, m.others)
 	case "writes":
-		if !h.inOffice() || h.members().PausesWritesFor(lastRoster(h.log)) {
+		if !h.inOffice() || !h.opened() || h.members().PausesWritesFor(lastRoster(h.log)) {
 			return false
 		}
-		w.extend(m.who, nil)
+		w.extend(m.who, entry{})
 		return spend(&w.left.Writes)
 	case "sends":
 		return m.entries <= len(h.log) && w.replicate(m.who, m.others.first(), m.entries, true)
 	case "leaks":
 		return m.entries <= len(h.log) && spend(&w.left.LostAcks) && w.replicate(m.who, m.others.first(), m.entries, false)
+	case "refills":
+		return spend(&w.left.Snapshots) && w.refill(m.who, m.others.first(), m.entries)
+	case "opens":
+		return w.open(m)
+	case "reverts":
+		w.revert()
+		return true
+	case "declares":
+		return w.declare(m.who)
+	case "strays":
+		w.stray(m.who)
+		return spend(&w.left.Strays)
 	case "promotes", "removes":
 		return spend(&w.left.Changes) && w.reseat(m)
 	case "restarts":
@@ -179,7 +196,7 @@ func (w *world) listFor(h *host) (listed []Member) {
 
 func (w *world) forget(i int, m move) bool {
 	h := w.edit(i)
-	if m.entries > len(h.log) || m.commit > h.commit {
+	if m.entries > len(h.log) || m.commit > h.commit || h.strayed { // With another disk it would be an ordinary replacement.
 		return false
 	}
 	old := disk{log: h.log[:m.entries], commit: m.commit}
@@ -188,7 +205,11 @@ func (w *world) forget(i int, m move) bool {
 	}
 	h.disk, h.forgot = old, true
 	w.start(i, w.listFor(h))
-	return w.hostsWhere(func(h *host) bool { return h.forgot }).size() <= int(w.left.Forgetful)
+	forgetful := w.hostsWhere(func(h *host) bool { return h.forgot }).size()
+	if w.epochs && forgetful >= lastRoster(w.committed).Quorum() {
+		w.undeclared = true
+	}
+	return forgetful <= int(w.left.Forgetful)
 }
 
 func (w *world) hostsWhere(holds func(*host) bool) (set hostSet) {
@@ -227,6 +248,9 @@ func (w *world) moves() (all []move) {
 			}
 		}
 		offer(w.left.Restarts, move{verb: "restarts"})
+		if i < len(w.discarded) {
+			offer(w.left.Strays, move{verb: "strays"})
+		}
 		for _, old := range w.oldDisks(h) {
 			offer(w.left.Losses, move{verb: "forgets", entries: len(old.log), commit: old.commit})
 			offer(w.left.Twins, move{verb: "doubles", entries: len(old.log), commit: old.commit})
@@ -267,7 +291,13 @@ func (w *world) mayLearn(recovered, other *host) bool {
 func (w *world) offerAsLeader(i int, offer func(left int8, m move)) {
 	h := w.hosts[i]
 	offer(w.left.Writes, move{verb: "writes"})
+	for others := hostSet(0); others < 1<<len(w.hosts) && !h.opened(); others++ {
+		offer(1, move{verb: "opens", others: others})
+	}
 	for j := range w.hosts {
+		for through := 2; through <= h.commit; through++ {
+			offer(w.left.Snapshots, move{verb: "refills", others: 1 << j, entries: through})
+		}
 		offer(w.left.Demotions, move{verb: "tends", others: 1 << j})
 		offer(w.left.Changes, move{verb: "promotes", others: 1 << j})
 		offer(w.left.Changes, move{verb: "removes", others: 1 << j})
@@ -288,6 +318,9 @@ func (w *world) offerAsLeader(i int, offer func(left int8, m move)) {
 // An override promises nothing if a disk is old, so a world that may have one has only empty disks.
 func (w *world) oldDisks(h *host) []disk {
 	disks := []disk{{}}
+	if w.onlyEmpty {
+		return disks
+	}
 	for entries := 2; entries <= len(h.log) && w.left.Overrides == 0 && w.left.Losses+w.left.Twins > 0; entries++ {
 		for commit := min(max(entries-1, 2), h.commit); commit <= min(entries, h.commit); commit++ {
 			if !w.coarse || commit == entries {

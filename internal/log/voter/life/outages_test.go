@@ -41,7 +41,7 @@ func resumes(t *testing.T, fate []string, demotion bool) bool {
 	if demotion && !w.play(move{verb: "tends", others: majority.without(0), entries: len(fate) - 1}) {
 		t.Fatal("the last voter was not demoted")
 	}
-	w.extend(0, nil)
+	w.extend(0, entry{})
 	w.replicateAll(0, majority)
 	w.edit(0).leads = false
 	var up hostSet

@@ -98,3 +98,8 @@ func (m *Machine) discarded(other History) bool {
 	partedEarlier := knowsEpochs && kept.lacks(other.Last)
 	return other.lacks(kept.Last) || partedEarlier
 }
+
+// uninformed reports whether a peer is empty and lacks this voter's declaration. What it says may be from the discarded history.
+func (m *Machine) uninformed(cluster Cluster, declared token.Stamp) bool {
+	return cluster == noCluster && m.note.Rollback.Revision != 0 && declared != m.note.Rollback
+}

@@ -6,23 +6,26 @@ import (
 	"flag"
 	"strings"
 	"testing"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 var deep = flag.Bool("deep", false, "also run the searches that take minutes")
 
 // search is every order of moves that a budget allows, from a healthy log and after some first moves.
 type search struct {
-	name             string
-	voters, learners int
-	first            string
-	gossip           gossip
-	coarse           bool
+	name                      string
+	voters, learners          int
+	first                     string
+	gossip                    gossip
+	coarse, epochs, onlyEmpty bool
 	budget
 }
 
 func (s search) run(t *testing.T, without flaw) (counterexample string) {
 	t.Helper()
 	w := newWorld(s.voters, s.learners)
+	w.epochs, w.onlyEmpty = s.epochs, s.onlyEmpty
 	for line := range strings.SplitSeq(s.first, ",") {
 		if line != "" && !w.play(parseMove(line)) {
 			t.Fatalf("the move %q is not possible", line)
@@ -37,12 +40,26 @@ func (s search) run(t *testing.T, without flaw) (counterexample string) {
 // demotedOfFive are the moves that demote e.
 const demotedOfFive = "a tends bc 4, a sends b 3, a sends c 3, a sends b 3, a sends c 3"
 
+// secondTerm are the moves by which a and b commit a batch in a term that c knows nothing of.
+const secondTerm = "a wins b, a sends b 3, a opens b, a sends b 4"
+
+// rolledBack are the moves by which c is given a new disk, all are put back, b begins an epoch, and that is declared.
+const rolledBack = "c forgets, c hears ab, a writes, a writes, a sends b 4, a sends b 4, a sends c 4, a hears bc, b hears ac, a reverts," +
+	"a hears bc, b hears ac, c hears ab, b wins a, b sends a 3, b opens ac, b sends a 4, b sends a 4, b sends c 4, b declares"
+
+var (
+	mostDisksOld = search{name: "three, most disks old", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 2, Forgetful: 3}}
+	strayDisk    = search{name: "three, a stray disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Restarts: 1}}
+)
+
 var quickSearches = []search{
 	{name: "three, disks", voters: 3, gossip: sparse, budget: budget{Writes: 1, Elections: 1, Restarts: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, copies", voters: 3, gossip: free, budget: budget{Writes: 1, Elections: 1, Twins: 1, Forgetful: 1}},
 	{name: "three, a removal", voters: 3, budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "two and a learner", voters: 2, learners: 1, budget: budget{Writes: 1, Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, a demotion", voters: 3, budget: budget{Elections: 1, Demotions: 2, Losses: 1, Forgetful: 1}},
+	{name: "three, a snapshot", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 1, Losses: 1, Forgetful: 1}},
+	strayDisk,
 }
 
 var deepSearches = []search{
@@ -56,6 +73,15 @@ var deepSearches = []search{
 	{name: "three, a removal and two elections", voters: 3, budget: budget{Writes: 1, Elections: 2, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, demotions", voters: 3, gossip: instant, coarse: true, budget: budget{Writes: 1, Elections: 1, Demotions: 3, Restarts: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, demotions and two elections", voters: 3, budget: budget{Elections: 2, Demotions: 2, Losses: 1, Forgetful: 1}},
+	{name: "three, snapshots and a restart", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 2, Restarts: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, a snapshot and a removal", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 1, Changes: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, a snapshot and demotions", voters: 3, budget: budget{Elections: 1, Snapshots: 1, Demotions: 2, Losses: 1, Forgetful: 1}},
+	mostDisksOld,
+	{name: "three, most disks old and two elections", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 2, Losses: 2, Forgetful: 3}},
+	{name: "three, most disks old and sparse news", voters: 3, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 2, Forgetful: 3}},
+	{name: "three, all disks old", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 3, Forgetful: 3}},
+	{name: "three, a stray, an empty disk and an election", voters: 3, coarse: true, epochs: true, onlyEmpty: true, first: rolledBack, budget: budget{Writes: 1, Elections: 1, Strays: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, a stray and an empty disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Losses: 1, Forgetful: 1}, onlyEmpty: true},
 	{name: "five, disks", voters: 5, gossip: instant, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
 	{name: "five, copies", voters: 5, budget: budget{Writes: 1, Elections: 1, Twins: 1, Forgetful: 2}},
 	{name: "five, a removal", voters: 5, gossip: instant, coarse: true, budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
@@ -78,7 +104,7 @@ func TestNoCommittedEntryIsLost(t *testing.T) {
 	}
 }
 
-// Each case is named after its entry in journal/bugs.
+// The first three cases are named after their entries in journal/bugs.
 func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 	for _, c := range []struct {
 		search
@@ -87,6 +113,8 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 		{search{name: "half-refilled-voter", voters: 3, budget: budget{Writes: 1, Elections: 1, Restarts: 1, Losses: 1, Overrides: 1, Forgetful: 1}}, withoutLossyNote},
 		{search{name: "replaced-voter-split-brain", voters: 3, budget: budget{Writes: 1, Elections: 1, Twins: 1, Forgetful: 1}}, withoutOrderedClaims},
 		{search{name: "unheard-removal-loses-writes", voters: 4, first: "a removes d, a sends b 3, a sends c 3", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}}, withoutUnapplied},
+		{mostDisksOld, withoutColdness},
+		{strayDisk, withoutOrigins},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if c.run(t, c.without) == "" {
@@ -96,6 +124,24 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 				t.Error("the loss is there with the fix too")
 			}
 		})
+	}
+}
+
+func TestAVoterThatMissedTheDeclarationPassesOnNoStrayClaim(t *testing.T) {
+	knownbug.Expect(t, "diverged-voter-poisons-the-log", "stops after the rollback was declared", func(t *testing.T) {
+		missed := strayDisk
+		missed.first += ", a forgets 2 2"
+		if missed.Restarts = 0; missed.run(t, nil) != "" {
+			t.Error("those moves break a promise")
+		}
+	})
+}
+
+func TestAnEmptyVoterThatHasHeardAStrayStopsNoOther(t *testing.T) {
+	emptied := strayDisk
+	emptied.first += ", a forgets"
+	if emptied.Restarts = 0; emptied.run(t, nil) != "" {
+		t.Error("those moves break a promise")
 	}
 }
 
@@ -125,6 +171,24 @@ func withoutUnapplied(v *View, e Event) Event {
 	if answered, ok := e.(Answered); ok {
 		answered.Testimony.Unapplied = nil
 		return answered
+	}
+	return e
+}
+
+// withoutColdness has every voter say that it has followed a leader, so that none begins an epoch.
+func withoutColdness(_ *View, e Event) Event {
+	if answered, ok := e.(Answered); ok {
+		answered.Testimony.Cold = false
+		return answered
+	}
+	return e
+}
+
+// withoutOrigins has no greeting name its history.
+func withoutOrigins(_ *View, e Event) Event {
+	if hello, ok := e.(Hello); ok {
+		hello.Origin = Origin{Cluster: hello.Cluster}
+		return hello
 	}
 	return e
 }

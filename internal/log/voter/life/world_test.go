@@ -2,7 +2,6 @@ package life
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -26,6 +25,9 @@ type world struct {
 	gossip gossip
 	// coarse has each append bring the whole log, and each old disk end at a committed entry.
 	coarse bool
+	// onlyEmpty has no lost disk be an old one.
+	onlyEmpty bool
+	histories
 	// flaw takes a fix out, and watch is shown every step.
 	flaw  flaw
 	watch func(h *host, before Phase, actions []Action)
@@ -47,11 +49,13 @@ const (
 // flaw changes an event on its way to a machine, so that the machine lacks what a fix gave it.
 type flaw func(*View, Event) Event
 
-// entry is a change of members if it has a roster, and otherwise a batch of writes.
+// entry is a change of members if it has a roster, and otherwise empty or a batch of writes.
 type entry struct {
-	term   uint64
-	author int
-	roster *Roster
+	term uint64
+	// election counts those before its author's. Unlike a term, it is not used again after disks are put back.
+	author, election   int
+	roster             *Roster
+	empty, beginsEpoch bool
 }
 
 // disk is what survives a restart. Its log is replaced, never changed. Entries are applied as soon as they are committed.
@@ -71,9 +75,12 @@ type host struct {
 	starts int
 	// forgot is set from the loss of a disk until the voter has recovered.
 	forgot bool
+	// strayed is set if its disk is of a discarded history.
+	strayed bool
 	// firstNote is the note on an old copy of the disk.
 	firstNote Note
 	leads     bool
+	election  int
 	// match holds how many entries each host has acknowledged to this leader.
 	match [maxHosts]int
 }
@@ -151,12 +158,9 @@ func (d *disk) last() recovery.Position {
 func (h *host) counted() Roster { return h.members().Deciding(lastRoster(h.log), h.ID()) }
 
 func (h *host) view() View {
-	v := View{Now: h.now, Term: h.term, Last: h.last(), AppliedIndex: uint64(h.commit), Members: h.members()}
+	v := View{Now: h.now, Term: h.term, Last: h.last(), AppliedIndex: uint64(h.commit), Members: h.members(), History: h.history()}
 	if h.leads {
 		v.Leader = h.ID()
-	}
-	if h.commit > 1 {
-		v.History.Cluster = Cluster{1}
 	}
 	for _, e := range h.log[h.commit:] {
 		if e.roster != nil {
@@ -196,8 +200,11 @@ func (w *world) step(i int, v View, e Event) (refusal error) {
 				h.log, h.commit = []entry{{term: 1, roster: &Roster{Index: 1, Seats: h.machine.roster.Seats}}}, 1
 			}
 			w.tell(i, RaftStarted{})
-		case StopRaft, Stop:
+		case StopRaft:
 			h.leads = false
+		case Stop:
+			h.leads = false
+			w.noteStop(h)
 		case Serve:
 			h.forgot = false
 		case CommitRoster:
@@ -240,6 +247,7 @@ func (w *world) greet(from, to int) bool {
 	}
 	refusal, refused := errors.AsType[*Refusal](w.step(to, called.view(), caller.machine.Hello(called.Name)))
 	if refused {
+		refusal.From = called.ID()
 		w.tell(from, refusal)
 	}
 	return !refused
@@ -312,7 +320,8 @@ func (w *world) reaches(i, j int) bool {
 		if keptInformed || !w.hosts[to].machine.Admits(w.hosts[from].ID()) {
 			w.answer(to, from)
 		}
-		return w.hosts[to].machine.Admits(w.hosts[from].ID())
+		m := &w.hosts[to].machine
+		return m.Admits(w.hosts[from].ID()) && !m.Diverged(w.hosts[from].ID())
 	}
 	w.age(i)
 	return w.hosts[j].machine.phase.InRaft() && w.contact(i, j) && admits(j, i) && admits(i, j)
@@ -351,9 +360,11 @@ func (w *world) elect(i int, voters hostSet) bool {
 	}
 	h.term, h.leads, h.match = term+1, true, [maxHosts]int{}
 	if held := commonPrefix(h.log, w.committed); held < len(w.committed) {
-		w.broken = fmt.Sprintf("%s leads without the committed entry %d", h.Addr, held+1)
+		w.lose("%s leads without the committed entry %d", h.Addr, held+1)
 	}
-	w.extend(i, nil)
+	w.elections++
+	h.election = w.elections
+	w.extend(i, entry{empty: w.epochs})
 	return true
 }
 
@@ -372,23 +383,44 @@ func (h *host) mayPropose() bool { return h.inOffice() && lastRoster(h.log[h.com
 
 func (w *world) propose(i int, seats []Seat) {
 	h := w.hosts[i]
-	w.extend(i, &Roster{Index: uint64(len(h.log) + 1), Term: h.term, Seats: seats})
+	w.extend(i, entry{roster: &Roster{Index: uint64(len(h.log) + 1), Term: h.term, Seats: seats}})
 }
 
-func (w *world) extend(i int, r *Roster) {
+func (w *world) extend(i int, e entry) {
 	h := w.edit(i)
-	h.log = append(slices.Clip(h.log), entry{h.term, i, r})
+	e.term, e.author, e.election = h.term, i, h.election
+	h.log = append(slices.Clip(h.log), e)
 	h.match[i] = len(h.log)
 	w.commit(i)
 }
 
-// replicate gives a follower the leader's entries through an index. Its acknowledgement may be lost.
-func (w *world) replicate(i, j, through int, acknowledged bool) bool {
+// follow reports whether a host takes a leader's message, which makes it a follower.
+func (w *world) follow(i, j int) bool {
 	if !w.hosts[i].leads || w.hosts[j].term > w.hosts[i].term || !w.hosts[i].members().Has(w.hosts[j].ID()) || !w.reaches(i, j) {
 		return false
 	}
+	w.edit(j).term, w.edit(j).leads = w.hosts[i].term, false
+	return true
+}
+
+// refill replaces a follower's log by the leader's snapshot at a committed entry that it lacks. It applies no batch.
+func (w *world) refill(i, j, through int) bool {
+	if through > w.hosts[i].commit || commonPrefix(w.hosts[i].log, w.hosts[j].log) >= through || !w.follow(i, j) {
+		return false
+	}
 	leader, follower := w.edit(i), w.edit(j)
-	follower.term, follower.leads = leader.term, false
+	follower.log, follower.commit = leader.log[:through], through
+	w.tell(j, ViewChanged{})
+	w.tell(j, Synced{})
+	return true
+}
+
+// replicate gives a follower the leader's entries through an index. Its acknowledgement may be lost.
+func (w *world) replicate(i, j, through int, acknowledged bool) bool {
+	if !w.follow(i, j) {
+		return false
+	}
+	leader, follower := w.edit(i), w.edit(j)
 	if commonPrefix(leader.log, follower.log) < through {
 		follower.log = leader.log[:through]
 	}
@@ -425,7 +457,7 @@ func (w *world) commit(i int) {
 			continue
 		}
 		if same := commonPrefix(h.log, w.committed); same < min(through, len(w.committed)) {
-			w.broken = fmt.Sprintf("%s commits a second entry %d", h.Addr, same+1)
+			w.lose("%s commits a second entry %d", h.Addr, same+1)
 		} else if through > len(w.committed) {
 			w.committed = h.log[:through]
 		}
@@ -444,6 +476,10 @@ func (w *world) apply(i, through int, leader uint64) {
 			w.tell(i, ViewChanged{})
 			continue
 		}
+		if e.empty {
+			continue
+		}
+		w.issue(h, e)
 		v := h.view()
 		v.Leader = leader
 		_ = w.step(i, v, Applied{Term: e.term})
