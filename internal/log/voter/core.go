@@ -42,7 +42,9 @@ type core struct {
 	candidacy candidacy
 	// yieldsUntil is the tick until which this voter leaves the field to a rival, or zero if it has not since the leader changed.
 	yieldsUntil int
-	resigned    bool
+	// rivalUntil is the tick by which the last rival to which it would yield asks again.
+	rivalUntil int
+	resigned   bool
 	// neededForKeysAt is the last tick at which new idempotency keys could not be left to the others.
 	neededForKeysAt int
 

@@ -142,7 +142,7 @@ func (c *core) campaign() {
 
 // heeds is shown each message before Raft is, and reports whether Raft should have it. A failed election costs over
 // a second, so it heads off the two ways in which one fails when the old leader or the line is in doubt.
-func (c *core) heeds(m *raftpb.Message) bool {
+func (c *core) heeds(from *peer, m *raftpb.Message) bool {
 	if c.raft == nil || !c.life.Roster().Votes(m.GetFrom()) || m.GetTerm() <= c.term {
 		return true
 	}
@@ -150,10 +150,15 @@ func (c *core) heeds(m *raftpb.Message) bool {
 	case raftpb.MsgVote: // A majority has given up on the leader, so it does not matter that this voter has just heard it.
 		_ = c.raft.ForgetLeader() // It cannot fail.
 	case raftpb.MsgPreVote: // It yields only once, in case the rival can never win.
-		if c.leader == raft.None && c.yieldsUntil == 0 && c.yieldsTo(m) {
-			c.yieldsUntil = c.ticks + staggerTicks
+		if c.leader == raft.None && c.yieldsTo(m) {
+			c.rivalUntil = c.ticks + staggerTicks
+			c.yieldsUntil = cmp.Or(c.yieldsUntil, c.rivalUntil)
 		}
 	case raftpb.MsgPreVoteResp:
+		if from.restarted && c.ticks <= c.rivalUntil { // The rival may have lacked only this voter, so it gets another turn.
+			c.yieldsUntil = c.ticks + staggerTicks
+		}
+		from.restarted = false
 		return m.GetReject() || c.ticks >= c.yieldsUntil
 	}
 	return true

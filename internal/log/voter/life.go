@@ -201,7 +201,7 @@ func (c *core) admit(from *peer, m *raftpb.Message) error {
 // discount withdraws whatever a voter promised before it restarted, as far as no quorum has rested on it yet.
 func (c *core) discount(id uint64) {
 	c.peers[id].epoch++
-	c.peers[id].report = nil
+	c.peers[id].report, c.peers[id].restarted = nil, true
 	s, seated := c.counted.Seat(id)
 	if c.raft == nil || !seated {
 		return

@@ -52,7 +52,7 @@ func (c *core) open(in *inbound, e *envelope) {
 	}
 	for _, m := range e.messages {
 		c.noteCandidacy(m)
-		if c.noteDismissal(m); !c.heeds(m) {
+		if c.noteDismissal(m); !c.heeds(p, m) {
 			continue
 		}
 		if err := c.admit(p, m); err != nil {

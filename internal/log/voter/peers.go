@@ -45,6 +45,8 @@ type peer struct {
 	receivedBytes atomic.Int64
 	// doubted is set if a stream from the peer has ended since that report.
 	doubted bool
+	// restarted is set from its start until it answers a request for pre-votes, or this voter has a leader.
+	restarted bool
 }
 
 // distance is the least round trip of the last minutes, which is the network's. The latest ones also hold the
@@ -169,7 +171,7 @@ func (c *core) hearReport(p *peer, cluster life.Cluster, r *report) {
 		return
 	}
 	now := c.uptime()
-	p.report, p.doubted = r, false
+	p.report, p.doubted, p.restarted = r, false, p.restarted && c.leader == raft.None
 	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], now-r.Ping.Uptime)
 	p.distance.add(now-r.Ping.Uptime, now)
 	c.tell(life.Answered{From: p.id, Cluster: cluster, Testimony: r.Testimony})

@@ -1,0 +1,30 @@
+package voter
+
+import (
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/life"
+	"quillhouse.example/pemba/internal/model/format"
+)
+
+// The two that are left both ask for pre-votes while the third is down, and it may come back at any point of their rounds.
+func TestTheReturnOfABareMajoritysThirdVoterSplitsNoVote(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		g.raiseFormat(format.Level4)
+		third, others := g.hosts[0], []*host{g.hosts[2], g.hosts[4]}
+		g.kill(g.hosts[1], g.hosts[3])
+		time.Sleep(life.DemotionTime + 5*time.Second)
+		for offset := time.Duration(0); offset < staggerTicks*tickInterval; offset += tickInterval / 2 {
+			term := others[0].Status().Testimony.Term
+			g.kill(third)
+			time.Sleep(2*time.Second + offset)
+			g.start(third)
+			g.awaitServing(append(others, third)...)
+			if terms := others[0].Status().Testimony.Term - term; terms != 1 {
+				g.Errorf("a return at %v took %d elections", offset, terms)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}
