@@ -16,14 +16,14 @@ const (
 	maxHedges = 4
 )
 
-// hedge is called once for each probe while the node is searching for a voter.
+// hedge is called once for each probe while the node is searching for a voter, or its own lags.
 func (l *lane) hedge() {
 	c := l.client
 	second := c.voters.second()
 	if second == "" || c.busy() {
 		return
 	}
-	for _, p := range l.takeOverdue() {
+	for _, p := range l.takeOverdue(second) {
 		c.running.Go(func() {
 			if receipt, err := c.proposeByCall(c.ctx, second, p); err == nil { // Errors are left to the original.
 				c.subscriptions.expect(receipt.Revision)
@@ -36,19 +36,19 @@ func (l *lane) hedge() {
 }
 
 // takeOverdue returns the proposals to hedge now, which count as copied from then on.
-func (l *lane) takeOverdue() (overdue []*proposal) {
+func (l *lane) takeOverdue(second string) (overdue []*proposal) {
 	l.mu.Lock()
 	defer l.unlock()
 	now := time.Now()
 	l.sweep(now, func(p *proposal) {
-		if p.sent && !p.hedged && now.Sub(p.admittedAt) >= hedgeAge && p.wanted(now) {
+		if p.sent && p.hedgedWith != second && now.Sub(p.admittedAt) >= hedgeAge && p.wanted(now) {
 			overdue = append(overdue, p)
 		}
 	})
 	slices.SortStableFunc(overdue, func(a, b *proposal) int { return a.admittedAt.Compare(b.admittedAt) })
 	overdue = overdue[:min(len(overdue), maxHedges)]
 	for _, p := range overdue {
-		p.hedged, p.copied = true, true
+		p.hedgedWith, p.copied = second, true
 	}
 	return overdue
 }
@@ -65,4 +65,12 @@ func (v *voters) second() string {
 		}
 	}
 	return ""
+}
+
+// chosenLags reports whether the chosen voter answers late. A slow leader does that to the end of its term.
+func (v *voters) chosenLags() bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	now := time.Now()
+	return v.lags.Doubts(now, v.chosen.addr) && v.lags.Excused(now) == 0
 }

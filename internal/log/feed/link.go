@@ -131,7 +131,7 @@ func (l *lane) open(ctx context.Context, addr string) (link, error) {
 func (c *Client) keepLanes() {
 	for pause.For(c.ctx, probeInterval) {
 		next, searching := c.voters.next(), c.searching.Load()
-		if searching {
+		if searching || c.voters.chosenLags() {
 			c.lanes[voter.Small].hedge()
 		}
 		for _, l := range c.lanes {

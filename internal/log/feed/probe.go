@@ -51,6 +51,9 @@ func (c *Client) keepProving() {
 				c.running.Go(func() { c.askForMembers(addr) })
 			}
 		}
+		if next := c.voters.next(); !searching && next != "" && c.voters.chosenLags() { // So that it can take hedges.
+			c.running.Go(func() { c.ping(next) })
+		}
 		interval := probeInterval
 		if c.proofs.Empty() && len(addrs) == 1 {
 			interval = retryPause // The only voter may be starting in this very process.

@@ -135,8 +135,8 @@ type proposal struct {
 	inFlood bool
 	// copied is set once more than one copy may have been sent.
 	sent, copied bool
-	// hedged is set once a second voter has been left a copy. See hedge.go.
-	hedged bool
+	// hedgedWith is the last voter that has been left a copy, if any. See hedge.go.
+	hedgedWith string
 	// watched is set if something beside the lane refers to it.
 	watched bool
 }
