@@ -2,11 +2,14 @@ package node
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pace"
 )
 
 // singleStart is how long a single node keeps its first clients waiting, since they have no other node to try.
@@ -21,7 +24,11 @@ func StartSingle(c Config) (*Node, error) {
 		return Host{FS: c.FS, Dir: c.FS.PathJoin(dir, name), Network: network.Host(name), Bind: name, Logger: c.Logger, Format: c.Format, VoterBytes: c.VoterBytes}
 	}
 	c.Voters = []voter.Member{{Name: "log", Region: region, Addr: "log"}}
-	v, err := StartVoter(VoterConfig{Host: host("log"), Name: "log", Voters: c.Voters, History: c.History, Clock: c.Clock, Version: c.Version, private: true})
+	var governor atomic.Pointer[pace.Governor]
+	governor.Store(pace.New(nil)) // Nothing waits until the node's is running.
+	logHost := host("log")
+	logHost.FS = disk.PaceCompactions(c.FS, func() func() { return governor.Load().Pacer(pace.Owner{Class: pace.Upkeep}) })
+	v, err := StartVoter(VoterConfig{Host: logHost, Name: "log", Voters: c.Voters, History: c.History, Clock: c.Clock, Version: c.Version, private: true})
 	if err != nil {
 		return nil, errors.Join(err, c.Listener.Close())
 	}
@@ -34,6 +41,7 @@ func StartSingle(c Config) (*Node, error) {
 	n.failWith(v.Done(), v.Err)
 	if n, err = n.start(c, singleStart); err == nil {
 		n.Feed.SetBesideVoter()
+		governor.Store(n.Replica.Store().Governor())
 	}
 	return n, err
 }
