@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"bytes"
 	"io"
 	"net"
 	"os"
@@ -11,6 +10,9 @@ import (
 
 // pipeBytes is how much a pipe holds before its writer waits.
 const pipeBytes = 1 << 20
+
+// spareBytes is the most that an empty pipe keeps.
+const spareBytes = 32 << 10
 
 // pipe is one direction of a connection in a Memory network, whose mutex guards it.
 type pipe struct {
@@ -23,12 +25,15 @@ type pipe struct {
 	// The link's obstacle lets admittedBytes of the first segment be read from admittedAt on.
 	admittedBytes int
 	admittedAt    time.Time
+	// spare is the memory of a segment that has been read.
+	spare []byte
 }
 
 // segment is bytes in flight or, with no data, the end of the pipe.
 type segment struct {
-	data    []byte
-	arrives time.Time
+	// data is what is left to read of written.
+	data, written []byte
+	arrives       time.Time
 }
 
 func newPipe(mu *sync.Mutex, l *link) *pipe {
@@ -39,7 +44,7 @@ func newPipe(mu *sync.Mutex, l *link) *pipe {
 }
 
 func (p *pipe) push(data []byte) {
-	p.segments = append(p.segments, segment{data, time.Now().Add(p.link.trip())})
+	p.segments = append(p.segments, segment{data, data, time.Now().Add(p.link.trip())})
 	p.queuedBytes += len(data)
 	p.changed.Broadcast()
 }
@@ -105,7 +110,10 @@ func (p *pipe) take(into []byte) (int, error) {
 	n := copy(into, first.data[:p.admittedBytes])
 	p.admittedBytes -= n
 	if first.data = first.data[n:]; len(first.data) == 0 {
-		first.data, p.segments = nil, p.segments[1:]
+		if size := cap(first.written); size > cap(p.spare) && size <= spareBytes {
+			p.spare = first.written[:0]
+		}
+		*first, p.segments = segment{}, p.segments[1:]
 	}
 	p.queuedBytes -= n
 	p.changed.Broadcast()
@@ -128,7 +136,8 @@ func (c *memoryConn) Write(data []byte) (int, error) {
 			return written, io.ErrClosedPipe
 		case p.queuedBytes < pipeBytes:
 			n := min(len(data)-written, pipeBytes)
-			p.push(bytes.Clone(data[written : written+n]))
+			p.push(append(p.spare, data[written:written+n]...))
+			p.spare = nil
 			written += n
 		default:
 			p.wait(p.writeDeadline)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"sync"
 	"weak"
 
@@ -88,8 +87,7 @@ func Push(ctx context.Context, s *mesh.Stream, from *Window, cluster func() mess
 		case standIn && b.large():
 			return
 		case b.shared == nil:
-			frame = AppendFrame(frame[:0], cluster(), b)
-			own.Set(frame)
+			frame = packFrame(&own, frame, cluster(), b)
 		default:
 			packed = b.shared.pack(cluster(), b)
 		}
@@ -97,6 +95,16 @@ func Push(ctx context.Context, s *mesh.Stream, from *Window, cluster func() mess
 			return
 		}
 	}
+}
+
+// packFrame compresses only what the log has not. It returns its buffer, which may be used again once the frame has been sent.
+func packFrame(into *mesh.Packed, buffer []byte, cluster message.ClusterName, b Batch) []byte {
+	buffer = AppendFrame(buffer[:0], cluster, Batch{After: b.After, Last: b.Last})
+	if b.Packed == nil || into.Join(buffer, b.Packed) != nil {
+		buffer = append(buffer, b.Records...)
+		into.Set(buffer)
+	}
+	return buffer
 }
 
 // sharedFrame is the frame of a batch. It is made and compressed once for all subscribers, and lasts while one is sending it.
@@ -112,10 +120,7 @@ func (f *sharedFrame) pack(cluster message.ClusterName, b Batch) *mesh.Packed {
 	packed := f.packed.Value()
 	if packed == nil || f.name != cluster {
 		packed = new(mesh.Packed)
-		header := AppendFrame(nil, cluster, Batch{After: b.After, Last: b.Last})
-		if b.Packed == nil || packed.Join(header, b.Packed) != nil {
-			packed.Set(slices.Concat(header, b.Records))
-		}
+		packFrame(packed, nil, cluster, b)
 		f.name, f.packed = cluster, weak.Make(packed)
 	}
 	return packed

@@ -145,7 +145,8 @@ func (w *Window) peek(after tuple.Revision, maxBytes int) (Batch, <-chan struct{
 		if b.After != joined.Last || len(joined.Records)+len(b.Records) > maxBytes {
 			break
 		}
-		joined.Last, joined.Records, joined.shared = b.Last, append(joined.Records, b.Records...), nil
+		joined.Last, joined.Records = b.Last, append(joined.Records, b.Records...)
+		joined.Packed, joined.shared = nil, nil
 	}
 	return joined, nil
 }
