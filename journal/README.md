@@ -34,6 +34,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [A write travels in a batch](write-batches.md)
 - [One door for writes](write-door.md)
 - [The garbage of a write, and of a start](write-garbage.md)
+- [What a write costs five regions](write-cost.md)
 - [What 20,000 writes a second cost the network](write-traffic.md)
 - [Large writes, and a leader that changes with no fault](large-writes.md)
 - [Conditional writes: what a write says that it read](conditional-writes.md)

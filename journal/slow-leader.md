@@ -76,10 +76,30 @@ Seed 366 of `TestSlowNodeSeeds` failed 8 runs of 8 before, and 0 of 4 after. Its
 Seeds 4 to 203 of both tests passed both before and after. Of their 643 faults, those with a write over 2.5 s fell from 45 to 24, and over 3 s from 14 to 6. None of their 157 overloads ended a term.
 With 40% loss at a follower, the slowest write in 1,000 runs took 2.48 s, so `TestANodeLeavesASlowVoterUntilItHasProvedItself` bounds each write at 3.5 s again.
 
+## What 2,000 more simulations found
+
+Seeds 7000 to 7249 of eight of the simulation's tests made over 2,100 runs. None broke a promise about answers or durability, and two were too slow.
+
+**Seed 7189 of `TestSlowNodeSeeds` held a write for 3.5 s.** A leader with narrow links answers probes until it is dismissed, so its own nodes were not searching, and hedged nothing.
+Hedging as soon as the voter lags made that seed slower, in five runs of five. We take it that other regions' nodes then spent their one hedge on the leader. So a write is also hedged again when the second voter changes.
+Each cell is from 100 faults on the feed's test cluster: how many had a write of over 3 s, and the slowest.
+
+| | Narrow links | 25 or 50% loss |
+|---|---|---|
+| Before | 9, 3.39 s | 3, 3.11 s |
+| Only sooner | 6, 3.23 | 1, 3.22 |
+| Only again | 1, 3.06 | 1, 3.03 |
+| Both | 0, 2.82 | 0, 2.91 |
+
+**Seed 7206 of `TestOutageSeeds` resumed 5.2 s after a restart.** The two voters that were left had used up their one yield, and split the vote when the third came back. A restarted voter's first answer now gives the rival another turn.
+The seed resumes in 3.4 s. Of twelve moments of return, two or three split the vote before, and none does now.
+
+**Writes with an idempotency key are now hedged too.** One copy might be refused for want of room for keys, and another then be committed. So that refusal is definite only for a write that was sent once. A write that was resent after a broken link had the same hole.
+Behind a stalled connection, the slowest of 20 such writes took 5.3 s, and now under 1.5.
+
 ## What is left
 
 - **Heavy loss** has no bound on a single stall. Of 520 faults with 25 or 50% loss, one had a write that took over 3.5 s. It took 3.69 s, of which 2.1 s passed before a majority objected.
-- **A follower hedges no write that has an idempotency key**, since one copy might be refused for want of room for keys, and the other then be committed. A stalled connection can still hold such a write for seconds.
 - **Rare long syncs on every voter** are not helped. With 1% of syncs taking 2.5 s, at about 20 writes a second for 12 minutes, 0 of 6,948 checks were refused before and 3 of 6,887 after, with 86 and 81 terms.
   Without the handover it was 20 of 6,698, with 68 terms. A voter applies only what its own disk has, so the leader's stall and a follower's add up. Applying what a majority has would end that.
 - **Links that are all too narrow** cause no election, but nothing here makes the log take fewer writes.

@@ -23,8 +23,8 @@ An old disk is any earlier length of the log. A budget bounds the faults, writes
 It leaves these to the simulation:
 
 - A survey and an election each happen in one move. The only messages that outlast their sender are acknowledgements that a leader has counted.
-- Writes are synced at once, and there are no snapshots.
-- There is one cluster and one epoch, so hearsay and divergence are not searched. Nor are declared moves, declared rollbacks and accepted losses.
+- Writes are synced at once.
+- There is one cluster, so an empty voter hears no other's claims. Declared moves and accepted losses are not searched.
 - Raft is a model. The core's use of the real library is tested on real voters.
 
 News of restarts makes most of the states, so each search says how it spreads: with any ping (*free*), only with moves that do something else (*sparse*), or to everyone at once (*instant*).
@@ -66,6 +66,20 @@ It then broke the first fix of the former.
 | [Changes that are not applied count in a survey](bugs/unheard-removal-loses-writes.md) | 6, after 3 that are given |
 
 Two more were taken out once, by editing `recovery.Survey.losable`. Allowing for [only one old disk of five](bugs/two-old-voter-disks.md) lost a write in 7 moves. Not counting a [demoted](demotion.md) voter there lost one in 6.
+
+## Snapshots, epochs and rollbacks
+
+These came later. A leader may refill a follower from a snapshot, which applies no batch. Where most disks may be old, entries may be lost, and the promise is that no token names two records.
+After a declared rollback, a *stray* may start with a disk of the discarded history, and must neither lose an entry nor stop a voter. All have three voters.
+
+| What may happen | States |
+|---|---|
+| A lost disk, with two snapshots and a restart; a snapshot and a removal; a snapshot and two demotions | 17,000; 35,000; 14,000 |
+| Two old disks; with sparse news; with two elections | 68,000; 152,000; 2,167,000 |
+| Three old disks | 595,000 |
+| A stray and an empty disk, with free news; or with a write and an election | 20,000; 270,000 |
+
+Without the voters' word that they are cold, the search gives one token to two records. It also found two ways in which [a stray still stops a voter](bugs/diverged-voter-poisons-the-log.md). The last row is after the fix of one, and the other is open.
 
 ## Wrong guesses
 

@@ -52,7 +52,21 @@ On the simulated clock, `TestALoneWriterWaitsOnlyForTheNetwork` shows that every
 | 1,000 | 230, 275 | 225, 270 | 15.9, 16.9 |
 | 5,000 | 240, 290 | 235, 285 | 7.7, 9.8 |
 
+## Busy zones
+
+From 200 writes a second, three zones were as slow as before. Two waits were not worth their price there. These are medians in ms, from single runs on a busy machine.
+
+| Build | 200 writes/s | 5,000 |
+|---|---|---|
+| Before | 30.6 | 38.1 |
+| News of a commit leaves at once, which costs a small packet for each entry | 25.6 | 30.6 |
+| The allowance for nodes is 2 ms plus the farthest round trip, up to its former 16, unless a node limits writes | 11.6 | 19.1 |
+
+On a quiet machine, in three alternate pairs with seed 517, the two together took the median from 28.1 to 9.2 to 10.3 ms at 200 a second, and from 34 to 36 to 12 to 13 at 5,000. The servers took no more CPU.
+A check's p99 with a fresh token was 1.6 to 11.9 ms before, and 2.2 to 6.3 after.
+
 ## What is left
 
-- From 200 writes a second or somewhat fewer, three zones are as slow as before. The 12 ms for nodes is scaled, and not measured: nodes would have to report how soon they apply a batch.
-- Five regions were not measured at 20,000 writes/s, where the cadence is 12 ms longer than at 5,000.
+- The leader's 8 ms between entries are most of what is left in busy zones. The allowance for nodes is still not measured: they would have to report how soon they apply a batch.
+- Five regions have [a p99 of 285 ms](write-cost.md#together) at 20,000 writes/s. With `new-enemy` it is about 580, because that scenario delays all that any voter sends to one node in four, its receipts too.
+  Such a node cannot know of a commit sooner, unless a neighbour carries its proposals. A node that is only slow to apply the log answers writes at once, so we did not build that.

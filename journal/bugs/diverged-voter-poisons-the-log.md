@@ -1,6 +1,6 @@
 # A voter of a discarded history gave the running log its members, or stopped its voters
 
-State: fixed for members, while most voters of the discarded history have left it. The rest is fixed from when the operator declares the rollback, and no safe fix is possible before that.
+State: fixed for members, while most voters of the discarded history have left it. The rest is fixed from when the operator declares the rollback, for the voters that have heard that, and no safe fix is possible before that.
 
 **Found by** an independent tester (a model), working on the voters.
 
@@ -19,6 +19,13 @@ So a voter still stops when it hears of a later disk under its name, and voters 
 **The declaration.** `pemba voter rollback` writes the first record of the present epoch in each voter's note. Greetings and refusals now name their sender's history, and one that parted before that record is not heard.
 The first version was broken by its own test: a voter with an empty disk heard both histories, and passed on the discarded one's claims. Such a voter is now refused until it has taken the declaration, and dropped what it had heard.
 Two kinds of disk are still heard: one that a release before format 4 runs, and one that had applied nothing past the copy.
+
+**What the search found.** An empty voter that had heard the stray first refused the real voter of that name, and the refusal stopped it. A voter now ignores the refusals of an empty one that lacks its declaration.
+`TestAnEmptyVoterThatHasHeardAStrayStopsNoOther` fails without that.
+
+A voter with data that has missed the declaration still takes a stray's claims, and passes them on. That is **open**, and `TestAVoterThatMissedTheDeclarationPassesOnNoStrayClaim` is expected to fail.
+If that voter's disk is also older than what it has acknowledged, the stray can vouch for it, and a write is lost. Two of three disks are then old, which the log has never survived.
+It would have to be refused until it had dropped its claims, as an empty voter is. But it has vouched for some of those, and a crash just after the declaration could leave most voters refused. We found no rule for that which we could show to be safe.
 
 **Cost.** 12 bytes in each report for each cold start that the log has had.
 
