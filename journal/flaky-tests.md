@@ -19,7 +19,7 @@ We considered making the node wait for a check's token before it asks whether it
 
 `kill-layering` still depends on the processor. On four cores with the detector an import took up to 26 s, which leaves it less than one chance in its two minutes.
 
-A slow run of `TestChaosOnSegments` also grows slower. One had lasted 900 s with the detector, on the full machine. A node then spent 62% of its time on scans for other nodes, most of that gathering and sorting the delta's rows.
+A slow run of `TestChaosOnSegments` also grows slower. One reached the limit of 20 minutes with the detector, on the full machine. After 900 s a node spent 62% of its time on scans for other nodes, most of that gathering and sorting the delta's rows.
 Refilling a node took 78 s and later 197 s. This is not mended. A scan of one snapshot could drop superseded versions before it sorts, or count them towards a merge.
 
 ## Starvation
