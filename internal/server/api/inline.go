@@ -82,15 +82,13 @@ type inlineCall struct {
 }
 
 func (m *inlineMethod) start(call *front.Call, message string) bool {
-	c := m.calls.Get().(*inlineCall)
-	c.key, _ = m.server.Keys.Authorize(call.Authorization(), "") // The ordinary handler says why not.
+	c, batch := m.calls.Get().(*inlineCall), call.Batch().(*portBatch)
 	if needsHandler(call) || m.bulk && m.server.Checker.Crowded(call.Client()) ||
-		!m.server.inHistory(call.Values(checkstream.HistoryHeader)) || m.server.lostTime(call.Header(checkstream.ClockHeader)) || !c.accept(message) {
+		!m.server.inHistory(call.Values(checkstream.HistoryHeader)) || m.server.lostTime(call.Header(checkstream.ClockHeader)) || !c.accept(message, batch.admit(m.server, call)) {
 		m.calls.Put(c)
 		return false
 	}
 	c.call, c.started = call, call.ReadAt()
-	batch := call.Batch().(*portBatch)
 	batch.calls = append(batch.calls, c)
 	return true
 }
@@ -111,12 +109,12 @@ func requestOf(item *wire.Check, client string) check.Request {
 }
 
 // accept reads the message and picks the snapshot.
-func (c *inlineCall) accept(message string) bool {
-	r := c.server.Replica
-	if c.key == nil || !c.key.May(auth.Check) || !c.message.Scan(message, c.bulk, maxInlineChecks) || !r.Fresh() {
+func (c *inlineCall) accept(message string, admitted *admission) bool {
+	head := admitted.head
+	c.key = admitted.key
+	if c.key == nil || head == nil || !c.message.Scan(message, c.bulk, maxInlineChecks) {
 		return false
 	}
-	head := r.Head()
 	least, ready := c.server.readyFor(c.message.Token, head)
 	if !ready {
 		return false

@@ -1,6 +1,11 @@
 package api
 
-import "quillhouse.example/pemba/internal/query/check"
+import (
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/front"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
 
 // portBatch is a front.Batch. It holds the calls and the streams' messages that a worker of the port has read, and runs
 // their checks together. None starts before Flush, since until then the worker keeps others from reading their connections.
@@ -8,6 +13,29 @@ type portBatch struct {
 	checks   *check.Batch
 	calls    []*inlineCall
 	messages []*streamBatch
+	latest   admission
+}
+
+// admission is what the calls of one origin have in common.
+type admission struct {
+	origin front.Origin
+	// key is nil unless it may check, and head unless the node is fresh. The ordinary handler then says why.
+	key  *auth.Key
+	head *replica.Snapshot
+}
+
+func (p *portBatch) admit(s *Server, call *front.Call) *admission {
+	a := &p.latest
+	if origin := call.Origin(); origin != a.origin {
+		*a = admission{origin: origin}
+		if key, err := s.Keys.Authorize(call.Authorization(), ""); err == nil && key.May(auth.Check) {
+			a.key = key
+		}
+		if s.Replica.Fresh() {
+			a.head = s.Replica.Head()
+		}
+	}
+	return a
 }
 
 func (s *Server) newPortBatch() *portBatch { return &portBatch{checks: s.Checker.NewBatch()} }
@@ -26,5 +54,5 @@ func (p *portBatch) Flush() {
 	}
 	clear(p.calls)
 	clear(p.messages)
-	p.calls, p.messages = p.calls[:0], p.messages[:0]
+	p.calls, p.messages, p.latest = p.calls[:0], p.messages[:0], admission{}
 }

@@ -57,7 +57,11 @@ type conn struct {
 	decoder decoder
 	opening opening
 	unacked int // Bytes received since the connection's window was last topped up.
-	client  string
+	// client and identified are what Identify last said, for the calls of identifiedFor.
+	client        string
+	identified    bool
+	identifiedFor Origin
+	reads         uint64
 	// cutOffAt is when a call will next ask Config.CutOff.
 	cutOffAt time.Time
 	// These describe the last read: the batch that it joined, its time and size, its inline calls, and whether it waited too long for a worker.
@@ -194,6 +198,7 @@ func (c *conn) beginSlice(isDismissed bool) (mayRead bool, batchCost cost) {
 func (c *conn) beginRead(batch Batch, now time.Time, sizeBytes int, overdue bool) {
 	c.batch, c.readAt, c.inlined, c.overdue = batch, now, arrivals{}, overdue
 	c.lastReadBytes = sizeBytes
+	c.reads++
 	if ping := c.backlog.read(c.readAt, sizeBytes >= readBytes/2, c.limit.current()); ping {
 		c.mu.Lock()
 		defer c.mu.Unlock()

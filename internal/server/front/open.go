@@ -61,8 +61,11 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	if late && isCheck && c.keyed && c.shed(o, m) {
 		return nil
 	}
-	client, identified := c.server.config.Identify(authorization)
-	c.client = client
+	if origin := c.originOf(authorization); origin != c.identifiedFor {
+		c.client, c.identified = c.server.config.Identify(authorization)
+		c.identifiedFor = origin
+	}
+	client, identified := c.client, c.identified
 	c.hasCalls.Store(true) // From here on another connection may ask.
 	crowded, dismissed := c.server.requested(c.socket, identified)
 	if dismissed { // The client is told that this stream was not served.
