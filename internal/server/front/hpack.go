@@ -151,7 +151,7 @@ func (r *blockReader) text() string {
 	if !huffman {
 		return string(encoded)
 	}
-	text, err := hpack.HuffmanDecodeToString(encoded)
+	text, err := decodeHuffman(encoded)
 	r.failed = r.failed || err != nil
 	return text
 }
