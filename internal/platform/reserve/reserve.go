@@ -27,16 +27,12 @@ const maxProcessors = 16
 type Reserve struct {
 	held    atomic.Int32
 	holders sync.WaitGroup
-	// isStandby is set if the process had one processor before Open.
-	isStandby bool
 
 	mu sync.Mutex // guards the fields below
 	// alarm is nil on a system that has none, and after Close.
 	alarm   *alarm
 	policy  policy
 	samples []metrics.Sample
-	// polledAt is the last call of Polled that counted.
-	polledAt time.Time
 }
 
 // Open takes three file descriptors. No processor is held until Rested has been called many times.
@@ -45,11 +41,7 @@ func Open() (*Reserve, error) {
 	if err != nil {
 		return nil, err
 	}
-	isStandby := a != nil && runtime.GOMAXPROCS(0) == 1
-	if isStandby {
-		runtime.GOMAXPROCS(2)
-	}
-	return &Reserve{alarm: a, isStandby: isStandby, samples: []metrics.Sample{
+	return &Reserve{alarm: a, samples: []metrics.Sample{
 		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
 	}}, nil
 }
@@ -59,7 +51,7 @@ func (r *Reserve) Rested(now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := r.alarm
-	if a == nil || r.isStandby || !r.policy.isDue(now) {
+	if a == nil || !r.policy.isDue(now) {
 		return
 	}
 	processors, held := runtime.GOMAXPROCS(0), int(r.held.Load())
@@ -72,16 +64,11 @@ func (r *Reserve) Rested(now time.Time) {
 	case hold || held > 0:
 		a.set(lateAfter, releaseGap)
 	}
-	if hold {
-		r.hold(others)
+	if !hold {
+		return
 	}
-}
-
-// hold needs the alarm to have been set.
-func (r *Reserve) hold(processors int) {
-	a := r.alarm
-	r.held.Add(int32(processors))
-	for range processors {
+	r.held.Add(int32(others))
+	for range others {
 		r.holders.Go(func() { r.holdUntil(a) })
 	}
 }
@@ -103,10 +90,6 @@ func (r *Reserve) demand() int {
 func (r *Reserve) Spare() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.isStandby {
-		r.reclaimStandby(time.Now())
-		return false
-	}
 	r.policy.disturbed(time.Now())
 	free, held := runtime.GOMAXPROCS(0)-r.demand(), int(r.held.Load())
 	if held > 0 && free <= held && r.alarm != nil {

@@ -50,10 +50,7 @@ func holdingForAnHour(t *testing.T) *Reserve {
 }
 
 func TestEveryProcessorComesBackWhenTheLoopStalls(t *testing.T) {
-	holding(t).stallUntilFreed()
-}
-
-func (r *Reserve) stallUntilFreed() {
+	r := holding(t)
 	// The runtime is not told of these sleeps, as it is not of a wait for a mapped page.
 	for nap := unix.NsecToTimespec(int64(time.Millisecond)); r.held.Load() > 0; {
 		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&nap)), 0, 0)

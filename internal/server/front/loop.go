@@ -173,11 +173,8 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 	l.mu.Unlock()
 	found, slept := p.poll(delay)
 	now := time.Now()
-	if l.reserve != nil {
-		l.reserve.Polled(now)
-		if slept {
-			l.reserve.Rested(now)
-		}
+	if slept && l.reserve != nil {
+		l.reserve.Rested(now)
 	}
 	l.mu.Lock()
 	l.watched, l.interrupted = false, false

@@ -322,7 +322,6 @@ func TestAConnectionThatEndsFirstAnswersWhatOtherWorkersHold(t *testing.T) {
 type notedReserve struct{ rests atomic.Int32 }
 
 func (r *notedReserve) Rested(time.Time) { r.rests.Add(1) }
-func (*notedReserve) Polled(time.Time)   {}
 func (*notedReserve) Spare() bool        { return true }
 
 func TestALoopThatCannotKeepUpDoesNotSayThatItRests(t *testing.T) {

@@ -74,8 +74,6 @@ type Config struct {
 
 // Reserve keeps the process on one thread for as long as the port keeps up: see package reserve.
 type Reserve interface {
-	// Polled says that the port has looked for work.
-	Polled(now time.Time)
 	// Rested says that the port had nothing to do until now.
 	Rested(now time.Time)
 	// Spare frees a processor for another worker, and reports whether there was one.
