@@ -78,7 +78,7 @@ func (r *routes) around(chosen *link, t *target, at string) *link {
 		return chosen
 	}
 	ready := func(n *node) *link {
-		if l := t.linkTo(n); l != nil && l.progress() == keepingUp && l.position.mayHave(revision) {
+		if l := t.linkTo(n); l != nil && l.progress() != overloaded && l.position.mayHave(revision) {
 			return l
 		}
 		return nil

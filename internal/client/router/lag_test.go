@@ -41,9 +41,10 @@ func TestOnlyACheckWhoseTokenItsNodeLacksGoesToAnother(t *testing.T) {
 	if r.around(links[0], &target{refuser: links[1].node}, tokenAt(20)) != links[0] {
 		t.Error("a check went back to the node that had refused it")
 	}
-	links[1].lastProgress.Store(int32(behind))
+	links[1].lastProgress.Store(int32(overloaded))
+	links[1].held.Store(leastBacklog)
 	if r.around(links[0], &target{}, tokenAt(20)) != links[0] {
-		t.Error("a check was added to another node's queue")
+		t.Error("a check went to a node that is overloaded")
 	}
 }
 
