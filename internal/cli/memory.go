@@ -9,7 +9,6 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/config"
-	"quillhouse.example/pemba/internal/platform/hugepage"
 	"quillhouse.example/pemba/internal/server/node"
 )
 
@@ -35,7 +34,6 @@ func fitNode(ctx context.Context, c *node.Config, asked config.Bytes) error {
 	resident := min(limit.Resident(), config.Bytes(debug.SetMemoryLimit(-1))) // That only reads GOMEMLIMIT.
 	c.MemoryBytes, c.VoterBytes, c.RequestBytes = int64(caches), int(voterBytes), config.RequestRoom(resident, caches, voterBytes)
 	go limitHeap(ctx, int64(limit.Resident()))
-	go hugepage.KeepCollapsing(ctx)
 	return nil
 }
 

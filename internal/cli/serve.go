@@ -15,6 +15,7 @@ import (
 
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/platform/hugepage"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
@@ -99,7 +100,9 @@ func runNode(
 	}
 	c.History, c.LogTail, c.DeadAfter = time.Duration(file.History), time.Duration(file.LogTail), time.Duration(file.DeadAfter)
 	var governor atomic.Pointer[pace.Governor]
-	go paceCollector(ctx, c.MemoryBytes, func() bool { return governor.Load() != nil && governor.Load().Busy() })
+	busy := func() bool { return governor.Load() != nil && governor.Load().Busy() }
+	go paceCollector(ctx, c.MemoryBytes, busy)
+	go hugepage.KeepCollapsing(ctx, busy)
 	n, err := start(c)
 	if err != nil {
 		return err

@@ -7,4 +7,4 @@ import "context"
 func back([]byte) {}
 
 // KeepCollapsing does nothing on this system.
-func KeepCollapsing(context.Context) {}
+func KeepCollapsing(context.Context, func() bool) {}

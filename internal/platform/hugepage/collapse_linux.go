@@ -18,7 +18,8 @@ const (
 	// The memory is searched every searchInterval, or less often if that would take over a searchShare of the time.
 	searchInterval, searchShare = 2 * time.Second, 1000
 	// Collapsing takes at most a collapseShare of the time, since whoever touches that page waits for it.
-	collapseShare = 5
+	// Beside checks it takes a busyShare: most new pages then hold only garbage.
+	collapseShare, busyShare = 5, 100
 	// A page may be split and filled again between two searches, so all are tried again every retryInterval.
 	// A kernel that has no huge page to give is left alone for as long.
 	retryInterval = 10 * time.Minute
@@ -26,7 +27,7 @@ const (
 
 // KeepCollapsing turns the process's small pages into huge ones wherever that takes no more memory, until ctx ends.
 // Make cannot serve a block of a few megabytes, whose neighbours in the heap have touched the pages at its ends.
-func KeepCollapsing(ctx context.Context) {
+func KeepCollapsing(ctx context.Context, busy func() bool) {
 	if !needsAdvice(setting) { // The kernel then does this itself, or the operator wants no huge pages.
 		return
 	}
@@ -38,7 +39,7 @@ func KeepCollapsing(ctx context.Context) {
 		}
 		full := fullPages()
 		wait = max(searchInterval, min(searchShare*time.Since(began), 5*searchInterval))
-		if !collapseAll(ctx, slices.DeleteFunc(slices.Clone(full), func(page uintptr) bool { return tried[page] })) {
+		if !collapseAll(ctx, busy, slices.DeleteFunc(slices.Clone(full), func(page uintptr) bool { return tried[page] })) {
 			wait = retryInterval
 		}
 		clear(tried)
@@ -49,13 +50,18 @@ func KeepCollapsing(ctx context.Context) {
 }
 
 // collapseAll reports false if the kernel is out of huge pages. Other errors are about one page, or come at once.
-func collapseAll(ctx context.Context, pages []uintptr) bool {
+func collapseAll(ctx context.Context, busy func() bool, pages []uintptr) bool {
 	for _, page := range pages {
 		began := time.Now()
 		if err := collapse(page); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EBUSY) {
 			return false
 		}
-		if !pause.For(ctx, (collapseShare-1)*time.Since(began)) {
+		took := time.Since(began)
+		rest := (collapseShare - 1) * took
+		if busy() {
+			rest = (busyShare - 1) * took
+		}
+		if !pause.For(ctx, rest) {
 			break
 		}
 	}
