@@ -2,6 +2,7 @@
 # Five regions of eight nodes. All checks go to us-east, whose nodes have 16 cores between them.
 # With SPREAD=1, checks go to every region and all servers share SERVER_CORES.
 # The delayed links run on LINK_CORES, or else beside the servers. THREADS replaces each server's share of threads.
+# With OWN_CORES=1 as well as SPREAD, each node has one of SERVER_CORES, in turn, and one thread. The voters still share them all.
 # The cluster is restarted before a run of the cold scenario. Flags that begin with STOP or KILL send that
 # signal to a node 5 s into the run, and checks only to the others. A stopped node goes on after 3 s.
 # With CAP=memory or CAP=disk each node is capped as in one-node.sh, for the tuples that it owns. That needs jq.
@@ -20,6 +21,11 @@ else
 	pins=(--pin "us-east=$SERVER_CORES" --pin "us-east-log=$OTHER_CORES") regions=(--check-region us-east)
 fi
 if [[ -n ${SPREAD:-} ]] || ((REGIONS > 1)); then pins+=(--pin "all=$OTHER_CORES"); fi
+if [[ -n ${OWN_CORES:-} ]]; then
+	mapfile -t cores < <(for span in ${SERVER_CORES//,/ }; do seq "${span%-*}" "${span#*-}"; done)
+	names=(us-east us-west eu-west eu-north asia-east)
+	for ((i = 0; i < REGIONS * NODES; i++)); do pins+=(--pin "${names[i / NODES]}-$((i % NODES + 1))=${cores[i % ${#cores[@]}]}"); done
+fi
 if [[ -n ${THREADS:-} ]]; then pins+=(--threads "$THREADS"); fi
 if [[ -n ${CAP:-} ]]; then
 	cap us-east-1 $((TUPLES * CELLS / NODES))
