@@ -70,6 +70,7 @@ type inlineMethod struct {
 type inlineCall struct {
 	*inlineMethod
 	call     *front.Call
+	batch    *portBatch
 	key      *auth.Key
 	started  time.Time
 	snapshot *replica.Snapshot
@@ -88,7 +89,7 @@ func (m *inlineMethod) start(call *front.Call, message string) bool {
 		m.calls.Put(c)
 		return false
 	}
-	c.call, c.started = call, call.ReadAt()
+	c.call, c.batch, c.started = call, batch, call.ReadAt()
 	batch.calls = append(batch.calls, c)
 	return true
 }
@@ -190,11 +191,18 @@ func (c *inlineCall) countDown() {
 		return
 	}
 	var failure *status.Status // Nil is OK.
-	if err := c.encode(); err != nil {
+	prompt, err := c.encode()
+	if err != nil {
 		failure = statusOf(err)
 	}
 	took := time.Since(c.started)
-	if c.meter.Observe(failure.Code(), took); c.server.Tracer != nil || c.server.isSlow(took) {
+	if err == nil && prompt == len(c.outcomes) { // Then this is the batch's own goroutine.
+		c.batch.answered.add(c, took)
+	} else {
+		c.server.Meter.Checked(0, prompt)
+		c.meter.Observe(failure.Code(), took)
+	}
+	if c.server.Tracer != nil || c.server.isSlow(took) {
 		c.report(failure.Code(), took)
 	}
 	if failure != nil {
@@ -245,26 +253,25 @@ func (m *inlineMethod) checkedAtOf(snapshot *replica.Snapshot) []byte {
 	return last.field
 }
 
-func (c *inlineCall) encode() error {
+// encode makes the reply. It counts the checks, but for the prompt ones, whose number it returns.
+func (c *inlineCall) encode() (prompt int, _ error) {
 	c.reply = append(c.reply[:0], c.checkedAtOf(c.snapshot)...)
-	atOnce := 0 // Every core counts in the same place, so a call does so once for those that took no round.
-	defer func() { c.server.Meter.Checked(0, atOnce) }()
 	for i := range c.outcomes {
 		o := &c.outcomes[i]
 		if o.Err != nil && (errors.Is(o.Err, context.DeadlineExceeded) || errors.Is(o.Err, context.Canceled)) {
-			return o.Err // It is the call's, and not one item's.
+			return prompt, o.Err // It is the call's, and not one item's.
 		}
-		if o.Err == nil && o.Rounds == 0 {
-			atOnce++
+		if o.Prompt {
+			prompt++
 		} else {
 			c.server.count(o)
 		}
 		o.Err = conceal(c.key, v1.PermissionsService_CheckPermission_FullMethodName, o.Err)
 		if err := c.appendOutcome(&c.message.Items[i], o); err != nil {
-			return err
+			return prompt, err
 		}
 	}
-	return nil
+	return prompt, nil
 }
 
 // appendOutcome writes a plain yes or no itself, and leaves anything else to the generated code.

@@ -1,6 +1,10 @@
 package api
 
 import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/front"
@@ -14,6 +18,33 @@ type portBatch struct {
 	calls    []*inlineCall
 	messages []*streamBatch
 	latest   admission
+	answered answeredCalls
+}
+
+// answeredCalls gathers the counts of calls that were read together, since every core adds to the same counters.
+type answeredCalls struct {
+	method        *inlineMethod
+	started       time.Time
+	took          time.Duration // by the last
+	calls, checks int
+}
+
+func (a *answeredCalls) add(c *inlineCall, took time.Duration) {
+	if c.inlineMethod != a.method || !c.started.Equal(a.started) {
+		a.flush()
+		a.method, a.started = c.inlineMethod, c.started
+	}
+	a.took = took
+	a.calls++
+	a.checks += len(c.outcomes)
+}
+
+func (a *answeredCalls) flush() {
+	if a.calls > 0 {
+		a.method.meter.ObserveAll(codes.OK, a.took, a.calls)
+		a.method.server.Meter.Checked(0, a.checks)
+	}
+	*a = answeredCalls{}
 }
 
 // admission is what the calls of one origin have in common.
@@ -49,6 +80,7 @@ func (p *portBatch) Flush() {
 		message.startChecks(p.checks)
 	}
 	p.checks.Flush()
+	p.answered.flush()
 	for _, message := range p.messages {
 		message.sendReady()
 	}

@@ -137,8 +137,8 @@ func (call *Call) end(block []byte) {
 // if it was cancelled, so cancelling calls is no way to have more of them running.
 func (call *Call) release() {
 	c := call.conn
-	delete(c.calls, call.id)
-	if len(c.calls) == 0 {
+	c.calls.remove(call)
+	if c.calls.count == 0 {
 		c.socket.noteUse()
 		c.hasCalls.Store(false)
 	}
@@ -246,7 +246,7 @@ func (c *conn) resetStream(id uint32, code http2.ErrCode) {
 
 // receiver returns the call that a frame of data is for. If the frame breaks the protocol, it resets the stream instead.
 func (c *conn) receiver(id uint32, sizeBytes int, ended bool) *Call {
-	switch call, size := c.calls[id], int64(sizeBytes); {
+	switch call, size := c.calls.get(id), int64(sizeBytes); {
 	case call == nil || call.closed:
 		if id > c.lastReset { // Otherwise the client may have sent it before it heard of our reset.
 			c.resetStream(id, http2.ErrCodeStreamClosed)

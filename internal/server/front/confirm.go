@@ -59,7 +59,7 @@ func (s *stream) ping(ctx context.Context) bool {
 
 // confirmed takes the answer to a ping. The caller holds the connection's lock.
 func (c *conn) confirmed(data [8]byte) {
-	call := c.calls[binary.BigEndian.Uint32(data[len(confirmMark):])]
+	call := c.calls.get(binary.BigEndian.Uint32(data[len(confirmMark):]))
 	if string(data[:len(confirmMark)]) == confirmMark && call != nil && call.stage == ordinary {
 		pause.Wake(call.stream.pinged)
 	}

@@ -85,7 +85,7 @@ type conn struct {
 	batchCost cost
 	// readErr is set once the connection is no longer read. It ends with the last of its slices.
 	readErr error
-	calls   map[uint32]*Call
+	calls   callTable
 	spare   []*Call
 	// cancelled counts those of the calls that the client has given up.
 	cancelled int
@@ -110,7 +110,7 @@ type conn struct {
 
 func newConn(s *Server, socket *socket, wire net.Conn) *conn {
 	c := &conn{
-		server: s, socket: socket, wire: wire, ended: make(chan error, 1), calls: map[uint32]*Call{},
+		server: s, socket: socket, wire: wire, ended: make(chan error, 1),
 		window: firstWindow, newWindow: firstWindow, finalStream: math.MaxInt32, cutOffAt: time.Now().Add(cutOffEvery),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -108,7 +108,7 @@ func (c *conn) handle(frame http2.Frame) error {
 	defer c.mu.Unlock()
 	switch f := frame.(type) {
 	case *http2.RSTStreamFrame:
-		if call := c.calls[f.StreamID]; call != nil {
+		if call := c.calls.get(f.StreamID); call != nil {
 			call.cancel()
 		}
 	case *http2.WindowUpdateFrame:
@@ -117,7 +117,7 @@ func (c *conn) handle(frame http2.Frame) error {
 			if c.window > math.MaxInt32 {
 				return http2.ConnectionError(http2.ErrCodeFlowControl)
 			}
-		} else if call := c.calls[f.StreamID]; call != nil {
+		} else if call := c.calls.get(f.StreamID); call != nil {
 			call.window += int(f.Increment)
 			if call.window > math.MaxInt32 {
 				call.reset(http2.ErrCodeFlowControl)
@@ -161,7 +161,7 @@ func (c *conn) applySettings(f *http2.SettingsFrame) error {
 		return err
 	}
 	if c.newWindow != was {
-		for _, call := range c.calls {
+		for call := range c.calls.all {
 			call.window += c.newWindow - was
 		}
 		defer c.resume() // After the acknowledgement.

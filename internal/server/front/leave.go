@@ -61,7 +61,7 @@ func (c *conn) leave() {
 // settled reports whether a close would lose no reply. One that the kernel still holds would be lost too, since
 // anything that the client then sends resets the connection.
 func (c *conn) settled() bool {
-	if c.failed || len(c.calls) > 0 {
+	if c.failed || c.calls.count > 0 {
 		return c.failed
 	}
 	unsent := c.flushing || len(c.pending) > 0 || c.socket.queuedBytes.Load() > 0 || c.socket.unacknowledged()
@@ -74,7 +74,7 @@ func (c *conn) abandon() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.refuseLaterStreams()
-	for _, call := range c.calls {
+	for call := range c.calls.all {
 		if call.stage != replying && (call.stream == nil || !call.stream.headerSent) {
 			call.end(call.echo(call.refusal(errStopped)))
 		}

@@ -66,7 +66,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 		c.identifiedFor = origin
 	}
 	client, identified := c.client, c.identified
-	c.hasCalls.Store(true) // From here on another connection may ask.
+	c.setHasCalls(true) // From here on another connection may ask.
 	crowded, dismissed := c.server.requested(c.socket, identified)
 	if dismissed { // The client is told that this stream was not served.
 		return http2.ConnectionError(http2.ErrCodeNo)
@@ -83,7 +83,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	defer func() { c.hasCalls.Store(len(c.calls) > 0) }()
+	defer func() { c.setHasCalls(c.calls.count > 0) }()
 	c.keyed = c.keyed || identified
 	c.lastStream = o.stream
 	switch {
@@ -93,7 +93,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	case o.bytes <= maxHeaderBytes && !o.wellFormed():
 		c.resetStream(o.stream, http2.ErrCodeProtocol)
 		return nil
-	case len(c.calls)-c.cancelled >= c.limit.most() || len(c.calls) >= 2*wideStreams:
+	case c.calls.count-c.cancelled >= c.limit.most() || c.calls.count >= 2*wideStreams:
 		c.server.refused(m, codes.Unavailable, 1)
 		c.resetStream(o.stream, http2.ErrCodeRefusedStream)
 		return nil
@@ -111,6 +111,13 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	return nil
 }
 
+// setHasCalls spares nearly every call an atomic write.
+func (c *conn) setHasCalls(has bool) {
+	if c.hasCalls.Load() != has {
+		c.hasCalls.Store(has)
+	}
+}
+
 func (c *conn) open(o *opening, m *method) *Call {
 	var call *Call
 	if last := len(c.spare) - 1; last >= 0 {
@@ -123,7 +130,8 @@ func (c *conn) open(o *opening, m *method) *Call {
 		conn: c, id: o.stream, method: m, request: o.request, readAt: c.readAt,
 		window: c.newWindow, received: call.received[:0], requestEnded: o.ended, expectedBytes: o.contentLength,
 	}
-	call.extra, c.calls[call.id] = extra, call
+	call.extra = extra
+	c.calls.add(call)
 	return call
 }
 
