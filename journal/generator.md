@@ -53,6 +53,25 @@ The host was starved: its cores waited 846 s for the 2,642 s that they ran, so t
 A time limit cut off the third runs, and a trial of one process for each client. That is the next thing to try. The scheduler was a fifth of the profile after the second change, and one client took
 3.2 and 3.5 µs on one processor, against 4.3 and 4.4 on two. But it was then 5 ms late at p99, against 0.7, on a core that it shared. `pemba bench run --part` can already divide a run.
 
+## One process for each core
+
+`pemba bench --processes N` starts N children of one thread each. A child sends checks in one region and writes to all, so its tokens still come from every region. The parent measures the servers, and verifies the children's records as one run.
+
+The first trial in five regions said nothing: the host stole a third of the time, and both forms shed at 1 million. On a quiet host, ten children then offered 1.75 million checks a second at 4.1 µs each, but 2.2 ms late at p99.
+To see past the busy machine's noise, we gave one child real-time priority on its core, at 200,000 checks and 2,000 writes a second in one region. These are single runs of 12 s:
+
+| A child's room for garbage | µs a check, with the writes | Late at p99 | Its late seconds |
+|---|---|---|---|
+| 128 MiB | 3.4 | 1.9 ms | One in three or four, by 1.4 to 3.4 ms |
+| 512 MiB, touched beforehand | 2.7 | 0.6 ms | None over 1 ms |
+
+We had divided the room between the children to save memory. But a child then collected every 4 s, and marked for 8 to 11 ms on its only thread. A busy child now takes over half a gigabyte.
+
+The first row also had one second of 24 ms, the first that was measured. That is [the slow first second](peak-on-one-machine.md#measured-afterwards) or a part of it: the parent was reading all of `/proc` and every node's metrics on the generator's cores.
+It now does so half a second before the warm-up ends. The second row has that change too, so its lateness owes something to each.
+
+Drawing a check is still an eighth of a child's time, and waking up a tenth.
+
 ## The proxy
 
 It gained nothing that we could measure. At 50,000 checks a second it took 9.5, 9.7 and 8.7 µs before the first three changes, and 9.2, 9.0 and 9.1 after. On the machine above it took 9.1 to 9.5 before and 9.7 to 10.2 after,
