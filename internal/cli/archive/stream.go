@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -30,7 +31,7 @@ const (
 
 // isPassing reports whether a call that failed so may succeed later, or may even have taken effect.
 func isPassing(err error) bool {
-	return status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded
+	return status.Code(err) == codes.Unavailable || status.Code(err) == codes.DeadlineExceeded || fault.ReasonOf(status.Convert(err)) == fault.OverQuota
 }
 
 // isRefusal reports whether a call that failed so has certainly had no effect.
@@ -77,7 +78,7 @@ func (r *run) stage(ctx context.Context, pile loading.ID, c *chunk, digest strin
 		})
 		return err
 	})
-	if status.Code(err) == codes.ResourceExhausted {
+	if status.Code(err) == codes.ResourceExhausted && !isPassing(err) {
 		r.outOfRoom.Store(true)
 	}
 	if err != nil {

@@ -95,6 +95,9 @@ func TestACallCanBeFollowedInTracesAndLogs(t *testing.T) {
 			logged[fields["request_id"]] = fields["trace_id"]
 		}
 	}
+	if !strings.Contains(output, `"method":"WriteSchema","code":"OK"`) {
+		t.Errorf("no slow call is in the log:\n%s", output)
+	}
 	if len(logged) != 3 || logged["sampled"] != traceID || logged["web"] != traceID || logged["unsampled"] != nil {
 		t.Errorf("the slow checks in the log are %v", logged)
 	}

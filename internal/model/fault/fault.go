@@ -15,6 +15,9 @@ import (
 
 const reasonPrefix = "ERROR_REASON_"
 
+// A call that is refused for the reason OverQuota has RetryAfterMillis in its metadata.
+const OverQuota, RetryAfterMillis = "QUOTA_EXCEEDED", "retry_after_ms"
+
 // Error is a failure as the API reports it.
 type Error struct {
 	Code codes.Code

@@ -56,6 +56,11 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 		defer end(&err)
 		defer s.finish(method, &err)
 		key, err := s.admit(ctx, method)
+		if err != nil {
+			return nil, err
+		}
+		leave, err := beginInQuota(key, method, class)
+		defer leave()
 		if err == nil {
 			ctx, err = s.govern(ctx, pace.Owner{Class: class, Key: key.Name})
 		}
@@ -70,6 +75,7 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 			if err := decode(request); err != nil {
 				return err
 			}
+			oweForItems(key, class, request)
 			traceIfAsked(ctx, key, request)
 			now, err := caller.ask(request)
 			key = cmp.Or(now, key)
@@ -90,6 +96,11 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 		defer end(&err)
 		defer s.finish(method, &err)
 		key, err := s.admit(ctx, method)
+		if err != nil {
+			return err
+		}
+		leave, err := beginInQuota(key, method, class)
+		defer leave()
 		if err == nil {
 			ctx, err = s.govern(ctx, pace.Owner{Class: class, Key: key.Name})
 		}
@@ -113,7 +124,9 @@ func (s *Server) observe(ctx context.Context, method string, calls *meter.Method
 	began := time.Now()
 	ctx, span := s.startSpan(ctx, headersOf(ctx), method, began)
 	return ctx, func(err *error) {
-		calls.Observe(status.Code(*err), time.Since(began))
+		took := time.Since(began)
+		calls.Observe(status.Code(*err), took)
+		s.reportCall(ctx, method, status.Code(*err), took)
 		endSpan(span, status.Code(*err))
 	}
 }

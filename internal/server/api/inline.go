@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
@@ -50,7 +51,7 @@ func (s *Server) RegisterInline(server *front.Server) {
 		v1.PermissionsService_CheckPermission_FullMethodName:      false,
 		v1.PermissionsService_CheckBulkPermissions_FullMethodName: true,
 	} {
-		m := &inlineMethod{server: s, name: method, bulk: bulk, meter: s.Meter.Method(method)}
+		m := &inlineMethod{server: s, name: method, bulk: bulk, class: classOf(method), meter: s.Meter.Method(method)}
 		m.calls.New = func() any { return &inlineCall{inlineMethod: m} }
 		server.RegisterInline(method, m.start)
 	}
@@ -60,6 +61,7 @@ type inlineMethod struct {
 	server *Server
 	name   string
 	bulk   bool
+	class  pace.Class
 	meter  *meter.Method
 	calls  sync.Pool
 	// checkedAt is that field of the last reply. Many calls in a row have the same.
@@ -89,6 +91,12 @@ func (m *inlineMethod) start(call *front.Call, message string) bool {
 		m.calls.Put(c)
 		return false
 	}
+	if err := c.key.Spend(len(c.message.Items)); err != nil {
+		m.meter.Refused(codes.ResourceExhausted, 1)
+		m.calls.Put(c)
+		call.Fail(statusOf(err))
+		return true
+	}
 	c.call, c.batch, c.started = call, batch, call.ReadAt()
 	batch.calls = append(batch.calls, c)
 	return true
@@ -114,6 +122,9 @@ func (c *inlineCall) accept(message string, admitted *admission) bool {
 	head := admitted.head
 	c.key = admitted.key
 	if c.key == nil || head == nil || !c.message.Scan(message, c.bulk, maxInlineChecks) {
+		return false
+	}
+	if c.bulk && c.key.Quota.Concurrency > 0 { // Only the handlers count calls in progress.
 		return false
 	}
 	least, ready := c.server.readyFor(c.message.Token, head)
@@ -199,6 +210,7 @@ func (c *inlineCall) countDown() {
 	if err == nil && prompt == len(c.outcomes) { // Then this is the batch's own goroutine.
 		c.batch.answered.add(c, took)
 	} else {
+		c.key.Account.Count(c.class, len(c.outcomes))
 		c.server.Meter.Checked(0, prompt)
 		c.meter.Observe(failure.Code(), took)
 	}

@@ -24,15 +24,16 @@ type portBatch struct {
 // answeredCalls gathers the counts of calls that were read together, since every core adds to the same counters.
 type answeredCalls struct {
 	method        *inlineMethod
+	key           *auth.Key
 	started       time.Time
 	took          time.Duration // by the last
 	calls, checks int
 }
 
 func (a *answeredCalls) add(c *inlineCall, took time.Duration) {
-	if c.inlineMethod != a.method || !c.started.Equal(a.started) {
+	if c.inlineMethod != a.method || c.key != a.key || !c.started.Equal(a.started) {
 		a.flush()
-		a.method, a.started = c.inlineMethod, c.started
+		a.method, a.key, a.started = c.inlineMethod, c.key, c.started
 	}
 	a.took = took
 	a.calls++
@@ -43,6 +44,7 @@ func (a *answeredCalls) flush() {
 	if a.calls > 0 {
 		a.method.meter.ObserveAll(codes.OK, a.took, a.calls)
 		a.method.server.Meter.Checked(0, a.checks)
+		a.key.Account.Count(a.method.class, a.checks)
 	}
 	*a = answeredCalls{}
 }

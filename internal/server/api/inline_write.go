@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -73,7 +74,7 @@ func (m inlineWrites) start(call *front.Call, message string) bool {
 	header, head := call.Authorization(), s.Replica.Head()
 	key, err := s.Keys.Authorize(header, writeMethod)
 	if err != nil || !head.HasSchema() || head.Restoring || budget.Excess(len(message)) > 0 || !s.inHistory(call.Values(checkstream.HistoryHeader)) ||
-		needsHandler(call) || s.Tracer != nil && call.HasHeader("traceparent") {
+		key.Quota != (pace.Quota{}) || needsHandler(call) || s.Tracer != nil && call.HasHeader("traceparent") {
 		return false
 	}
 	w := idleWrites.Get().(*inlineWrite)
@@ -87,6 +88,7 @@ func (m inlineWrites) start(call *front.Call, message string) bool {
 	}
 	w.server, w.header, w.method, w.notAfter, w.permitted = s, header, writeMethod, call.Values(checkstream.NotAfterHeader), key
 	w.keyName, w.meter, w.call, w.began = key.Name, m.meter, call, time.Now()
+	key.Account.Count(pace.Writes, len(request.Updates))
 	// Once it has started, another goroutine may end and recycle it at any moment.
 	switch started, err := w.start(); {
 	case err != nil:

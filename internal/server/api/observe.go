@@ -3,9 +3,11 @@ package api
 import (
 	"context"
 	"log/slog"
+	"path"
 	"sync/atomic"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"go.opentelemetry.io/otel/attribute"
 	tracecodes "go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/propagation"
@@ -15,6 +17,9 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/front"
 )
@@ -22,10 +27,21 @@ import (
 // A node that is overloaded has many slow checks, and logging them all would add to its load.
 const slowLinesPerSecond = 10
 
-// slowLog limits the lines about slow checks, and counts those that it leaves out.
+// Any other call may take slowCallFactor times as long as a check, since a write crosses regions.
+const slowCallFactor = 10
+
+// slowLog limits the lines about slow calls, and counts those that it leaves out.
 type slowLog struct {
 	lines   *rate.Limiter
 	omitted atomic.Int64
+}
+
+func (l *slowLog) allow() bool {
+	allowed := l.lines.Allow()
+	if !allowed {
+		l.omitted.Add(1)
+	}
+	return allowed
 }
 
 // headers returns the value of a request's header, or nothing.
@@ -94,24 +110,38 @@ func (s *Server) report(ctx context.Context, c checked) {
 		span.SetAttributes(attribute.String("pemba.key", c.client), attribute.Int("pemba.checks", c.count), attribute.Int("pemba.rounds", rounds),
 			attribute.String("pemba.permission", c.first.Resource.Type+"#"+c.first.Relation), attribute.String("pemba.answer", answer))
 	}
-	if !s.isSlow(c.took) {
+	if s.isSlow(c.took) && s.slow.allow() {
+		s.logSlow(ctx, c.header, "a slow check", "check", c.first.String(), "answer", answer, "checks", c.count, "took", c.took.String(), "rounds", rounds, "key", c.client)
+	}
+}
+
+// reportCall logs any other call that was slow, unless it is meant to wait.
+func (s *Server) reportCall(ctx context.Context, method string, code codes.Code, took time.Duration) {
+	if !s.isSlow(took / slowCallFactor) {
 		return
 	}
-	if !s.slow.lines.Allow() {
-		s.slow.omitted.Add(1)
-		return
+	switch method {
+	case v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName,
+		v1.ExperimentalService_BulkCheckPermission_FullMethodName:
+	case checkstream.Method, v1.WatchService_Watch_FullMethodName, trail.FollowMethod, loading.JoinMethod:
+	default:
+		if client, _ := s.Identify(authorizationOf(ctx)); s.slow.allow() {
+			s.logSlow(ctx, headersOf(ctx), "a slow call", "method", path.Base(method), "code", code.String(), "took", took.String(), "key", client)
+		}
 	}
-	line := []any{"check", c.first.String(), "answer", answer, "checks", c.count, "took", c.took.String(), "rounds", rounds, "key", c.client}
-	if id := c.header(front.RequestID); front.IsRequestID(id) {
+}
+
+func (s *Server) logSlow(ctx context.Context, header headers, message string, line ...any) {
+	if id := header(front.RequestID); front.IsRequestID(id) {
 		line = append(line, "request_id", id)
 	}
-	if span.IsRecording() {
+	if span := trace.SpanFromContext(ctx); span.IsRecording() {
 		line = append(line, "trace_id", span.SpanContext().TraceID().String())
 	}
 	if omitted := s.slow.omitted.Swap(0); omitted > 0 {
 		line = append(line, "omitted_before", omitted)
 	}
-	s.Logger.Log(ctx, slog.LevelWarn, "a slow check", line...)
+	s.Logger.Log(ctx, slog.LevelWarn, message, line...)
 }
 
 func keyOf(resource tuple.Object, permission string, subject tuple.Subject) tuple.Key {

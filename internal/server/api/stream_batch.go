@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
@@ -99,13 +100,18 @@ func (b *streamBatch) startChecks(batch *check.Batch) {
 	head := c.Checker.Snapshot(c.Replica.Head(), 0)
 	b.arrived, b.token = time.Now(), head.Lineage.Encode(c.Replica.Cluster(), c.stamp(head.Revision))
 	b.users.Add(int32(len(b.queries)))
-	reach, request := key.Reach(head.Schema), check.Request{Client: c.client}
+	reach, request, admitted := key.Reach(head.Schema), check.Request{Client: c.client}, 0
 	for i := range b.queries {
 		q := &b.queries[i]
 		if !key.May(auth.Check) || !key.Covers(q.Resource.Type) {
 			b.refuse(q, cmp.Or(key.Require(auth.Check), key.RequireType(q.Resource.Type)))
 			continue
 		}
+		if err := key.Spend(1); err != nil {
+			b.refuse(q, err)
+			continue
+		}
+		admitted++
 		_, ready := c.readyFor(q.Token, head)
 		ready = ready && fresh && !q.FullyConsistent && inReach(reach, q.Subject) && isValidCheck(head.Schema, &q.Resource, q.Relation, &q.Subject)
 		if ready {
@@ -118,6 +124,7 @@ func (b *streamBatch) startChecks(batch *check.Batch) {
 			b.startSlowly(q)
 		}
 	}
+	key.Account.Count(pace.Checks, admitted)
 }
 
 // sendReady sends the replies of the checks that did not have to wait.

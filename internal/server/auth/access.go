@@ -10,6 +10,7 @@ import (
 	oldreflection "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
@@ -109,11 +110,12 @@ func Needs(method string) Calls {
 // access is what a key may do.
 type access struct {
 	calls Calls
+	Quota pace.Quota
 	// types and prefixes name the resource types that the key is limited to. If both are empty it has all.
 	types, prefixes []string
 }
 
-// parseAccess reads "CALL,..." or "CALL,...:TYPE,...", where a type that ends in * is a prefix.
+// parseAccess reads "CALL,..." or "CALL,...:TYPE,...", where a type that ends in * is a prefix and a CALL may be a quota.
 // Its errors quote nothing, since a misplaced word may be a secret.
 func parseAccess(text string) (a access, _ error) {
 	calls, types, limited := strings.Cut(text, ":")
@@ -124,6 +126,10 @@ func parseAccess(text string) (a access, _ error) {
 			implied |= readOnly
 		case name == "read-write":
 			implied |= readWrite
+		case strings.Contains(name, "="):
+			if err := parseQuota(name, &a.Quota); err != nil {
+				return a, err
+			}
 		case kind == 0:
 			return a, errors.New("expected read-only, read-write or a list of calls, such as check,lookup, after the name")
 		case kind == Explain:
@@ -131,6 +137,9 @@ func parseAccess(text string) (a access, _ error) {
 		default:
 			a.calls |= kind
 		}
+	}
+	if a.calls|implied == 0 {
+		return a, errors.New("the access has a quota, but no calls")
 	}
 	if !limited {
 		a.calls |= implied

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/platform/pace"
 )
 
 // Key is one client credential. Its access never changes: it is replaced when the key file changes.
@@ -17,7 +18,9 @@ type Key struct {
 	// Name identifies the key in logs and metrics. Keys that share one are the same client.
 	Name string
 	access
-	secret string
+	// Account is shared by the keys of one name, and outlasts changes of the file.
+	Account *pace.Account
+	secret  string
 	// lastReach spares each check a walk through the schema.
 	lastReach atomic.Pointer[cachedReach]
 }

@@ -66,6 +66,10 @@ func TestBadFileIsRefusedWithoutQuotingIt(t *testing.T) {
 		"a check:doc, user hunter2\n":          "no space",
 		"a check,hunter2 x\n":                  "list of calls",
 		"a write-schema:doc hunter2\n":         "write-schema",
+		"a rate=5 hunter2\n":                   "no calls",
+		"a check,rate=0 hunter2\n":             "rate=N",
+		"a check,rate=1,rate=2 hunter2\n":      "rate=N",
+		"a check,hunter2=5 x\n":                "rate=N",
 		"# nothing":                            "no client key",
 		strings.Repeat("\n", maxFileBytes+1):   "larger than",
 	} {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"quillhouse.example/pemba/internal/platform/pace"
 )
 
 const (
@@ -30,8 +33,10 @@ type Keyring struct {
 	first keyFile
 	// secrets holds all those that the file has given. Only load uses it.
 	secrets map[string]bool
-	table   atomic.Pointer[table]
-	errors  atomic.Pointer[FileErrors]
+	// accounts holds that of each name that the file has given. Only load uses it.
+	accounts map[string]*pace.Account
+	table    atomic.Pointer[table]
+	errors   atomic.Pointer[FileErrors]
 }
 
 // FileErrors is what is wrong with the key file. It quotes nothing from the file, where any word may be a secret.
@@ -59,7 +64,7 @@ func (e *FileErrors) add(description string) {
 // Each line of the file is "NAME ACCESS SECRET". Blank lines and lines that start with # are ignored.
 // A name may have several lines, so that its secret can be replaced.
 func NewKeyring(secret, path string) (*Keyring, error) {
-	r := &Keyring{secret: strings.TrimSpace(secret), path: path, secrets: map[string]bool{}}
+	r := &Keyring{secret: strings.TrimSpace(secret), path: path, secrets: map[string]bool{}, accounts: map[string]*pace.Account{}}
 	if path != "" {
 		r.first = r.first.reread(path)
 	}
@@ -118,6 +123,10 @@ func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
 	}
 	if len(next.keys) == 0 && bad.Count == 0 {
 		bad.add("no client key is set, so no client could connect: give a key, or a key file with at least one")
+	}
+	for _, key := range next.keys {
+		key.Account = cmp.Or(r.accounts[key.Name], new(pace.Account))
+		r.accounts[key.Name] = key.Account
 	}
 	r.table.Store(next)
 	r.errors.Store(&bad)

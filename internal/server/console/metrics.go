@@ -36,6 +36,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.collectNode(out)
 	c.collectLists(out)
 	c.collectCalls(out)
+	c.collectKeys(out)
 	c.collectBudget(out)
 	c.collectLog(out)
 }
@@ -153,6 +154,18 @@ func (c collector) collectCalls(out samples) {
 		}
 		desc := prometheus.NewDesc("pemba_call_seconds", "How long calls took inside the node.", nil, prometheus.Labels{"method": method})
 		out <- prometheus.MustNewConstHistogram(desc, count, calls.Took.Seconds(), buckets)
+	}
+}
+
+func (c collector) collectKeys(out samples) {
+	for key, usage := range c.Keys.Usage() {
+		for kind, n := range usage.Requests {
+			out.add(prometheus.CounterValue, "key_requests_total", "A key's calls, with each check or update counted as one.",
+				float64(n), prometheus.Labels{"key": key, "kind": kind})
+		}
+		labels := prometheus.Labels{"key": key}
+		out.add(prometheus.CounterValue, "key_refusals_total", "Calls that were over a key's quota.", float64(usage.Refusals), labels)
+		out.add(prometheus.GaugeValue, "key_calls_in_progress", "A key's longer calls in progress.", float64(usage.InProgress), labels)
 	}
 }
 

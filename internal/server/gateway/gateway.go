@@ -9,6 +9,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"strconv"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -108,7 +109,7 @@ func routed(ctx context.Context, r *http.Request) metadata.MD {
 }
 
 // reportRefusal gives a body that did not fit its own code, where grpc-gateway would call it invalid,
-// and a reused Idempotency-Key the status that the IETF draft asks for.
+// and a reused Idempotency-Key the status that the IETF draft asks for. It tells a key that is over its quota when to return.
 func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Marshaler, w http.ResponseWriter, r *http.Request, err error) {
 	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok && x.refusal != nil {
 		err = x.refusal
@@ -116,6 +117,9 @@ func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Mar
 	}
 	if fault.ReasonOf(status.Convert(err)) == change.KeyReusedReason {
 		err = &runtime.HTTPStatusError{HTTPStatus: http.StatusUnprocessableEntity, Err: err}
+	}
+	if millis, absent := strconv.Atoi(fault.MetadataOf(status.Convert(err))[fault.RetryAfterMillis]); absent == nil {
+		w.Header().Set("Retry-After", strconv.Itoa((millis+999)/1000))
 	}
 	runtime.DefaultHTTPErrorHandler(ctx, mux, codec, w, r, err)
 }

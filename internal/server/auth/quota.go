@@ -1,0 +1,62 @@
+package auth
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/platform/pace"
+)
+
+// crowdedWait is what a key with too many calls is told to wait, since nobody knows when one of them will end.
+const crowdedWait = 100 * time.Millisecond
+
+// parseQuota reads one item of an access, such as "rate=100".
+func parseQuota(item string, into *pace.Quota) error {
+	name, digits, _ := strings.Cut(item, "=")
+	limit := map[string]*int{"rate": &into.Rate, "concurrency": &into.Concurrency}[name]
+	n, err := strconv.Atoi(digits)
+	if limit == nil || *limit != 0 || err != nil || n < 1 {
+		return errors.New("expected rate=N or concurrency=N, each at most once, where N is a whole number from 1 up")
+	}
+	*limit = n
+	return nil
+}
+
+// Spend refuses a call of n requests if the key is over its rate.
+func (k *Key) Spend(n int) error {
+	if wait := k.Account.Spend(k.Quota, n); wait > 0 {
+		return k.overQuota(k.Quota.Rate, "requests a second", wait)
+	}
+	return nil
+}
+
+// Begin refuses a call if the key is over either limit. Otherwise it spends one request, and Account.End must follow.
+func (k *Key) Begin() error {
+	if !k.Account.Begin(k.Quota) {
+		return k.overQuota(k.Quota.Concurrency, "calls at once", crowdedWait)
+	}
+	err := k.Spend(1)
+	if err != nil {
+		k.Account.End()
+	}
+	return err
+}
+
+func (k *Key) overQuota(limit int, unit string, wait time.Duration) error {
+	return fault.New(codes.ResourceExhausted, fault.OverQuota, "the key %q is over its quota of %d %s on this node, so nothing was done; try again in %v", k.Name, limit, unit, wait).
+		With(fault.RetryAfterMillis, strconv.FormatInt(wait.Milliseconds(), 10))
+}
+
+// Usage returns that of each key, by its name.
+func (r *Keyring) Usage() map[string]pace.Usage {
+	usage := map[string]pace.Usage{}
+	for _, key := range r.table.Load().keys {
+		usage[strings.ToValidUTF8(key.Name, "?")] = key.Account.Usage()
+	}
+	return usage
+}
