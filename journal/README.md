@@ -78,6 +78,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [AuthZEN as a translation](authzen.md)
 - [A preview of a change of schema](schema-plan.md)
 - [Real ids](real-ids.md)
+- [Quotas, and each key's use](quotas.md)
 - [A way in from OpenFGA](openfga.md)
 - [Tracing only what decided](traces.md)
 
