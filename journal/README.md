@@ -166,6 +166,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [What 200 million relationships on real machines taught us](real-machines.md)
 - [200 million relationships on real machines](runs-200-million.md)
 - [1,000 nodes: hedging kept the cluster down](thousand-nodes.md)
+- [What grows with a node's data, and with the number of nodes](growth.md)
 - [1,000 nodes](runs-1000-nodes.md)
 - [Power cuts on real machines](runs-power-cuts.md)
 - [Making every call faster than SpiceDB's](call-timings.md)

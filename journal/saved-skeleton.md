@@ -5,7 +5,7 @@
 A node with 40 million relationships, on three cores of a busy machine, had its skeleton 13 to 17 s after a SIGKILL, for 28 to 31 s of CPU. Its own lists took 8 of those.
 At 300 million that is over 200 s of CPU, so no faster rebuilding could reach 15 s on four cores. We did not build one.
 
-With the file, the same start took 3.6 s and 8.8 s of CPU. Restoring took 0.7 s of that, and the file 4.1 B a relationship.
+With the file, the same start took 3.6 s and 8.8 s of CPU. Restoring took 0.7 s of that, and the file 4.1 B a relationship. [growth.md](growth.md) has 300 million.
 
 ## A snapshot of a graph that has none
 
