@@ -56,7 +56,7 @@ type cursor struct {
 	position row.Position
 	value    []byte
 	versions []rankedVersion
-	// dead counts the deletions that next has passed over.
+	// dead counts the deletions, and the delta's replaced versions, that next has passed over.
 	dead int
 
 	target []byte
@@ -302,6 +302,9 @@ func (c *cursor) nextWithin(prefix []byte) bool {
 			if s.Revision <= c.at && (s.Revision > newest.Revision || s.Revision == newest.Revision && s.rank > newest.rank) {
 				newest, c.value = rankedVersion{s.Version, s.rank}, append(c.value[:0], s.Value...)
 			}
+			if s.layer == nil && s.Revision < newest.Revision {
+				c.passDead()
+			}
 			switch {
 			case steps < stepsBeforeSeek || !s.isHistory():
 				s.next()
@@ -319,12 +322,17 @@ func (c *cursor) nextWithin(prefix []byte) bool {
 			return c.err == nil
 		}
 		if newest.Revision != 0 && newest.Until == 0 {
-			if c.dead++; c.dead == manyDead {
-				c.store.reportDead(row.AnchorOf(c.position).Slot())
-			}
+			c.passDead()
 		}
 	}
 	return false
+}
+
+// passDead counts a version that a merge would spare later reads. The more a shard has, the likelier it is to be reported.
+func (c *cursor) passDead() {
+	if c.dead++; c.dead%manyDead == 0 {
+		c.store.reportDead(row.AnchorOf(c.position).Slot())
+	}
 }
 
 // gather finds the next row that has any version up to the cursor's revision, and all those, newest first.

@@ -33,7 +33,7 @@ const (
 	maxDepth     = 48
 	// While the node is not busy, imports are merged with each other only idleFanIn at a time.
 	idleFanIn = 6
-	// manyDead is how many deletions one read may pass over before their shard is worth merging.
+	// manyDead is how many deleted or replaced versions one read may pass over before their shard is worth merging.
 	manyDead = 1024
 	// crampedDeltaBytes is the size past which the delta's files are worth merging away, on a disk that is short of space.
 	crampedDeltaBytes = 4 << 20
