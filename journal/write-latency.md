@@ -65,6 +65,11 @@ From 200 writes a second, three zones were as slow as before. Two waits were not
 On a quiet machine, in three alternate pairs with seed 517, the two together took the median from 28.1 to 9.2 to 10.3 ms at 200 a second, and from 34 to 36 to 12 to 13 at 5,000. The servers took no more CPU.
 A check's p99 with a fresh token was 1.6 to 11.9 ms before, and 2.2 to 6.3 after.
 
+## A leader that stops
+
+At 20,000 writes/s in five regions on a quiet machine, the slowest write took 1.0 to 1.1 s when the leader was killed, and 1.6 to 1.7 s when it was stopped, in three runs each. The killed one was eu-west's, and the stopped one us-east's.
+That includes the time that the write had already taken. At 10,000 a second on a busy machine, no node acknowledged a write for 1.1 to 1.4 s after each of five stops.
+
 ## What is left
 
 - The leader's 8 ms between entries are most of what is left in busy zones. The allowance for nodes is still not measured: they would have to report how soon they apply a batch.
