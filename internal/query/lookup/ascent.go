@@ -195,9 +195,10 @@ func (a *ascent) learn(set tuple.Subject, f eval.Fact) {
 }
 
 // request returns the check of a userset at a snapshot, with what the walk knows if that is the walk's own.
+// A check with facts cannot be decided in a batch, so it gets them only if it could use them.
 func (a *ascent) request(c *call, at *replica.Snapshot, set tuple.Subject) check.Request {
 	r := a.query.request(set)
-	if at.Revision == c.snapshot.Revision {
+	if at.Revision == c.snapshot.Revision && a.plan.meetsWalk(memberOf(set)) {
 		r.Known = a.known
 	}
 	return r

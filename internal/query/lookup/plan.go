@@ -23,6 +23,7 @@ type plan struct {
 	closures     map[schema.Member][]rule
 	closureRules int
 	remainders   map[remainderKey]*remainder
+	meets        map[schema.Member]bool
 }
 
 const (
@@ -45,6 +46,7 @@ func newPlan(s *schema.Schema, goal schema.Member, o order, hasMany func(tuple.F
 	p := &plan{
 		schema: s, goal: goal, order: o, implies: map[schema.Member][]rule{}, probes: map[schema.Member][]rule{},
 		wildcards: map[string][]rule{}, closures: map[schema.Member][]rule{}, remainders: map[remainderKey]*remainder{},
+		meets: map[schema.Member]bool{},
 	}
 	publicity := &Publicity{Schema: s, HasMany: hasMany, ignoresArrows: o < pruned}
 	members, seen := []schema.Member{goal}, map[schema.Member]bool{goal: true}
@@ -107,6 +109,15 @@ func appendNew(rules []rule, r rule) []rule {
 		return rules
 	}
 	return append(rules, r)
+}
+
+// meetsWalk reports whether a check of m can come to a userset that the walk goes on from.
+func (p *plan) meetsWalk(m schema.Member) bool {
+	if _, known := p.meets[m]; !known {
+		isWalked := func(source schema.Member) bool { return p.probes[source] != nil }
+		p.meets[m] = isWalked(m) || slices.ContainsFunc(p.schema.Sources(m), isWalked)
+	}
+	return p.meets[m]
 }
 
 // closure returns m and the permissions of the same object that it leads to, each with its best role.
