@@ -18,6 +18,8 @@ type call struct {
 	// request makes the turn's request, after any untimed setup.
 	request   func(context.Context, *server) (proto.Message, error)
 	stopAfter int
+	// once is set for a call that is too slow to repeat.
+	once bool
 }
 
 func plain(method, input string, request func(*server) proto.Message) call {
@@ -124,12 +126,16 @@ func reads() []call {
 	}
 }
 
+func touching(n int) call {
+	return plain("WriteRelationships", fmt.Sprint("touch ", n), func(s *server) proto.Message {
+		return writeRequest(v1.RelationshipUpdate_OPERATION_TOUCH, s.scratch(n))
+	})
+}
+
 func writes() (all []call) {
 	for _, n := range []int{1, 1000} {
 		all = append(all,
-			plain("WriteRelationships", fmt.Sprint("touch ", n), func(s *server) proto.Message {
-				return writeRequest(v1.RelationshipUpdate_OPERATION_TOUCH, s.scratch(n))
-			}),
+			touching(n),
 			plain("WriteRelationships", fmt.Sprint("create ", n, ", a precondition"), func(s *server) proto.Message {
 				req := writeRequest(v1.RelationshipUpdate_OPERATION_CREATE, s.scratch(n))
 				req.OptionalPreconditions = []*v1.Precondition{{

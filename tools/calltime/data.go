@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
+	"iter"
 	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -88,11 +88,11 @@ func dataSet() []*v1.Relationship {
 	return all
 }
 
-func load(ctx context.Context, s *server) error {
+func load(ctx context.Context, s *server, data iter.Seq[*v1.Relationship]) error {
 	if _, err := s.do(ctx, "WriteSchema", &v1.WriteSchemaRequest{Schema: smallSchema}); err != nil {
 		return err
 	}
-	for batch := range slices.Chunk(dataSet(), 25_000) {
+	for batch := range batchesOf(data, 25_000) {
 		if _, err := s.do(ctx, "ImportBulkRelationships", &v1.ImportBulkRelationshipsRequest{Relationships: batch}); err != nil {
 			return err
 		}
@@ -100,6 +100,22 @@ func load(ctx context.Context, s *server) error {
 	var err error
 	s.loaded, err = s.touch(ctx, []*v1.Relationship{relationship("scratch:loaded#holder@user:any")})
 	return err
+}
+
+func batchesOf[T any](items iter.Seq[T], size int) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		var batch []T
+		for item := range items {
+			if len(batch) == size {
+				if !yield(batch) {
+					return
+				}
+				batch = nil
+			}
+			batch = append(batch, item)
+		}
+		yield(batch)
+	}
 }
 
 func (s *server) touch(ctx context.Context, relationships []*v1.Relationship) (*v1.ZedToken, error) {

@@ -9,11 +9,14 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"iter"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 )
 
 const (
@@ -29,14 +32,26 @@ func main() {
 	key := flag.String("key", "", "the key of both servers")
 	only := flag.String("only", "", "time only the calls that match this regular expression")
 	budget := flag.Duration("time", 2*time.Second, "how long to repeat each call for")
+	office := flag.Bool("office", false, "use 2 million documents, and repeat one request of each kind")
 	flag.Parse()
-	if err := run(context.Background(), [2]addresses{{*pemba, *pemba}, {*spicedb, *spicedbHTTP}}, *key, *only, *budget); err != nil {
+	chosen := suite{data: slices.Values(dataSet()), calls: calls()}
+	if *office {
+		chosen = suite{officeData(), 30 * time.Second, officeCalls()}
+	}
+	if err := chosen.run(context.Background(), [2]addresses{{*pemba, *pemba}, {*spicedb, *spicedbHTTP}}, *key, *only, *budget); err != nil {
 		fmt.Fprintln(os.Stderr, "calltime:", err)
 		os.Exit(1)
 	}
 }
 
-func run(ctx context.Context, addrs [2]addresses, key, only string, budget time.Duration) error {
+// suite is a data set, the time that the servers get to digest it, and the calls to time.
+type suite struct {
+	data   iter.Seq[*v1.Relationship]
+	settle time.Duration
+	calls  []call
+}
+
+func (s suite) run(ctx context.Context, addrs [2]addresses, key, only string, budget time.Duration) error {
 	wanted, err := regexp.Compile(only)
 	if err != nil {
 		return err
@@ -47,13 +62,14 @@ func run(ctx context.Context, addrs [2]addresses, key, only string, budget time.
 			return err
 		}
 		defer servers[i].conn.Close()
-		if err := load(ctx, servers[i]); err != nil {
+		if err := load(ctx, servers[i], s.data); err != nil {
 			return fmt.Errorf("load %s: %w", a.grpc, err)
 		}
 	}
+	time.Sleep(s.settle)
 	fmt.Println("| Call | Input | gRPC: Pemba | SpiceDB | Ratio | HTTP: Pemba | SpiceDB | Ratio |")
 	fmt.Println("|---|---|--:|--:|--:|--:|--:|--:|")
-	for _, c := range calls() {
+	for _, c := range s.calls {
 		if !wanted.MatchString(c.method + " " + c.input) {
 			continue
 		}
@@ -74,7 +90,11 @@ func run(ctx context.Context, addrs [2]addresses, key, only string, budget time.
 func measure(ctx context.Context, servers [2]*server, c call, via transport, budget time.Duration) (medians [2]time.Duration, err error) {
 	var samples [2][]time.Duration
 	end := time.Now().Add(budget)
-	for n := -warmups; n < minSamples || (n < maxSamples && time.Now().Before(end)); n++ {
+	first, least := -warmups, minSamples
+	if c.once {
+		first, least = 0, 1
+	}
+	for n := first; n < least || (n < maxSamples && time.Now().Before(end)); n++ {
 		var shapes [2]uint64
 		for i, s := range servers {
 			s.turn++
