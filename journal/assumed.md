@@ -30,6 +30,19 @@ An ignored ban would allow. The guard refuses the header on every call that does
 The released version ignores unknown headers, which cannot be mended. Three things narrow that: new nodes refuse the header until the whole cluster is upgraded, the released version cannot read a key with `assume`, and
 the proxy and the Go client discard an answer that lacks the node's confirmation. What remains is an official client that sends the header straight to an old node, with a key that the node already had.
 
+## Cost
+
+Median ms over HTTP from Python, on one node with 4.3 million relationships, in one run on a busy machine.
+
+| Groups | One check | A filter of 1,000 |
+|---|--:|--:|
+| One, stored | 0.44 | 2.8 |
+| One, assumed | 0.40 | 5.2 |
+| 200 | 0.76 | 5.7 |
+| 1,000 | 2.5 | 9.6 |
+
+A check without them pays one comparison in its batch, and in the Go client one look at its context. That was not timed.
+
 ## Tests
 
 Random cases are compared with the reference on every shape of cluster, with each kind of relationship assumed alone, then all, then none. They passed on 60 seeds for each shape.

@@ -67,7 +67,10 @@ A filter is a bulk check. In a cell its 1,000 checks go 128 at a time, so it tak
 | Four shares at once ("api: check a filter's ids in four shares at once") | 5.8, 9.2 | 11.0, 21.8 | 5.9, 9.8 |
 
 The shares were removed ("api: check a filter's ids in one share again"), since they slow the checks beside them. The wider window would apply to every bulk check, and lets one call hold four times the memory.
-It was not tested with costly checks, so it was not taken. It is the next thing to try.
+It was not tested with costly checks, so it was not taken.
+
+A window that grows from 128 to 512 as checks end after one round was tried later, with four nodes and the client on three cores of a saturated machine. In five alternating pairs the medians were 8.9 to 12.7 ms
+without it and 9.5 to 10.9 with it, and the p99 was 18 to 32 either way. The nodes' CPU did not change, so it was dropped. Those cores were the limit, and the target needs a machine with a core for each node to judge it.
 
 ## The result
 
@@ -85,7 +88,25 @@ Three runs of 30 pages, 30 covers and 300 filters for each user, with every answ
 
 Each run begins with one cover that is timed apart. On one node that builds the table. In the cell the other three nodes build theirs during the first user's pages, which is the 663.
 
+## The first wide cover
+
+Two thirds of its time went to making the ordered table, and the rest to the sweep. Three changes followed.
+
+- The cover walks the sweep's pages through one hash index, and the table is made in the background.
+- The sweep skims segments without merging their rows. With the first change, that gave the second row below. The two were not timed apart.
+- Any cover that goes through a hierarchy has it swept in the background, at most once in five minutes. Sweeping at every start was rejected, since most clusters make no covers.
+
+| Three cores of a saturated machine, ms | 20,000 folders | 100,000 |
+|---|--:|--:|
+| Before, on one node just after its start | 328, 362, 418 | 470, 481, 511 |
+| After | 145, 147, 161 | 272, 326, 387 |
+| After some narrow covers, in a cell of four | | 56, 80, 125, 166 |
+
+So the target of 100 ms is still missed when a node's very first cover is wide.
+
 ## Counts and batches
 
 A count is a lookup that sends nothing: 8 to 16 ms up to 1,000, and 520 to 730 ms up to 100,000.
 Over HTTP, batches of 1,000 took a lookup of 200,000 documents from 1.8 s and 55 MB to 1.3 to 1.5 s and 24 MB. So most of a lookup's time is its walk and its checks of bans, and not its messages.
+
+A lookup gave every check the facts that its walk had learned, and a check with facts is left out of its batch. A check of `banned: user` can use none. Without them, a count of 100,000 took 610, 544 and 597 ms, in turn with 756, 682 and 722.

@@ -18,6 +18,8 @@ const (
 	maxCachedRelations = 16
 	maxCachedBytes     = 64 << 20
 	cacheIdleTime      = time.Hour
+	// warmingInterval bounds the sweeps of a relation that no cover has needed, and that may never stay in the cache.
+	warmingInterval = 5 * time.Minute
 	// maxEditBytes bounds one relation's edits, to about 8,000, since each cover goes through them all.
 	maxEditBytes, editBytes = 1 << 20, 96
 )
@@ -40,9 +42,9 @@ type entry struct {
 	// edits is only appended to, so a cover may read a part of it without the lock.
 	edits []edit
 	// table is nil until a cover has made one.
-	table                 *table
+	table                 *swept
 	tableBytes, editBytes int
-	usedAt                time.Time
+	usedAt, warmedAt      time.Time
 	sweeping              chan struct{}
 }
 
@@ -65,6 +67,21 @@ func (c *Cache) entryOf(filter tuple.Filter) *entry {
 	return e
 }
 
+// claimWarming reports whether its caller is to sweep a relation in the background.
+func (c *Cache) claimWarming(filter tuple.Filter) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.entries[filter] == nil && len(c.entries) == maxCachedRelations {
+		return false
+	}
+	e := c.entryOf(filter)
+	isDue := e.table == nil && time.Since(e.warmedAt) > warmingInterval
+	if isDue {
+		e.warmedAt = time.Now()
+	}
+	return isDue
+}
+
 // awaitTurn lets one cover at a time sweep a relation, so that those behind it can use its table.
 func (c *Cache) awaitTurn(ctx context.Context, filter tuple.Filter) (done func(), _ error) {
 	c.mu.Lock()
@@ -79,7 +96,7 @@ func (c *Cache) awaitTurn(ctx context.Context, filter tuple.Filter) (done func()
 }
 
 // get returns a relation's table and the edits that bring it to a revision, or nil.
-func (c *Cache) get(filter tuple.Filter, at tuple.Revision) (*table, []edit) {
+func (c *Cache) get(filter tuple.Filter, at tuple.Revision) (*swept, []edit) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := c.entryOf(filter)
@@ -92,12 +109,17 @@ func (c *Cache) get(filter tuple.Filter, at tuple.Revision) (*table, []edit) {
 	return e.table, e.edits[firstAfter(e.table.revision):firstAfter(at)]
 }
 
-// offer keeps a table, if there is room and every edit since its revision is known.
-func (c *Cache) offer(filter tuple.Filter, t *table) {
+// offer keeps a table, if there is room and every edit since its revision is known. It replaces a larger one of the same revision.
+func (c *Cache) offer(filter tuple.Filter, t *swept) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := c.entries[filter]
-	if follows := e != nil && e.floor <= t.revision && t.revision <= c.applied; follows && e.table == nil && c.take(t.sizeBytes) {
+	switch follows := e != nil && e.floor <= t.revision && t.revision <= c.applied; {
+	case !follows:
+	case e.table == nil && c.take(t.sizeBytes):
+		e.table, e.tableBytes = t, t.sizeBytes
+	case e.table != nil && e.table.revision == t.revision && t.sizeBytes <= e.tableBytes:
+		c.give(e.tableBytes - t.sizeBytes)
 		e.table, e.tableBytes = t, t.sizeBytes
 	}
 }
@@ -110,11 +132,15 @@ func (c *Cache) take(sizeBytes int) bool {
 	return true
 }
 
+func (c *Cache) give(sizeBytes int) {
+	c.grant.Return(sizeBytes)
+	c.sizeBytes -= sizeBytes
+}
+
 // empty has an entry begin again after what has been applied.
 func (c *Cache) empty(e *entry) {
-	c.grant.Return(e.tableBytes + e.editBytes)
-	c.sizeBytes -= e.tableBytes + e.editBytes
-	*e = entry{floor: c.applied, usedAt: e.usedAt, sweeping: e.sweeping}
+	c.give(e.tableBytes + e.editBytes)
+	*e = entry{floor: c.applied, usedAt: e.usedAt, warmedAt: e.warmedAt, sweeping: e.sweeping}
 }
 
 func (c *Cache) drop(filter tuple.Filter) {

@@ -3,8 +3,10 @@ package cover
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/must"
@@ -93,5 +95,38 @@ func TestCoversShareOneSweepUntilThereAreTooManyEdits(t *testing.T) {
 			t.Fatalf("the cache still holds %d bytes", e.cache.sizeBytes)
 		}
 		e.cache.Apply(recordOf(head.Revision, change.Write, move), &head)
+	}
+}
+
+func TestANarrowCoverSparesTheFirstWideOneItsSweep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := treeOf(2000)
+		want, e := describe(must.Get(w.engine().Cover(t.Context(), w.snapshot, anaViews("parent")))), w.engine()
+		e.cache.Reset(w.snapshot)
+		e.WorkAhead(t.Context())
+		narrow := anaViews("parent")
+		narrow.Subject = must.Get(tuple.ParseSubject("folder:1000#view"))
+		must.Get(e.Cover(t.Context(), w.snapshot, narrow))
+		synctest.Wait()
+		if _, isOrdered := e.cache.entries[folderParents].table.bySubject.(*table); !isOrdered {
+			t.Error("the cache still has the sweep's pages")
+		}
+		clear(w.read)
+		if got := describe(must.Get(e.Cover(t.Context(), w.snapshot, anaViews("parent")))); got != want || w.read["folder#parent"] > 2*e.sizes.fewSeeks {
+			t.Errorf("after reading %v, the wide cover is %.200s", w.read, got)
+		}
+	})
+}
+
+func TestAnAssumedParentNeverEntersTheCache(t *testing.T) {
+	w := treeOf(2000)
+	e := w.engine()
+	e.cache.Reset(w.snapshot)
+	assuming := e.Assuming([]tuple.Key{tuple.MustParse("folder:new#parent@folder:1500").Key}, w)
+	for i, engine := range []*Engine{assuming, e, assuming} {
+		folders := must.Get(engine.Cover(t.Context(), w.snapshot, anaViews("parent"))).Through[0].IDs
+		if slices.Contains(folders, "new") != (engine == assuming) || e.cache.sizeBytes == 0 {
+			t.Errorf("cover %d has %d folders, and the cache %d bytes", i, len(folders), e.cache.sizeBytes)
+		}
 	}
 }

@@ -45,14 +45,18 @@ type call struct {
 
 	memory    budget.Part
 	heldBytes int
-	step      func()
-	ticks     int
+	ticker
+}
+
+type ticker struct {
+	step  func()
+	ticks int
 }
 
 // tick gives way to checks now and then.
-func (c *call) tick() {
-	if c.ticks++; c.ticks%ticksPerStep == 0 {
-		c.step()
+func (t *ticker) tick() {
+	if t.ticks++; t.ticks%ticksPerStep == 0 {
+		t.step()
 	}
 }
 

@@ -36,6 +36,8 @@ type Engine struct {
 	cache   *Cache
 	busy    func() bool
 	sizes   sizes
+	// background is nil until WorkAhead.
+	background context.Context
 	// assumed holds relationships that the graph lacks, and that the checker takes as stored.
 	assumed []tuple.Key
 }
@@ -55,7 +57,7 @@ type sizes struct {
 // New returns an engine. busy reports whether the node has checks to leave its cores to.
 func New(graph Graph, checker lookup.Checker, cache *Cache, busy func() bool) *Engine {
 	return &Engine{graph: graph, checker: checker, cache: cache, busy: busy, sizes: sizes{
-		memoryBytes: 512 << 20, maxBans: 100_000, fewDoubts: 64, linksPerCheck: 4, fewSeeks: 256, rowsPerSeek: 128, maxSweptRows: 8 << 20,
+		memoryBytes: 512 << 20, maxBans: 100_000, fewDoubts: 64, linksPerCheck: 4, fewSeeks: 256, rowsPerSeek: 256, maxSweptRows: 8 << 20,
 	}}
 }
 
@@ -90,10 +92,7 @@ type Through struct {
 // Cover returns the cover at a snapshot, under whose schema the query must be valid. The cluster must have reached format.Level4.
 // The cover's memory stays charged to the context's grant.
 func (e *Engine) Cover(ctx context.Context, at *replica.Snapshot, q Query) (*Cover, error) {
-	c := &call{
-		Engine: e, Query: q, at: at, memory: budget.Part{Grant: budget.FromContext(ctx)}, step: pace.Pacer(ctx),
-		sets: map[operand]*set{}, doubts: map[operand]int{}, tried: map[operand]int{}, relations: map[tuple.Filter]*relation{},
-	}
+	c := e.newCall(ctx, at, q)
 	c.publicity = lookup.Publicity{Schema: at.Schema, HasMany: func(filter tuple.Filter) bool { return c.hasManyPublic(ctx, filter) }}
 	d := newDraft(c)
 	for _, step := range []func(context.Context) error{d.listGrants, d.listOthers, d.chooseParents, d.decideNamed} {
@@ -104,5 +103,17 @@ func (e *Engine) Cover(ctx context.Context, at *replica.Snapshot, q Query) (*Cov
 	if c.countErr != nil {
 		return nil, c.countErr
 	}
+	for filter, r := range c.relations {
+		if r.view == nil {
+			c.warm(filter)
+		}
+	}
 	return &d.cover, nil
+}
+
+func (e *Engine) newCall(ctx context.Context, at *replica.Snapshot, q Query) *call {
+	return &call{
+		Engine: e, Query: q, at: at, memory: budget.Part{Grant: budget.FromContext(ctx)}, ticker: ticker{step: pace.Pacer(ctx)},
+		sets: map[operand]*set{}, doubts: map[operand]int{}, tried: map[operand]int{}, relations: map[tuple.Filter]*relation{},
+	}
 }

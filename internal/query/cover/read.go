@@ -192,8 +192,8 @@ func (c *call) sweep(ctx context.Context, filter tuple.Filter, r *relation, maxR
 	if err != nil {
 		return err
 	}
-	t := newTable(c.at.Revision, pages, c.tick)
-	c.cache.offer(filter, t)
+	t := indexPages(c.at.Revision, pages, c.tick)
+	defer c.keep(filter, t, pages, sizeBytes) // By then the call has given up the memory for making the table.
 	r.view = newView(t, nil, c.at.Time, c.tick)
 	return c.charge(ctx, t.sizeBytes)
 }

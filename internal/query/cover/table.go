@@ -7,27 +7,26 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// table holds all the relationships that match one filter at one revision, by subject. It is immutable.
+// table is the bySubject that walks read fastest.
 //
 // Its objects are numbered breadth first. So each level of a subtree is one run of numbers, and a walk reads the table in
 // order. In the order of the disk, a walk missed the processor's cache five times for each folder.
 type table struct {
-	revision tuple.Revision
 	// Object n has the id text[nameEnds[n]:nameEnds[n+1]], and is the subject of resources[linkEnds[n]:linkEnds[n+1]].
 	text               string
 	nameEnds, linkEnds []int32
 	resources          []int32
 	byName             chains
 	// payloads holds those that are not zero, by their places in resources.
-	payloads  map[int32]*tuple.Payload
-	sizeBytes int
+	payloads      map[int32]*tuple.Payload
+	payloadsBytes int
 }
 
 // buildingBytes is the memory that making a table takes for each link, and payloadBytes that of a payload without its strings.
 const buildingBytes, payloadBytes = 160, 96
 
 // newTable calls tick for each small piece of its work.
-func newTable(revision tuple.Revision, pages [][]replica.Link, tick func()) *table {
+func newTable(revision tuple.Revision, pages [][]replica.Link, tick func()) *swept {
 	g := linkedGraph{tick: tick}
 	for _, page := range pages {
 		for i := range page {
@@ -36,7 +35,7 @@ func newTable(revision tuple.Revision, pages [][]replica.Link, tick func()) *tab
 	}
 	order, numbers := g.breadthFirst()
 	t := &table{
-		revision: revision, payloads: map[int32]*tuple.Payload{},
+		payloads: map[int32]*tuple.Payload{},
 		nameEnds: make([]int32, 1, len(order)+1), linkEnds: make([]int32, 1, len(order)+1), resources: make([]int32, 0, len(g.links)),
 	}
 	t.byName.grow(len(order))
@@ -53,14 +52,13 @@ func newTable(revision tuple.Revision, pages [][]replica.Link, tick func()) *tab
 		t.nameEnds, t.linkEnds = append(t.nameEnds, int32(text.Len())), append(t.linkEnds, int32(len(t.resources)))
 	}
 	t.text = text.String()
-	t.sizeBytes += len(t.text) + 24*len(order) + 4*len(t.resources)
-	return t
+	return &swept{revision, t.payloadsBytes + len(t.text) + 24*len(order) + 4*len(t.resources), t}
 }
 
 func (t *table) addResource(number int32, p *tuple.Payload) {
 	if p != nil {
 		t.payloads[int32(len(t.resources))] = clonePayload(*p)
-		t.sizeBytes += payloadBytes + len(p.Caveat) + len(p.Context)
+		t.payloadsBytes += payloadBytes + len(p.Caveat) + len(p.Context)
 	}
 	t.resources = append(t.resources, number)
 }
@@ -74,6 +72,17 @@ func clonePayload(p tuple.Payload) *tuple.Payload {
 }
 
 func (t *table) name(n int) string { return t.text[t.nameEnds[n]:t.nameEnds[n+1]] }
+
+func (t *table) eachLink(subject string, hint int, visit func(replica.Link)) int {
+	n := t.find(subject, hint)
+	if n < 0 {
+		return 0
+	}
+	for at := t.linkEnds[n]; at < t.linkEnds[n+1]; at++ {
+		visit(replica.Link{ResourceID: t.name(int(t.resources[at])), SubjectID: subject, Payload: t.payloads[at]})
+	}
+	return n + 1
+}
 
 // find returns an object's number, or -1. It tries a guess first.
 func (t *table) find(id string, guess int) int {

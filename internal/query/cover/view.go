@@ -12,9 +12,9 @@ type edit struct {
 	deletes  bool
 }
 
-// view is a table with the edits that bring it to one snapshot.
+// view is a sweep with the edits that bring it to one snapshot.
 type view struct {
-	*table
+	*swept
 	now tuple.Time
 	// edited holds each relationship that has an edit, and written holds the last edits that are not deletions, by subject.
 	edited  map[ends]bool
@@ -23,9 +23,9 @@ type view struct {
 
 type ends struct{ resource, subject string }
 
-// newView takes the edits after the table's revision and up to the snapshot's, in order.
-func newView(t *table, edits []edit, now tuple.Time, tick func()) *view {
-	v := &view{table: t, now: now, edited: make(map[ends]bool, len(edits)), written: make(map[string][]*replica.Link, len(edits))}
+// newView takes the edits after the sweep's revision and up to the snapshot's, in order.
+func newView(t *swept, edits []edit, now tuple.Time, tick func()) *view {
+	v := &view{swept: t, now: now, edited: make(map[ends]bool, len(edits)), written: make(map[string][]*replica.Link, len(edits))}
 	for i := len(edits) - 1; i >= 0; i-- {
 		tick()
 		e := &edits[i]
@@ -47,21 +47,20 @@ func (v *view) read(subjects []string, tick func(), visit func(*replica.Link) er
 		}
 	}
 	var link replica.Link
-	for i, n := 0, -1; i < len(subjects) && err == nil; i++ {
+	var hasEdits bool
+	offerUnedited := func(l replica.Link) {
+		if link = l; !hasEdits || !v.edited[ends{l.ResourceID, l.SubjectID}] {
+			offer(&link)
+		}
+	}
+	for i, hint := 0, 0; i < len(subjects) && err == nil; i++ {
 		tick()
-		written, hasEdits := v.written[subjects[i]]
+		var written []*replica.Link
+		written, hasEdits = v.written[subjects[i]]
 		for _, l := range written {
 			offer(l)
 		}
-		if n = v.find(subjects[i], n+1); n < 0 {
-			continue
-		}
-		for at := v.linkEnds[n]; at < v.linkEnds[n+1]; at++ {
-			link = replica.Link{ResourceID: v.name(int(v.resources[at])), SubjectID: subjects[i], Payload: v.payloads[at]}
-			if !hasEdits || !v.edited[ends{link.ResourceID, link.SubjectID}] {
-				offer(&link)
-			}
-		}
+		hint = v.eachLink(subjects[i], hint, offerUnedited)
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -101,8 +100,8 @@ func (r *Replica) serveLinks(ctx context.Context, request linksRequest) (rowsPag
 func (r *Replica) linksLocal(ctx context.Context, request linksRequest) (page rowsPage, _ error) {
 	var links []byte
 	var examined, count uint64
-	add := func(position row.Position, e *row.Edge, selected bool) bool {
-		if selected && !e.Payload.ExpiredAt(request.Now) {
+	add := func(e *row.Edge) bool {
+		if !e.Payload.ExpiredAt(request.Now) {
 			resource, subject := e.AnchorID, e.PeerID
 			if e.Side == row.BySubject {
 				resource, subject = subject, resource
@@ -110,19 +109,18 @@ func (r *Replica) linksLocal(ctx context.Context, request linksRequest) (page ro
 			links = tuple.AppendPayload(tuple.AppendString(tuple.AppendString(links, resource), subject), e.Payload)
 			count++
 		}
-		if examined++; examined == linksPageRows || len(links) >= rowsPageBytes {
-			page.Next = bytes.Clone(position)
-		}
-		return page.Next == nil
+		return len(links) < rowsPageBytes
 	}
 	subjects := request.Subjects
 	if len(subjects) == 0 {
-		subjects = []string{""}
+		subjects, links = []string{""}, make([]byte, 0, rowsPageBytes+rowsPageBytes/16)
 	}
 	err := r.awaitSlots(ctx, request.Slots, request.At, func() (err error) {
 		for i := 0; i < len(subjects) && err == nil && page.Next == nil; i++ {
 			request.Filter.SubjectID = subjects[i]
-			err = r.store.ScanRuns(ctx, request.Filter, request.Slots, request.At, request.After, add)
+			var rows int
+			page.Next, rows, err = r.store.ScanRuns(ctx, request.Filter, request.Slots, request.At, request.After, linksPageRows-int(examined), add)
+			examined += uint64(rows)
 		}
 		return err
 	})

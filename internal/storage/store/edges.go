@@ -8,6 +8,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/segment"
 )
 
 // EdgeVisitor is given a relationship as the index of the filter that selects it, its two IDs and its payload.
@@ -123,6 +124,13 @@ const rowsPerSkim = 512
 
 // skim passes some rows, if it can. If a visit ends the scan, it returns that row's position.
 func (k *edgeSkimmer) skim() (passed int, stoppedAt row.Position) {
+	return k.skimWith(func(kind int, rows *segment.Cursor) (bool, error) {
+		peer, payload, err := rows.Edge()
+		return err == nil && k.visit(kind, rows.Anchor(), peer, payload), err
+	})
+}
+
+func (k *edgeSkimmer) skimWith(visit func(kind int, rows *segment.Cursor) (more bool, _ error)) (passed int, stoppedAt row.Position) {
 	c := k.cursor
 	s := c.first(c.prefix)
 	if s == nil || s.layer == nil || s.layer.History {
@@ -135,8 +143,7 @@ func (k *edgeSkimmer) skim() (passed int, stoppedAt row.Position) {
 		if runKinds[run] < 0 || revision < k.first || revision > k.last {
 			return true
 		}
-		peer, payload, err := s.rows.Edge()
-		more, failure = err == nil && k.visit(runKinds[run], s.rows.Anchor(), peer, payload), err
+		more, failure = visit(runKinds[run], &s.rows)
 		return more
 	})
 	if c.stop(failure) || !more {

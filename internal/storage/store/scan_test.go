@@ -146,6 +146,29 @@ func (w *siftedWorld) compare(t *testing.T) {
 	}
 }
 
+func (w *siftedWorld) compareRuns(t *testing.T) {
+	f := tuple.Filter{ResourceType: "doc", Relation: "viewer", SubjectType: "user", HasSubjectRelation: true}
+	for at, snapshot := range w.snapshots {
+		want := maps.Clone(snapshot)
+		maps.DeleteFunc(want, func(k tuple.Key, live bool) bool { return !live || !f.Matches(k) })
+		visit := func(e *row.Edge) bool {
+			k := tuple.MustParse(fmt.Sprintf("doc:%s#viewer@user:%s", e.AnchorID, e.PeerID)).Key
+			if !want[k] {
+				t.Fatalf("at %d, %v is wrong or repeated", at, k)
+			}
+			delete(want, k)
+			return len(want)%1000 != 0
+		}
+		for after := (row.Position{}); after != nil; {
+			next, _, err := w.store.ScanRuns(t.Context(), f, allSlots, at, after, 700, visit)
+			after = must.Get(next, err)
+		}
+		if len(want) > 0 {
+			t.Fatalf("at %d, %d rows were missed", at, len(want))
+		}
+	}
+}
+
 func TestAFilterThatPassesOverBlocksMissesNothing(t *testing.T) {
 	for seed := range uint64(2) {
 		w := &siftedWorld{
@@ -161,6 +184,7 @@ func TestAFilterThatPassesOverBlocksMissesNothing(t *testing.T) {
 			for range 100 {
 				w.compare(t)
 			}
+			w.compareRuns(t)
 		}
 	}
 }
