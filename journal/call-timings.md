@@ -165,3 +165,32 @@ The smallest reflection calls, which are fully consistent, took twice as long ov
 | DiffSchema | 506 types | 6.35 | 196 | 30.9 | 6.34 | 192 | 30.3 |
 | ComputablePermissions | 506 types | 1.80 | 565 | 312.5 | 2.38 | 633 | 244.7 |
 | DependentRelations | 506 types | 1.65 | 1.09 | 0.7 | 0.79 | 1.63 | 2.1 |
+
+## Two million documents
+
+`tools/calltime/run.sh -office` repeats one request of each kind, which favours SpiceDB's cache, on 4.3 million relationships. Both servers, PostgreSQL 15 and the client shared three cores of a saturated machine.
+
+The script forces generic plans, which suits SpiceDB's checks and ruins its filters with no id. So the second run took that setting and the statement cache out of the connection string. Times are medians in ms.
+
+| Call | First run, gRPC: Pemba | SpiceDB 1.56.2 | Second, gRPC: Pemba | SpiceDB | Second, HTTP: Pemba | SpiceDB |
+|---|--:|--:|--:|--:|--:|--:|
+| CheckPermission | 0.40 | 0.89 | 0.36 | 0.67 | 0.94 | 1.89 |
+| CheckPermission, fully consistent | 1.16 | 1.79 | 1.07 | 1.96 | 1.59 | 3.63 |
+| CheckBulkPermissions, 50 | 0.61 | 1.89 | 0.71 | 2.01 | 2.22 | 5.59 |
+| CheckBulkPermissions, 10000 | 43 | 137 | 37 | 150 | 124 | 262 |
+| LookupResources, 50 | 1.65 | 1.80 | 1.97 | 2.13 | 2.33 | 4.54 |
+| LookupSubjects, 2 | 0.66 | 0.66 | 1.15 | 1.31 | 1.37 | 2.09 |
+| LookupSubjects, 2,001 | 7.13 | 10 | 6.02 | 8.71 | 12 | 62 |
+| ExpandPermissionTree | 1.06 | 4.92 | 1.07 | 7.07 | 1.23 | 7.49 |
+| ReadRelationships, an object | 0.36 | 0.73 | 0.68 | 1.87 | 1.01 | 2.85 |
+| ReadRelationships, a subject | 0.87 | 1.84 | 1.04 | 2.79 | 1.70 | 5.80 |
+| ReadRelationships, all bans | 1.10 | 469 | 1.03 | 18 | 1.36 | 19 |
+| ReadRelationships, shared with groups | 1.26 | 436 | 0.95 | 2.42 | 1.01 | 2.53 |
+| ReadRelationships, by prefix | 2.47 | 1417 | 44 | 350 | 2.47 | 281 |
+| ExportBulkRelationships, 100,000 | 94 | 139 | 79 | 137 | 114 | 800 |
+| WriteRelationships, touch 1 | 2.08 | 6.90 | 1.65 | 5.41 | 2.54 | 6.47 |
+| WriteRelationships, touch 1000 | 6.86 | 73 | 5.58 | 73 | 16 | 92 |
+| LookupResources, 200,000 | 1838 | 12795 | 1622 | 14627 | 1213 | 18482 |
+
+No call was slower than on SpiceDB, but the two small lookups over gRPC are ties. The 44 ms by prefix is probably from before the node had [indexed the ids](filters.md), since the same read over HTTP then took 2.5.
+Both runs came before lookups' checks of plain bans were batched.
