@@ -8,8 +8,10 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/halo"
+	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -74,6 +76,24 @@ func fill(readings []*halo.Reading, reply bulkReply) {
 	}
 }
 
+// object reads one of a bulkRequest's.
+func (r *reader) object(p *plan.Plan) (list.Name, bool) {
+	index, id := r.varint(), r.id()
+	if r.failed || index >= uint64(len(p.Types)) {
+		return list.Name{}, false
+	}
+	return list.Name{Side: list.Resource, Type: p.Types[index], ID: id}, true
+}
+
+// prefetchObjects has the next few lists' waits for memory overlap.
+func prefetchObjects(view *resident.View, ahead reader) {
+	refs := make([]list.Ref, 0, store.PrefetchLists)
+	for name, ok := ahead.object(view.Plan); ok && len(refs) < cap(refs); name, ok = ahead.object(view.Plan) {
+		refs = append(refs, name.Ref())
+	}
+	view.Prefetch(refs)
+}
+
 func (f *Fetcher) serveBulk(ctx context.Context, request bulkRequest) (reply bulkReply, _ error) {
 	at, err := f.Replica.Kept(ctx, request.Revision)
 	if err != nil {
@@ -86,12 +106,14 @@ func (f *Fetcher) serveBulk(ctx context.Context, request bulkRequest) (reply bul
 	var scratch store.Scratch
 	in := reader{rest: request.Objects}
 	for count := 1; len(in.rest) > 0 && len(reply.Lists) < min(fullReplyBytes, request.MaxListBytes); count++ {
-		index, id := in.varint(), in.id()
-		if in.failed || index >= uint64(len(at.Plan.Types)) {
+		if count%store.PrefetchLists == 1 {
+			prefetchObjects(&view, in)
+		}
+		name, ok := in.object(at.Plan)
+		if !ok {
 			return bulkReply{}, errMalformed
 		}
 		scratch.Reset()
-		name := list.Name{Side: list.Resource, Type: at.Plan.Types[index], ID: id}
 		r, inMemory := view.Find(&name, &scratch)
 		if err = nil; !inMemory {
 			r, err = disk.read(&view, &name)

@@ -9,14 +9,15 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 const (
-	// So many batches are on their way at once. Together they take about a part in batchShare of the halo's memory, which
-	// the table leaves them and the marks of a sweep.
-	batchesAtOnce, batchShare = 3, 32
+	// So many batches are on their way at once, since each waits for its slowest owner. Together they take about a part in
+	// batchShare of the halo's memory, which the table leaves them and the marks of a sweep.
+	batchesAtOnce, batchShare = 6, 32
 	// readingBytes is about what a reading takes, with its request and its reply.
 	readingBytes          = 160
 	leastBatch, mostBatch = 1 << 13, 1 << 16
@@ -138,6 +139,8 @@ func (l *level) adopt(b batch) {
 		named = named[:0]
 		for i := range some {
 			named = appendIDs(append(named, some[i].ID), some[i].List)
+			cell, _ := l.stamps.cell(some[i].ID.Lo)
+			prefetch.One(cell)
 		}
 		l.table.prefetch(named)
 		l.locked(func() {
@@ -155,12 +158,12 @@ func (l *level) adopt(b batch) {
 	l.config.Source.Reserve(l.State().Bytes)
 }
 
-// appendIDs appends the first few of each of a list's runs.
+// appendIDs appends the first few hundred of each of a list's runs.
 func appendIDs(ids []ident.ID, l list.List) []ident.ID {
 	for len(l) > 0 {
 		var run list.Run
 		run, l = l.Next()
-		for i := range min(run.Len(), Overlap) {
+		for i := range min(run.Len(), sliceEdges) {
 			ids = append(ids, run.ID(i))
 		}
 	}

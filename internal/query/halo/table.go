@@ -273,7 +273,14 @@ func (t *table) prefetch(ids []ident.ID) {
 	for _, id := range ids {
 		if b := t.bucket(t.indexOf(id.Lo)); b.count > 0 {
 			prefetch.Slice(b.fingerprints(), maxEntries)
-			prefetch.Two(&b.forms()[b.count-1], &b.rows()[b.count*rowBytes-1])
+			prefetch.Slice(b.forms(), maxEntries)
+			prefetch.One(&b.rows()[b.count*rowBytes-1])
+		}
+	}
+	for _, id := range ids {
+		b := t.bucket(t.indexOf(id.Lo))
+		if position := b.next(id.Lo, 0); position >= 0 {
+			prefetch.Slice(b.rows()[position*rowBytes:], rowBytes)
 		}
 	}
 }
