@@ -132,6 +132,7 @@ func (h *Halo) applyImport(t *table, record *change.Record, p *plan.Plan) {
 		h.addGap(gap{first: record.Revision, last: record.Revision, cause: largeImport, plan: p})
 	default:
 		for _, key := range touched.Keys() {
+			h.stamps.markExcerpts(key)
 			t.doubt(key)
 		}
 		h.stampLater(record.Revision, touched.Keys())

@@ -26,6 +26,9 @@ type stamps struct {
 	// floor is the least stamp. It rises wherever the node cannot tell which lists have changed.
 	floor atomic.Uint64
 	cells []stampCell
+	// These two are told of every change, and may be nil. The second is about to replace the first.
+	excerpt     atomic.Pointer[Excerpt]
+	nextExcerpt *Excerpt
 }
 
 // stampCell has the revision of its last change above that change's check bits. Invariant: earlier <= last>>checkBits.
@@ -49,8 +52,13 @@ func (s *stamps) get(key list.ShortKey) tuple.Revision {
 	return tuple.Revision(max(stamp, s.floor.Load()))
 }
 
+func (s *stamps) markExcerpts(key list.ShortKey) {
+	s.excerpt.Load().mark(key)
+	s.nextExcerpt.mark(key)
+}
+
 func (s *stamps) raise(key list.ShortKey, to tuple.Revision) {
-	if s.get(key) >= to {
+	if s.markExcerpts(key); s.get(key) >= to {
 		return
 	}
 	c, check := s.cell(key)
@@ -63,4 +71,8 @@ func (s *stamps) raise(key list.ShortKey, to tuple.Revision) {
 	}
 }
 
-func (s *stamps) raiseAll(to tuple.Revision) { s.floor.Store(max(s.floor.Load(), uint64(to))) }
+func (s *stamps) raiseAll(to tuple.Revision) {
+	s.floor.Store(max(s.floor.Load(), uint64(to)))
+	s.excerpt.Store(nil)
+	s.nextExcerpt = nil
+}

@@ -34,6 +34,7 @@ type Search struct {
 type Searcher struct {
 	Search
 	reader halo.Reader
+	excerptSearch
 	// stack holds the numbered sets that have yet to be visited, and unnumbered the others. The last come first, since
 	// most members are at the bottom of a hierarchy. The two tables hold all that have been reached.
 	stack          []numbered
@@ -68,12 +69,15 @@ func (s *Searcher) Begin(search Search) (ok bool) {
 		s.seenUnnumbered = map[Set]struct{}{}
 	}
 	s.visited.reset()
+	s.begin(s.reader.Excerpt())
 	return true
 }
 
 // From adds a set to those that are searched.
 func (s *Searcher) From(set Set) {
-	s.links++
+	if s.links++; s.enterExcerpt(set) {
+		return
+	}
 	if n, ok := s.reader.Find(set.ID); ok {
 		s.reach(n, set.Relation)
 	} else if _, seen := s.seenUnnumbered[set]; !seen {
@@ -90,13 +94,16 @@ func (s *Searcher) reach(n halo.Number, r *plan.Relation) {
 // Finish returns the union, which is valid until the next search. It reports false if the search has been in vain.
 func (s *Searcher) Finish() (_ Union, ok bool) {
 	defer s.release()
-	for (len(s.stack) > 0 || len(s.unnumbered) > 0) && s.proof.Relation == nil {
-		if last := len(s.unnumbered) - 1; len(s.stack) == 0 {
-			set := s.unnumbered[last]
-			s.unnumbered = s.unnumbered[:last]
-			s.visitByID(set)
-		} else {
+	for len(s.pending)+len(s.stack)+len(s.unnumbered) > 0 && s.proof.Relation == nil {
+		switch {
+		case len(s.pending) > 0:
+			s.visitSomeExcerpted()
+		case len(s.stack) > 0:
 			s.visitSome()
+		default:
+			set := s.unnumbered[len(s.unnumbered)-1]
+			s.unnumbered = s.unnumbered[:len(s.unnumbered)-1]
+			s.visitByID(set)
 		}
 		if s.links >= stepLinks && !s.pay() {
 			return nil, false
@@ -112,6 +119,11 @@ func (s *Searcher) Finish() (_ Union, ok bool) {
 
 // release lets go of all that an idle searcher should not keep alive.
 func (s *Searcher) release() {
+	if s.opens >= longOpens {
+		s.Halo.NoteLongSearch(s.opens, s.firstOpened)
+	}
+	clear(s.relations)
+	s.begin(nil)
 	s.Search, s.reader, s.stack, s.unnumbered = Search{}, halo.Reader{}, s.stack[:0], s.unnumbered[:0]
 	clear(s.runs)
 	if len(s.seenUnnumbered) > 64 { // Clearing takes as long as the map has ever been large.
@@ -119,7 +131,7 @@ func (s *Searcher) release() {
 	}
 	clear(s.seenUnnumbered)
 	s.visited.release()
-	if s.terms.reset(); cap(s.stack)+cap(s.unnumbered)+cap(s.terms.all)+cap(s.unpacked) > keptCells {
+	if s.terms.reset(); cap(s.stack)+cap(s.pending)+cap(s.reached)+cap(s.unnumbered)+cap(s.terms.all)+cap(s.unpacked) > keptCells {
 		*s = Searcher{wanted: s.wanted}
 	}
 }
@@ -135,7 +147,7 @@ func (s *Searcher) Wanted() int { return s.wanted }
 
 // SizeBytes estimates the memory that the search in progress has filled.
 func (s *Searcher) SizeBytes() int {
-	return 48*s.visited.count + 128*len(s.seenUnnumbered) + 64*len(s.terms.all)
+	return 48*s.visited.count + 8*(len(s.pending)+len(s.reached)) + 128*len(s.seenUnnumbered) + 64*len(s.terms.all)
 }
 
 func (s *Searcher) visitSome() {
@@ -155,9 +167,15 @@ func (s *Searcher) visitSome() {
 }
 
 func (s *Searcher) visit(at numbered) {
-	o := s.reader.Open(at.Number)
-	set := Set{o.ID, s.Shapes.Plan.Relations[at.relation]}
-	shape := s.Shapes.Of(set.Relation)
+	o, r := s.reader.Open(at.Number), s.Shapes.Plan.Relations[at.relation]
+	if !s.enterExcerpt(Set{o.ID, r}) {
+		s.visitOpened(o, r)
+	}
+}
+
+func (s *Searcher) visitOpened(o halo.Object, r *plan.Relation) {
+	set, shape := Set{o.ID, r}, s.Shapes.Of(r)
+	s.noteOpened(o.ID)
 	if !o.IsPlain || !shape.union {
 		if s.visitByID(set); o.IsWanted {
 			s.wanted++
