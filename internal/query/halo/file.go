@@ -127,8 +127,8 @@ func (h *Halo) readFile(ctx context.Context, scope Scope) (found *savedHalo) {
 }
 
 func (h *Halo) judge(ctx context.Context, d *description) error {
-	if d.Buckets != 1<<indexBitsFor(h.config.MemoryBytes) {
-		return errors.New("it was made for another size of memory")
+	if best := 1 << indexBitsFor(h.config.MemoryBytes); d.Buckets < best/2 || d.Buckets > 2*best {
+		return errors.New("it was made for a very different size of memory")
 	}
 	if err := d.Confirm(ctx, h.config.Source); err != nil {
 		return err

@@ -40,6 +40,8 @@ type world struct {
 	stop    func()
 	files   vfs.FS
 	cluster ident.Cluster
+	// stepTime is what each step of background work takes.
+	stepTime time.Duration
 
 	mu     sync.Mutex // Guards the rest.
 	random *rand.Rand
@@ -77,7 +79,8 @@ func slotRange(first, end ident.Slot) (slots ident.SlotSet) {
 }
 
 func (w *world) start() {
-	h := New(Config{Source: w, MemoryBytes: 16 << 20, FS: w.files, Pacer: func() func() { return func() {} }, Logger: slog.New(slog.DiscardHandler)})
+	step := func() { time.Sleep(w.stepTime) }
+	h := New(Config{Source: w, MemoryBytes: 16 << 20, FS: w.files, Pacer: func() func() { return step }, Logger: slog.New(slog.DiscardHandler)})
 	h.Reset(w.newest())
 	ctx, cancel := context.WithCancel(w.Context())
 	var running sync.WaitGroup

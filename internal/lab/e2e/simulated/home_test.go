@@ -66,10 +66,19 @@ func inChangingTangle(t *testing.T, cells int, change func(*meshed), test func(t
 
 // compareLattices checks groups near the top for users near the bottom, and returns the most rounds that one took.
 func (m tangled) compareLattices(at *replica.Snapshot) (rounds int) {
-	var requests []check.Request
+	var checks []string
 	for lattice := range lattices {
 		user := fmt.Sprintf("%d-%d-%d", lattice+m.random.IntN(4)/3, latticeLevels-1, m.random.IntN(latticeWidth))
-		q := tuple.MustParse(latticeGroup(lattice, m.random.IntN(2), m.random.IntN(latticeWidth)) + "#within@user:" + user)
+		checks = append(checks, latticeGroup(lattice, m.random.IntN(2), m.random.IntN(latticeWidth))+"#within@user:"+user)
+	}
+	return m.compareChecks(at, checks)
+}
+
+// compareChecks takes checks in the form of relationships, and returns the most rounds that one took.
+func (m *meshed) compareChecks(at *replica.Snapshot, checks []string) (rounds int) {
+	var requests []check.Request
+	for _, text := range checks {
+		q := tuple.MustParse(text)
 		requests = append(requests, check.Request{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject})
 	}
 	evaluator := m.history.At(at.Revision, at.Time)

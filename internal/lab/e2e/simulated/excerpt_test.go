@@ -1,0 +1,55 @@
+package simulated
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/server/node"
+)
+
+func TestLongSearchesGoThroughAnExcerptAndFollowItsChanges(t *testing.T) {
+	const levels, width = 20, 40
+	group := func(level, i int) string { return fmt.Sprintf("team:deep-%d-%d", level, i%width) }
+	nesting := func(level, i int) []string {
+		return []string{group(level, i) + "#member@" + group(level+1, 2*i) + "#within", group(level, i) + "#member@" + group(level+1, 2*i+1) + "#within"}
+	}
+	small := func(c *node.Config) {
+		c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes, c.Thresholds.ResultBytes = 1, 1<<20, 200
+	}
+	inMesh(t, testcluster.Options{Cells: 1, Configure: small}, func(m *meshed) {
+		random := rand.New(rand.NewPCG(*firstSeed, 2))
+		for level := range levels {
+			var rows []string
+			for i := range width {
+				rows = append(append(rows, nesting(level, i)...), fmt.Sprintf("%s#member@user:%d-%d", group(level+1, i), level+1, i))
+			}
+			m.write(testcluster.Touch(rows...))
+		}
+		time.Sleep(5 * time.Second)
+		var cut []string
+		for round := range 12 {
+			if cut != nil {
+				m.write(testcluster.Touch(cut...))
+			}
+			cut = nil
+			for _, i := range random.Perm(width)[:width/2] {
+				cut = slices.Concat(cut, nesting(levels-1-round%4, i))
+			}
+			at := m.write(testcluster.Delete(cut...))
+			var checks []string
+			for i := range width / 2 {
+				checks = append(checks, fmt.Sprintf("%s#within@user:%d-%d", group(0, i), levels, random.IntN(2*width)))
+			}
+			m.compareChecks(at, checks)
+			time.Sleep(100 * time.Millisecond)
+		}
+		// Without one, these searches would have called for a dozen.
+		if s := m.asker.Node.Engine.Stats(); s.Halo.Excerpts == 0 || s.Halo.Excerpts > 3 {
+			m.Errorf("%d searches made %d excerpts", s.Searched, s.Halo.Excerpts)
+		}
+	})
+}

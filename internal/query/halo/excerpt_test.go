@@ -1,0 +1,87 @@
+package halo
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
+)
+
+// probeExcerpt compares all the links that the excerpt gives at a revision, and counts the objects that have them and that do not.
+func (w *world) probeExcerpt(at tuple.Revision) (given, marked int) {
+	r, ok := w.Reader(at)
+	if !ok {
+		return 0, 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	e := r.Excerpt()
+	for index := range uint32(e.Len()) {
+		id, n, links, ok := e.Open(index)
+		if found, _ := e.Find(id); found != index || r.Open(n).ID != id {
+			w.Fatalf("object %d is found at %d, or has another's number", index, found)
+		}
+		if !ok {
+			marked++
+			continue
+		}
+		isSame := func(link ExcerptLink, edge list.Edge) bool {
+			to, _, _, _ := e.Open(link.To)
+			return to == edge.Subject && link.Tag == edge.Kind.Tag
+		}
+		if given++; !slices.EqualFunc(links, w.edgesOf(id, w.lists[at][id]), isSame) || w.lists[at][id].Find(w.plan.Kinds[0].Tag).HasPayloads() {
+			w.Fatalf("an excerpt of revision %d has other links than those at %d", e.revision, at)
+		}
+	}
+	return given, marked
+}
+
+func TestAnExcerptGivesOnlyListsThatHaveNotChanged(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.stop()
+		w.stepTime = time.Millisecond // So that the log goes on while one is made.
+		w.start()
+		w.grow()
+		given, marked := 0, 0
+		for i := range 1000 {
+			switch {
+			case i%50 == 0:
+				w.NoteLongSearch(leastOpens, slices.Collect(maps.Keys(w.needed())))
+			case i%17 == 0:
+				w.load(w.moves(5), i%34 == 0)
+			case i%333 == 0:
+				w.setSchema(strings.Replace(folderSchema, "parent->view", "parent", 1))
+				w.write(w.moves(20))
+				w.setSchema(folderSchema)
+			default:
+				w.write(w.moves(1))
+			}
+			time.Sleep(20 * time.Millisecond)
+			for _, back := range []tuple.Revision{0, min(tuple.Revision(i), 40)} {
+				g, m := w.probeExcerpt(w.newest().Revision - back)
+				given, marked = given+g, marked+m
+			}
+		}
+		if given < 1000 || marked < 1000 {
+			t.Errorf("%d excerpts gave %d lists, and withheld %d", w.State().Excerpts, given, marked)
+		}
+	})
+}
+
+func TestAnExcerptStaysWithinItsSize(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.grow()
+		r, _ := w.Reader(w.newest().Revision)
+		for maxBytes := 0; maxBytes < 2000; maxBytes += 50 {
+			e := makeExcerpt(&r, slices.Collect(maps.Keys(w.needed())), maxBytes, func() {})
+			w.stamps.excerpt.Store(e)
+			if w.probeExcerpt(r.at); e.sizeBytes() > maxBytes || e.sizeBytes() < maxBytes-excerptedBytes {
+				t.Fatalf("it takes %d bytes of %d", e.sizeBytes(), maxBytes)
+			}
+		}
+	})
+}
