@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/prefetch"
@@ -68,20 +66,25 @@ func (h *Halo) readLevels(ctx context.Context, t *table) (answered, stoppedEarly
 	return l.failed.Empty(), false
 }
 
+// read does all its work on the table in one goroutine. Several would wait for the lock, and lose what they had prefetched.
 func (l *level) read(ctx context.Context) (asked int) {
-	var readers errgroup.Group
-	readers.SetLimit(batchesAtOnce)
+	answered, underWay := make(chan batch, batchesAtOnce), 0
 	for l.next = 0; l.next >= 0 && ctx.Err() == nil; {
 		if b := l.collect(); len(b.readings) > 0 {
-			asked += len(b.readings)
-			readers.Go(func() error {
+			asked, underWay = asked+len(b.readings), underWay+1
+			go func() {
 				l.config.Source.Read(ctx, b.at, b.readings, b.maxListBytes)
-				l.adopt(b)
-				return nil
-			})
+				answered <- b
+			}()
+		}
+		if underWay == batchesAtOnce {
+			l.adopt(<-answered)
+			underWay--
 		}
 	}
-	_ = readers.Wait() // None fails.
+	for range underWay {
+		l.adopt(<-answered)
+	}
 	return asked
 }
 
