@@ -105,14 +105,17 @@ func (g *Governor) Run(ctx context.Context) error {
 	}
 	defer g.stop()
 	var delay delay
-	for ctx.Err() == nil {
-		began := g.clock()
-		idle := g.processors.Await(g.mostWait())
-		if late, ended := delay.observe(began, g.clock(), idle); ended {
+	for admitted := g.clock(); ctx.Err() == nil; {
+		began, limit := g.clock(), g.mostWait()
+		idle := g.processors.Await(limit)
+		now := g.clock()
+		if late, ended := delay.observe(began, now, idle); ended {
 			g.adjust(late)
 		}
-		if !g.admit() {
+		missed := slicesIn(now - admitted - limit)
+		if admitted = now; !g.admit(1 + missed) {
 			g.sleep(ctx)
+			admitted = g.clock()
 		}
 	}
 	return nil
@@ -128,11 +131,19 @@ func (g *Governor) mostWait() time.Duration {
 	return time.Duration(float64(g.queue.takeCost()) / leastShare / float64(runtime.GOMAXPROCS(0)))
 }
 
-// admit begins one slice, and reports whether others wait.
-func (g *Governor) admit() (more bool) {
+// slicesIn returns how many the least share comes to in a time by which the governor itself was late. On a crowded
+// machine a thread takes milliseconds to wake, and one slice for each waking would be far less than that share.
+func slicesIn(lateness time.Duration) int {
+	return int(float64(min(max(lateness, 0), probeInterval)) * leastShare * float64(runtime.GOMAXPROCS(0)) / float64(slice))
+}
+
+// admit begins up to so many slices, and reports whether others wait.
+func (g *Governor) admit(slices int) (more bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.queue.admit()
+	for range slices {
+		g.queue.admit()
+	}
 	return !g.queue.empty()
 }
 

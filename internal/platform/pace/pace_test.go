@@ -267,3 +267,26 @@ func TestExemptClassesNeverWait(t *testing.T) {
 		}
 	})
 }
+
+// drowsy is a machine on which a thread takes so long to wake, whatever its deadline.
+type drowsy time.Duration
+
+func (drowsy) Idle() bool { return false }
+
+func (d drowsy) Await(time.Duration) bool {
+	time.Sleep(time.Duration(d))
+	return false
+}
+
+func TestTheLeastShareHoldsWhereThreadsWakeLate(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
+	synctest.Test(t, func(t *testing.T) {
+		const least = leastShare * cores
+		g := New(drowsy(8 * time.Millisecond))
+		go func() { must.Do(g.Run(t.Context())) }()
+		t.Cleanup(func() { time.Sleep(probeInterval) })
+		if used := coresUsed(g, []crew{{Owner{Class: LongChecks}, 4 * cores, slice}})[0]; used < 0.9*least || used > 1.1*least {
+			t.Errorf("it gave %.3f cores, want %.3f", used, least)
+		}
+	})
+}
