@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -22,6 +23,8 @@ const (
 	// So making excerpts costs a small part of what searches do, even if none is of any use.
 	opensPerObject, leastOpens = 8, 1 << 13
 	mostSeeds                  = 1 << 13
+	// A new excerpt is of no use to the checks under way, so the old one stays for handoverTime more.
+	handoverTime = 500 * time.Millisecond
 
 	// An object has at most four cells.
 	excerptedBytes   = int(unsafe.Sizeof(excerpted{})) + 4*numberBytes
@@ -203,7 +206,7 @@ func (h *Halo) keepExcerpting(ctx context.Context) {
 		select {
 		case <-h.wakeExcerpts:
 			if seeds := h.takeSeeds(); seeds != nil {
-				h.renewExcerpt(seeds)
+				h.renewExcerpt(ctx, seeds)
 			}
 		case <-ctx.Done():
 			return
@@ -212,7 +215,7 @@ func (h *Halo) keepExcerpting(ctx context.Context) {
 }
 
 // renewExcerpt keeps what the old one has too, if there is room.
-func (h *Halo) renewExcerpt(seeds []ident.ID) {
+func (h *Halo) renewExcerpt(ctx context.Context, seeds []ident.ID) {
 	var at tuple.Revision
 	h.locked(func() { at = h.head.Revision })
 	r, ok := h.Reader(at)
@@ -231,6 +234,9 @@ func (h *Halo) renewExcerpt(seeds []ident.ID) {
 		if o := &e.objects[i]; h.hasChanged(list.Shorten(o.id), at) {
 			o.marked.Store(true)
 		}
+	}
+	if old != nil {
+		pause.For(ctx, handoverTime)
 	}
 	h.locked(func() {
 		if h.stamps.nextExcerpt == e && h.table.Load() == r.table && r.IsExact() {

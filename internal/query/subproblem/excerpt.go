@@ -80,6 +80,7 @@ func (s *Searcher) visitExcerpted(index uint32, r *plan.Relation) {
 	id, n, links, ok := s.excerpt.Open(index)
 	shape := s.Shapes.Of(r)
 	if !ok || !shape.union {
+		s.noteOpened(id)
 		s.visitOpened(s.reader.Open(n), r)
 		return
 	}

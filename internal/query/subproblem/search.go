@@ -168,14 +168,13 @@ func (s *Searcher) visitSome() {
 
 func (s *Searcher) visit(at numbered) {
 	o, r := s.reader.Open(at.Number), s.Shapes.Plan.Relations[at.relation]
-	if !s.enterExcerpt(Set{o.ID, r}) {
+	if s.noteOpened(o.ID); !s.enterExcerpt(Set{o.ID, r}) {
 		s.visitOpened(o, r)
 	}
 }
 
 func (s *Searcher) visitOpened(o halo.Object, r *plan.Relation) {
 	set, shape := Set{o.ID, r}, s.Shapes.Of(r)
-	s.noteOpened(o.ID)
 	if !o.IsPlain || !shape.union {
 		if s.visitByID(set); o.IsWanted {
 			s.wanted++
