@@ -81,7 +81,8 @@ func (t *task) ask(wants []eval.Want, u *turn) {
 		case w.Relation != nil && t.recallResult(set):
 		default:
 			t.awaited++
-			u.requests = append(u.requests, fetch.Request{Name: w.Name, Relation: w.Relation, View: t.view, Costly: isWide || isMany, Waiter: t})
+			isOneOfMany := isMany && w.Side != list.Subject // Every check reads its subject's list.
+			u.requests = append(u.requests, fetch.Request{Name: w.Name, Relation: w.Relation, View: t.view, Costly: isWide || isOneOfMany, Waiter: t})
 		}
 	}
 }

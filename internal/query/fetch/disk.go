@@ -3,6 +3,7 @@ package fetch
 import (
 	"errors"
 
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -48,12 +49,16 @@ func (f *Fetcher) queueDisk(job diskJob, costly bool) bool {
 	}
 }
 
-func (f *Fetcher) readDisk(jobs <-chan diskJob, step func()) {
-	d := &diskReader{fetcher: f}
-	for {
+// readDisk takes a new pacer after each wait for a job, since the old one would charge for that wait.
+func (f *Fetcher) readDisk(jobs <-chan diskJob, owner pace.Owner) {
+	d, governor := &diskReader{fetcher: f}, f.Replica.Store().Governor()
+	for step := governor.Pacer(owner); ; step() {
+		waits := len(jobs) == 0
 		select {
 		case job := <-jobs:
-			step()
+			if waits {
+				step = governor.Pacer(owner)
+			}
 			job.run(d)
 		case <-f.ctx.Done():
 			return

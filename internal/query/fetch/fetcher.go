@@ -108,11 +108,11 @@ func New(config Config) *Fetcher {
 	f.ticker = time.AfterFunc(time.Hour, func() { f.step(func(d *dispatcher) { d.tick() }) })
 	f.ticker.Stop() // The dispatcher says when it wants a tick.
 	for range diskReaders {
-		f.tasks.Go(func() { f.readDisk(f.diskJobs, func() {}) })
+		f.tasks.Go(func() { f.readDisk(f.diskJobs, pace.Owner{Class: pace.Checks}) })
 	}
 	for range costlyReaders {
 		f.tasks.Go(func() {
-			f.readDisk(f.costlyJobs, config.Replica.Store().Governor().Pacer(pace.Owner{Class: pace.LongChecks}))
+			f.readDisk(f.costlyJobs, pace.Owner{Class: pace.LongChecks})
 		})
 	}
 	config.Endpoint.HandleStream(service, f.serve)
