@@ -113,7 +113,7 @@ func (g *Governor) Run(ctx context.Context) error {
 			g.adjust(late)
 		}
 		missed := slicesIn(now - admitted - limit)
-		if admitted = now; !g.admit(1 + missed) {
+		if admitted = now; !g.admit(missed) {
 			g.sleep(ctx)
 			admitted = g.clock()
 		}
@@ -137,13 +137,12 @@ func slicesIn(lateness time.Duration) int {
 	return int(float64(min(max(lateness, 0), probeInterval)) * leastShare * float64(runtime.GOMAXPROCS(0)) / float64(slice))
 }
 
-// admit begins up to so many slices, and reports whether others wait.
-func (g *Governor) admit(slices int) (more bool) {
+// admit begins one slice and those that were missed, and reports whether others wait.
+func (g *Governor) admit(missed int) (more bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for range slices {
-		g.queue.admit()
-	}
+	g.queue.admit()
+	g.queue.makeUp(missed)
 	return !g.queue.empty()
 }
 

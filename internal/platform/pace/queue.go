@@ -140,12 +140,24 @@ func (q *queue) takeCost() time.Duration {
 	return cost
 }
 
+// next returns the account that has the next slice. One must wait.
+func (q *queue) next() *account {
+	return slices.MinFunc(q.active, func(a, b *account) int { return cmp.Compare(a.used, b.used) })
+}
+
+// makeUp begins up to so many slices that are overdue. It stops at an owner that has jobs waiting to enter, since those must begin one at a time.
+func (q *queue) makeUp(missed int) {
+	for ; missed > 0 && !q.empty() && len(q.next().entrants) == 0; missed-- {
+		q.admit()
+	}
+}
+
 // admit begins the next slice, if one waits.
 func (q *queue) admit() {
 	if q.empty() {
 		return
 	}
-	a := slices.MinFunc(q.active, func(a, b *account) int { return cmp.Compare(a.used, b.used) })
+	a := q.next()
 	q.used = a.used
 	q.charge(a, slice)
 	w := a.choose()
