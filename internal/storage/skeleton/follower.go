@@ -69,6 +69,8 @@ type follower struct {
 	applying bool
 	// restored is set if the graph came from the file. While replaying is set, it is exact for no snapshot.
 	restored, replaying bool
+	// restoredAt is the revision that a restored graph began at.
+	restoredAt tuple.Revision
 	// lastImport is the revision of the last that concerned the graph.
 	lastImport tuple.Revision
 	tracks     tracks

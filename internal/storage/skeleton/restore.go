@@ -96,6 +96,7 @@ func (k *Keeper) resume(ctx context.Context, g *graph, d *description, end saved
 	f := newFollower(ctx, k, k.head, omissions{types: d.Omitted})
 	f.graph, f.tracks, f.keepsSubjects = g, d.Tracks.restored(), d.Subjects
 	f.behind, f.restored, f.replaying = true, true, true
+	f.restoredAt = k.head.Revision
 	f.filled.Store(true)
 	f.relayOut()
 	k.add(f)

@@ -205,3 +205,18 @@ func TestASaveThatLosesItsSubjectsMidwayLeavesNoFile(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoredSkeletonIsNotWarmUntilItHasTheSubjectsOfAnImportThatItMissed(t *testing.T) {
+	inSavedOffice(t, func(w *world, _ tuple.Revision) {
+		w.importOnly(testcluster.Touch("group:staff#member@user:ana"))
+		w.stallImports.Store(true)
+		w.start()
+		if settle(); !w.State().Restored || !w.State().AwaitsSubjects {
+			w.Errorf("while it reads the import, the skeleton is %+v", w.State())
+		}
+		w.stallImports.Store(false)
+		if settle(); !w.State().Subjects || w.State().AwaitsSubjects {
+			w.Errorf("afterwards the skeleton is %+v", w.State())
+		}
+	})
+}

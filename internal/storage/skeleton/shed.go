@@ -28,9 +28,11 @@ func (f *follower) hasSubjects() bool {
 	return f.keepsSubjects && len(f.reads[subjectPart]) == 0 && !f.replaying
 }
 
-// awaitsSubjects reports whether subjects have yet to be weighed, or some kind of theirs is being read whole.
+// awaitsSubjects reports whether subjects have yet to be weighed, some kind of theirs is being read whole, or the saved graph
+// lacked an import of them. Later imports do not count, or a node that starts during a run of those would never be warm.
 func (f *follower) awaitsSubjects() bool {
-	return !f.filled.Load() || slices.ContainsFunc(f.reads[subjectPart], func(r *read) bool { return !r.imported })
+	isFirst := func(r *read) bool { return !r.imported || r.revision <= f.restoredAt }
+	return !f.filled.Load() || slices.ContainsFunc(f.reads[subjectPart], isFirst)
 }
 
 // servesBetterThan reports whether it has subjects that its successor is still reading, and has given up no inner object's links.
