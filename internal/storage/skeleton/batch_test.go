@@ -221,6 +221,38 @@ func TestABatchWithdrawsItsAnswersIfTheGraphMovesOn(t *testing.T) {
 	}
 }
 
+// A numbered list may have been numbered after the batch looked its subjects up.
+func TestABatchFindsASubjectThatIsNumberedWhileItRuns(t *testing.T) {
+	for permission, want := range map[string]string{"view": "no", "banned": "yes"} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, roomy)
+			w.setSchema(`definition user {}
+definition group { relation member: user }
+definition doc {
+	relation viewer: user:* | group#member
+	relation banned: user
+	permission view = viewer - banned
+}
+definition folder {
+	relation parent: folder
+	relation viewer: user:*
+	permission view = viewer + parent->view
+}`)
+			w.write(testcluster.Touch("doc:plan#viewer@user:*", "doc:plan#banned@user:eve", "folder:public#viewer@user:*"))
+			settle()
+			view := w.View(w.head.Snapshot)
+			in := &inputs{
+				snapshot: w.head, queries: []reference.Query{query("doc:plan#" + permission + "@user:eve")}, numbering: view.Numbering(),
+				dawdle: func() { w.write(testcluster.Touch("group:staff#member@user:eve")) },
+			}
+			answers, _ := w.decide(&w.evaluator, view, in)
+			if answers[0] != want || in.numberedEntries == 0 || in.subjectLists > 0 {
+				t.Errorf("%s is %q, want %q, after %d numbered entries and %d subjects' lists", permission, answers[0], want, in.numberedEntries, in.subjectLists)
+			}
+		})
+	}
+}
+
 func TestSubjectsComeAndGoWithTheRoomForThem(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
 		expect := func(kept bool, answer string) {

@@ -125,8 +125,9 @@ func (e *Evaluator) eachNumbered(c *checking, u *union, each func(visit, *tuple.
 	}
 }
 
+// subjectVertex looks again for a subject that had no number. It may have got one before the list was numbered.
 func (e *Evaluator) subjectVertex(c *checking) Vertex {
-	if c.subject.numbered {
+	if c.subject.numbered && e.subjects[c.subjectName].vertex != 0 {
 		return e.subjects[c.subjectName].vertex
 	}
 	return e.graph.find(c.Subject)
