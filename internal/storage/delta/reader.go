@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -23,7 +24,16 @@ type Reader struct {
 	piece, tail []byte
 	// loaded is set while found is its data.
 	loaded *preloaded
+
+	// These serve a selection of the Newest. byHash finds a position in order, which is not yet sorted.
+	byHash   map[uint32]int
+	replaced int
+	// unpaced counts the rows that have been looked at since a Pace was called.
+	unpaced int
 }
+
+// rowsPerPace is at most about 100 µs of gathering, if each row takes a read.
+const rowsPerPace = 64
 
 type place struct {
 	// anchor is the top of the anchor's ID, which settles most comparisons.
@@ -46,6 +56,10 @@ type Selection struct {
 	Prefix, From []byte
 	// Their revisions are above After, and not above Through.
 	After, Through tuple.Revision
+	// Newest lets the reader leave out a version if it selects a newer one of the same row.
+	Newest bool
+	// Pace, unless it is nil, is called now and then, with no lock held.
+	Pace func()
 }
 
 // Open begins to read rows. It is sure to find their files only if no Without has replaced the rows by its return.
@@ -58,6 +72,9 @@ func (r *Reader) Open(files *Files, rows *Rows) {
 
 // keptBytes is the most that a closed reader holds on to.
 const keptBytes = 64 << 10
+
+// keptHashes bounds the map that one Gather leaves for the next, which has to clear it.
+const keptHashes = 256
 
 // Close lets go of the files.
 func (r *Reader) Close() {
@@ -73,7 +90,8 @@ func (r *Reader) HeldBytes() int { return cap(r.found) + cap(r.piece) + cap(r.ta
 
 // Gather selects rows, in the order of their arrival.
 func (r *Reader) Gather(sel Selection) error {
-	r.order = r.order[:0]
+	r.order, r.replaced = r.order[:0], 0
+	defer r.forgetHashes()
 	bits, mask := fingerprint(sel.Prefix)
 	if r.loaded != nil && r.loaded.slots.Has(sel.Slot) {
 		var each Row
@@ -136,13 +154,56 @@ func (p *piece) verify(data []byte) error {
 func (r *Reader) take(rows []byte, sel *Selection) {
 	for each := (Row{}); len(rows) > 0; {
 		rest := each.cut(rows)
-		if sel.has(&each) {
-			r.order = append(r.order, placeOf(&each, rows, len(r.found)))
-			r.found = append(r.found, rows[:len(rows)-len(rest)]...)
+		switch encoded := rows[:len(rows)-len(rest)]; {
+		case !sel.has(&each):
+		case sel.Newest:
+			r.keepNewest(&each, encoded)
+		default:
+			r.order = append(r.order, r.keep(&each, encoded))
 		}
 		rows = rest
+		if r.unpaced++; r.unpaced >= rowsPerPace && sel.Pace != nil {
+			r.unpaced = 0
+			sel.Pace()
+		}
 	}
 }
+
+// keep copies the bytes that a row was cut from.
+func (r *Reader) keep(selected *Row, encoded []byte) place {
+	start := len(r.found)
+	r.found = append(r.found, encoded...)
+	return placeOf(selected, encoded, start)
+}
+
+// keepNewest keeps the newer of a row and the version of it that was selected before. Two positions with
+// one hash only leave more to sort.
+func (r *Reader) keepNewest(selected *Row, encoded []byte) {
+	hash := crc32.Checksum(selected.Position, castagnoli)
+	if i, seen := r.byHash[hash]; seen {
+		if kept := r.Row(i); bytes.Equal(kept.Position, selected.Position) {
+			if r.replaced++; selected.Revision >= kept.Revision {
+				r.order[i] = r.keep(selected, encoded)
+			}
+			return
+		}
+	}
+	if r.byHash == nil {
+		r.byHash = map[uint32]int{}
+	}
+	r.byHash[hash] = len(r.order)
+	r.order = append(r.order, r.keep(selected, encoded))
+}
+
+func (r *Reader) forgetHashes() {
+	if len(r.byHash) > keptHashes {
+		r.byHash = nil
+	}
+	clear(r.byHash)
+}
+
+// Replaced returns how many versions the last Gather left out because it selected only the Newest.
+func (r *Reader) Replaced() int { return r.replaced }
 
 // Sort orders the selected rows, which must be of one table, by position and then newest first.
 func (r *Reader) Sort() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -215,4 +216,35 @@ func FuzzOpen(f *testing.F) {
 			t.Fatalf("opening gave %v", err)
 		}
 	})
+}
+
+func TestTheNewestAreTheFirstVersionsOfAPlainList(t *testing.T) {
+	for seed := range uint64(20) {
+		r, random := newRig(t), rand.New(rand.NewPCG(seed, 1))
+		for n := range 600 { // Revisions repeat and go back, as when the log is replayed.
+			r.add(tuple.Revision(1+random.IntN(20)), position(7, "doc", random.IntN(3), random.IntN(1+int(seed*seed))))
+			if n%250 == 0 {
+				r.sync(20)
+			}
+		}
+		var reader Reader
+		reader.Open(r.files, r.rows)
+		for through := tuple.Revision(5); through <= 20; through += 5 {
+			newest, selected := map[string]Row{}, 0
+			for _, each := range r.all {
+				if each.Revision <= 2 || each.Revision > through {
+					continue
+				}
+				if selected++; each.Revision >= newest[string(each.Position)].Revision {
+					newest[string(each.Position)] = each
+				}
+			}
+			sel := Selection{Slot: 7, After: 2, Through: through, Newest: true}
+			got, err := read(&reader, sel)
+			if want := expected(slices.Collect(maps.Values(newest)), sel); err != nil || !slices.Equal(got, want) || reader.Replaced() != selected-len(want) {
+				t.Fatalf("seed %d: read %d rows of %d and passed over %d, want %d: %v", seed, len(got), selected, reader.Replaced(), len(want), err)
+			}
+		}
+		reader.Close()
+	}
 }

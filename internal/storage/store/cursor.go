@@ -33,6 +33,8 @@ type selection struct {
 	probing bool
 	// sieve, unless it is nil, lets each segment pass over rows. What the cursor says of a row that it does not select may be wrong.
 	sieve *segment.Sieve
+	// pace, unless it is nil, is called now and then on the way to the next row, which may be long.
+	pace func()
 
 	// The sources: all that hold a part of the snapshot at, or else the given ones.
 	snapshot, delta bool
@@ -58,6 +60,8 @@ type cursor struct {
 	versions []rankedVersion
 	// dead counts the deletions, and the delta's replaced versions, that next has passed over.
 	dead int
+	// stepped counts the steps that next has had the sources take.
+	stepped int
 
 	target []byte
 }
@@ -79,7 +83,7 @@ func (s *Store) open(sel selection) (*cursor, error) {
 		return nil, fmt.Errorf("%w: asked for %d, applied %d", ErrNotApplied, sel.at, applied)
 	}
 	c := cursors.Get().(*cursor)
-	c.selection, c.store, c.err, c.dead = sel, s, nil, 0
+	c.selection, c.store, c.err, c.dead, c.stepped = sel, s, nil, 0, 0
 	// A merge changes the layers, and then removes files. So the sources agree if the layers
 	// were the same before they were opened and after.
 	for c.layers = s.layers.Load(); !c.openSources() || c.layers != s.layers.Load(); c.layers = s.layers.Load() {
@@ -302,9 +306,6 @@ func (c *cursor) nextWithin(prefix []byte) bool {
 			if s.Revision <= c.at && (s.Revision > newest.Revision || s.Revision == newest.Revision && s.rank > newest.rank) {
 				newest, c.value = rankedVersion{s.Version, s.rank}, append(c.value[:0], s.Value...)
 			}
-			if s.layer == nil && s.Revision < newest.Revision {
-				c.passDead()
-			}
 			switch {
 			case steps < stepsBeforeSeek || !s.isHistory():
 				s.next()
@@ -316,22 +317,26 @@ func (c *cursor) nextWithin(prefix []byte) bool {
 				s.seek(c.target)
 			}
 			c.moved()
+			if c.stepped++; c.stepped%rowsPerPace == 0 && c.pace != nil {
+				c.pace()
+			}
 		}
 		// After an error the version that counts may be the one not read.
 		if len(c.value) > 0 && (newest.Until == 0 || newest.Until > c.at) {
 			return c.err == nil
 		}
 		if newest.Revision != 0 && newest.Until == 0 {
-			c.passDead()
+			c.passDead(row.AnchorOf(c.position).Slot(), 1)
 		}
 	}
 	return false
 }
 
-// passDead counts a version that a merge would spare later reads. The more a shard has, the likelier it is to be reported.
-func (c *cursor) passDead() {
-	if c.dead++; c.dead%manyDead == 0 {
-		c.store.reportDead(row.AnchorOf(c.position).Slot())
+// passDead counts versions that a merge would spare later reads. The more a shard has, the likelier it is to be reported.
+func (c *cursor) passDead(slot ident.Slot, versions int) {
+	c.store.deadRead[shardOf(slot)].Add(int64(versions))
+	if c.dead += versions; c.dead%manyDead < versions {
+		c.store.reportDead(slot)
 	}
 }
 

@@ -79,6 +79,9 @@ func (s *Store) installTrimmed(slots ident.SlotSet, through tuple.Revision, edit
 	defer s.syncMu.Unlock()
 	return s.install(func(v *Layers) []*layer {
 		trim(v)
+		for slot := range slots.All() {
+			s.deadRead[shardOf(slot)].Store(0)
+		}
 		return edit(v)
 	})
 }

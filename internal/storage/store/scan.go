@@ -117,7 +117,7 @@ func (s *Store) examine(ctx context.Context, f tuple.Filter, sel selection, afte
 	if sel.sieve != nil {
 		rowsPerStep = siftedRowsPerPace
 	}
-	sel.prefix, sel.snapshot = start, true
+	sel.prefix, sel.snapshot, sel.pace = start, true, step
 	c, err := s.open(sel)
 	if err != nil {
 		return err

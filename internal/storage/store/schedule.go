@@ -35,6 +35,8 @@ const (
 	idleFanIn = 6
 	// manyDead is how many deleted or replaced versions one read may pass over before their shard is worth merging.
 	manyDead = 1024
+	// Merging a row costs about as much as passing over mergeCostFactor of the delta's.
+	mergeCostFactor = 8
 	// crampedDeltaBytes is the size past which the delta's files are worth merging away, on a disk that is short of space.
 	crampedDeltaBytes = 4 << 20
 	// scheduleEvery is how often the growth of the delta is looked at.
@@ -64,6 +66,13 @@ type backlog struct {
 	base, imported, written int
 	// listBytes is about the most that the lists of all those take.
 	listBytes int
+}
+
+// isPaidFor reports whether reads that have met so many dead versions have lost as much time as the merge would take.
+// Merging then costs no more than was lost already, and keeps reads from growing dearer as rows are rewritten.
+// Its files and syncs count as DefaultMergeRows.
+func (b *backlog) isPaidFor(deadRead int64) bool {
+	return b.written > 0 && deadRead >= mergeCostFactor*int64(DefaultMergeRows+b.base+b.imported+b.written)
 }
 
 // Run merges, joins, and keeps lists in memory, until the context ends or the disk fails.
@@ -224,7 +233,8 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 		case b.slots.Empty():
 		case stale || deep || b.crowded && debt > overdueDebt:
 			b.urgency = overdue
-		case b.crowded, hindering, b.imported+b.written >= max(b.base, worth, maxLayerRows/shards), afterLoad && b.imported >= worth:
+		case b.crowded, hindering, b.isPaidFor(s.deadRead[shard].Load()),
+			b.imported+b.written >= max(b.base, worth, maxLayerRows/shards), afterLoad && b.imported >= worth:
 			b.urgency = needed
 		case b.imported+b.written >= worth && (busy || afterLoad), expired, wasteful, s.deadShards.Load()>>shard&1 != 0:
 			b.urgency = worthwhile

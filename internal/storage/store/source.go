@@ -109,10 +109,15 @@ func (s *source) load() {
 	if len(s.gathered) == 0 || !bytes.HasPrefix(prefix, s.gathered) || s.slot != s.gatheredSlot || bytes.Compare(s.key, s.from) < 0 {
 		s.gathered, s.from, s.gatheredSlot = append(s.gathered[:0], prefix...), append(s.from[:0], s.key...), s.slot
 		// A row that its base has made needless would come back to life, if what replaced it has expired and been left out.
-		err := s.written.Gather(delta.Selection{Slot: s.slot, Prefix: prefix, From: s.key, After: c.layers.stacks[s.slot].base, Through: c.at})
+		err := s.written.Gather(delta.Selection{
+			Slot: s.slot, Prefix: prefix, From: s.key, After: c.layers.stacks[s.slot].base, Through: c.at, Newest: c.snapshot, Pace: c.pace,
+		})
 		if err != nil {
 			s.end(err)
 			return
+		}
+		if replaced := s.written.Replaced(); replaced > 0 {
+			c.passDead(s.slot, replaced)
 		}
 		if s.written.Sort(); s.oneAnchor && s.written.Len() > manyWritten {
 			c.store.reportDead(s.slot)

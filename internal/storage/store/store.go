@@ -125,6 +125,9 @@ type Store struct {
 	interrupters atomic.Int32
 	// deadShards has a bit for each shard in which a read met many deletions, or many rows of the delta.
 	deadShards atomic.Uint64
+	// deadRead counts the deletions and replaced versions that reads have met in each shard, since it was merged.
+	deadRead [shards]atomic.Int64
+
 	lastImport atomic.Pointer[time.Time]
 	importing  *semaphore.Weighted
 
