@@ -41,6 +41,9 @@ func TestCallsThatWaitForTheNewVoterLeaveTheNodeServing(t *testing.T) {
 	missedSwap{nodes: 1, stop: true, relist: true}.then(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		client := cluster.Nodes[0].Client()
 		token := client.MustWrite(testcluster.Touch(sharedPlan))
+		if !client.AllowsOrIsUnavailable(wire.AtLeast(token), sharedPlan) {
+			t.Error("a node that may trail neither honoured the token nor refused")
+		}
 		if !client.MustAllow(wire.Latest(), sharedPlan) || !client.MustAllow(wire.AtLeast(token), sharedPlan) {
 			t.Error("a write to the new voter is not seen")
 		}
