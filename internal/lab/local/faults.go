@@ -1,11 +1,11 @@
 package local
 
 import (
-	"bytes"
 	"context"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -33,10 +33,15 @@ func (c *Cluster) Signal(name string, signal syscall.Signal) error {
 func (c *Cluster) End(name string, signal syscall.Signal) { c.children[c.index(name)].end(signal) }
 
 // Quit ends the process as abruptly as SIGKILL does, and returns the stacks of its goroutines at that moment.
+// They are empty if it printed none.
 func (c *Cluster) Quit(name string) (stacks string, _ error) {
-	c.End(name, syscall.SIGQUIT)
-	logged, err := os.ReadFile(c.Nodes[c.index(name)].Output)
-	return string(logged[max(0, bytes.LastIndex(logged, []byte("SIGQUIT"))):]), err
+	output := c.Nodes[c.index(name)].Output
+	earlier, err := os.Stat(output) // It may hold the stacks of an earlier run.
+	if c.End(name, syscall.SIGQUIT); err != nil {
+		return "", err
+	}
+	_, stacks, _ = strings.Cut(textAfter(output, earlier.Size()), "SIGQUIT")
+	return stacks, nil
 }
 
 // Ended reports whether the process has ended. If it did so unasked, reason is the last that it logged.

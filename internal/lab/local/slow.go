@@ -22,8 +22,16 @@ const SyncFlag = "sync-file"
 func syncFile(dir, name string) string { return filepath.Join(dir, name+".sync") }
 
 // SlowedDisk returns a disk on which each sync takes the duration in a file, which it follows until ctx ends.
+// It also obeys the process's Trap.
 func SlowedDisk(ctx context.Context, fs vfs.FS, path string) vfs.FS {
-	return storefault.SlowAll(fs, followDuration(ctx, path))
+	return storefault.SlowAll(trapBeside(path).On(fs), followDuration(ctx, path))
+}
+
+func trapBeside(syncFile string) storefault.Trap { return storefault.Trap(syncFile + ".trap") }
+
+// Trap returns that of a process. It springs only in a cluster with SlowDisks.
+func (c *Cluster) Trap(name string) storefault.Trap {
+	return trapBeside(syncFile(c.machines.dir, name))
 }
 
 // machines slows the disks and CPUs of a cluster's processes, as the proxy is ordered to. It implements netem.Machines.

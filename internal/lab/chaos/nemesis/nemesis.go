@@ -54,6 +54,8 @@ type Writer interface {
 	Import(context.Context, *target.Node)
 	// Reshape changes which lists hold some relationships, so that every store must merge all of its slots.
 	Reshape(context.Context, *target.Node)
+	// KeepBusy sends a node enough checks that it counts as busy, until the context ends.
+	KeepBusy(context.Context, *target.Node)
 }
 
 // Episode is one fault. Its times count from the run's origin.

@@ -17,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/lab/storefault"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -51,10 +52,10 @@ func killArchiving(ctx context.Context, n *Nemesis) {
 	n.killDuring(ctx, storefault.MergingBase, p, provocation{files: storefault.History, nth: 1, trigger: func() { n.Writer.Reshape(ctx, n.besides(p)) }})
 }
 
-// killJoining has a node merge until it joins the history. A merge's own file comes first.
+// killJoining has a node merge until it joins the history.
 func killJoining(ctx context.Context, n *Nemesis) {
 	p := n.aSoundNode(ctx)
-	n.killDuring(ctx, storefault.Joining, p, provocation{files: storefault.History, nth: 2, trigger: func() { n.Writer.Reshape(ctx, n.besides(p)) }})
+	n.killInTrap(ctx, storefault.Joining, p, func() { n.Writer.Reshape(ctx, n.besides(p)) })
 }
 
 func killStaging(ctx context.Context, n *Nemesis) {
@@ -62,10 +63,15 @@ func killStaging(ctx context.Context, n *Nemesis) {
 	n.killDuring(ctx, storefault.Staging, p, provocation{nth: 1, trigger: func() { n.Writer.Import(ctx, n.besides(p)) }})
 }
 
-// killLayering imports until the node merges the layers. An import's first segment is its share.
+// killLayering imports until the node merges the layers. A busy node does so after two imports, and an idle one after six.
 func killLayering(ctx context.Context, n *Nemesis) {
 	p := n.aSoundNode(ctx)
-	n.killDuring(ctx, storefault.MergingLayers, p, provocation{nth: 2, trigger: func() { n.Writer.Import(ctx, n.besides(p)) }})
+	var checking sync.WaitGroup
+	busy, stop := context.WithCancel(ctx)
+	checking.Go(func() { n.Writer.KeepBusy(busy, n.apiOf(p)) })
+	n.killInTrap(ctx, storefault.MergingLayers, p, func() { n.Writer.Import(ctx, n.besides(p)) })
+	stop()
+	checking.Wait()
 }
 
 func killCopying(ctx context.Context, n *Nemesis) {
@@ -245,30 +251,38 @@ type provocation struct {
 	nth   int
 }
 
-// killDuring provokes a node and ends it, again and again until it is caught at the work.
+// killDuring provokes a node and ends it as it begins a file, again and again until it is caught at the work.
 func (n *Nemesis) killDuring(ctx context.Context, work storefault.Work, p local.Process, how provocation) {
-	n.strike(p)
 	if how.files == nil {
 		how.files = storefault.Segments
 	}
-	for began := time.Now(); n.err == nil; {
+	n.untilCaught(ctx, work, p, func() string {
 		if how.prepare != nil {
 			how.prepare()
 		}
-		var stacks string
-		var quitErr error
-		var watcher sync.WaitGroup
-		watching, stop := context.WithCancel(ctx)
-		awaitSegment := how.files.Watch(p.Data)
-		watcher.Go(func() {
-			if awaitSegment(watching, how.nth) {
-				stacks, quitErr = n.Cluster.Quit(p.Name)
-			}
-		})
-		how.trigger()
-		time.AfterFunc(workBeginsWithin, stop)
-		watcher.Wait()
-		if n.do(func() error { return cmp.Or(quitErr, ctx.Err()) }); stacks != "" {
+		awaitFiles := how.files.Watch(p.Data)
+		begins := func(watching context.Context) bool { return awaitFiles(watching, how.nth) }
+		return n.quitWhen(ctx, p, begins, how.trigger, time.Time{})
+	})
+}
+
+// killInTrap is killDuring for work that takes several triggers, and whose files look like those of other work.
+// The node is watched throughout, so no chance is lost.
+func (n *Nemesis) killInTrap(ctx context.Context, work storefault.Work, p local.Process, trigger func()) {
+	trap, deadline := n.Cluster.Trap(p.Name), time.Now().Add(patience)
+	n.untilCaught(ctx, work, p, func() string {
+		n.do(func() error { return trap.Set(work) })
+		defer n.do(trap.Clear)
+		return n.quitWhen(ctx, p, trap.Await, trigger, deadline)
+	})
+}
+
+// untilCaught repeats a try until its stacks show the work. It restarts the node after each that ended it.
+func (n *Nemesis) untilCaught(ctx context.Context, work storefault.Work, p local.Process, try func() (stacks string)) {
+	n.strike(p)
+	for began := time.Now(); n.err == nil; {
+		stacks := try()
+		if ended, unasked := n.Cluster.Ended(p.Name); ended && unasked == "" {
 			n.start(p)
 		}
 		if work.In(stacks) || !n.converge(ctx) {
@@ -278,6 +292,27 @@ func (n *Nemesis) killDuring(ctx context.Context, work storefault.Work, p local.
 			n.do(func() error { return fmt.Errorf("%s was never caught in %s", p.Name, work) })
 		}
 	}
+}
+
+// quitWhen ends a node if a moment comes, and returns its stacks. Meanwhile it runs a trigger once, and then again until a time.
+func (n *Nemesis) quitWhen(ctx context.Context, p local.Process, comes func(context.Context) bool, trigger func(), repeatUntil time.Time) (stacks string) {
+	var quitErr error
+	var watcher sync.WaitGroup
+	watching, stop := context.WithCancel(ctx)
+	watcher.Go(func() {
+		if comes(watching) {
+			stop()
+			stacks, quitErr = n.Cluster.Quit(p.Name)
+		}
+	})
+	trigger()
+	for pause.For(watching, workBeginsWithin) && time.Now().Before(repeatUntil) {
+		trigger()
+	}
+	stop()
+	watcher.Wait()
+	n.do(func() error { return cmp.Or(quitErr, ctx.Err()) })
+	return stacks
 }
 
 // workBeginsWithin is how long a node is watched after its trigger.
