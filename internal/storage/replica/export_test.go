@@ -4,10 +4,19 @@ import (
 	"context"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
 // EachEdgeByName is EachEdge for an import, as it is read before format.Level4.
 func (r *Replica) EachEdgeByName(ctx context.Context, q EdgeQuery, visit func([]list.Edge) error) error {
 	return r.readImportedEdges(ctx, &q, ident.AllSlots(), visit)
+}
+
+// BeforeEachScan has the node call a function before it scans for a peer.
+func (r *Replica) BeforeEachScan(call func(context.Context)) {
+	mesh.Handle(r.config.Endpoint, scanMethod, func(ctx context.Context, request scanRequest) (scanPage, error) {
+		call(ctx)
+		return r.serveScan(ctx, request)
+	})
 }

@@ -18,6 +18,8 @@ const (
 	// hedgeGrowth times longer, so that a scan that is merely long does not start on every copy.
 	firstHedge  = 150 * time.Millisecond
 	hedgeGrowth = 4
+	// latestFirstHedge bounds what a hedgeDelay makes of firstHedge.
+	latestFirstHedge = 2 * time.Second
 	// suspicion is how long a member that others had to answer for is asked only as a last resort.
 	suspicion = 2 * time.Second
 )
@@ -38,6 +40,13 @@ type part[T any] struct {
 func gather[T any](ctx context.Context, r *Replica, at tuple.Revision, missing ident.SlotSet,
 	ask func(context.Context, *placement.Member, ident.SlotSet) (T, error),
 ) ([]part[T], error) {
+	return gatherAfter(ctx, r, firstHedge, at, missing, ask)
+}
+
+// gatherAfter is gather, with the time after which the first round is late.
+func gatherAfter[T any](ctx context.Context, r *Replica, hedge time.Duration, at tuple.Revision, missing ident.SlotSet,
+	ask func(context.Context, *placement.Member, ident.SlotSet) (T, error),
+) ([]part[T], error) {
 	if routes := r.Routes(); missing.Minus(routes.served).Empty() && r.DiskRevision() >= at {
 		if value, err := ask(ctx, nil, missing); err == nil {
 			return []part[T]{{slots: missing, value: value}}, nil
@@ -56,7 +65,7 @@ func gather[T any](ctx context.Context, r *Replica, at tuple.Revision, missing i
 		firstErr   error
 		late       <-chan time.Time
 	)
-	for round, awaited, hedge := 0, 0, firstHedge; !missing.Empty(); {
+	for round, awaited := 0, 0; !missing.Empty(); {
 		if awaited == 0 {
 			round++
 			for member, slots := range plan.next(missing) {
@@ -158,4 +167,35 @@ func (s *suspects) add(name string) {
 		s.until = map[string]time.Time{}
 	}
 	s.until[name] = time.Now().Add(suspicion)
+}
+
+// hedgeDelay is how long a scan waits for its first round. When every node is short of time, scans are late wherever they
+// go, and their hedges would multiply the load that made them so. A hedge that lost to the first round therefore delays
+// those of the next moments. A holder that has stopped wins no such race.
+type hedgeDelay struct {
+	mu       sync.Mutex // guards the fields below
+	extended time.Duration
+	until    time.Time
+}
+
+func (d *hedgeDelay) at(now time.Time) time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now.Before(d.until) {
+		return d.extended
+	}
+	return firstHedge
+}
+
+// noteUnaided is told of a scan whose first round gave all of its answer.
+func (d *hedgeDelay) noteUnaided(began, now time.Time) {
+	took := now.Sub(began)
+	if took <= firstHedge {
+		return
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if extended := min(2*took, latestFirstHedge); extended >= d.extended || !now.Before(d.until) {
+		d.extended, d.until = extended, now.Add(suspicion)
+	}
 }

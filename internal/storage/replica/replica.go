@@ -81,6 +81,7 @@ type Replica struct {
 	disk      *disk
 	history   history
 	suspects  suspects
+	scanHedge hedgeDelay
 	links     links
 	// fullObjects has a key for each tuple.Object to which a write was last refused. See size.go.
 	fullObjects sync.Map

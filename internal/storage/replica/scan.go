@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
@@ -132,7 +133,8 @@ func (s *scanned) sizeBytes() int {
 func (s *source) exhausted() bool { return len(s.rows) == 0 && s.next == nil }
 
 func (r *Replica) openSources(ctx context.Context, request scanRequest) ([]*source, error) {
-	parts, err := gather(ctx, r, request.At, request.Slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (scanPage, error) {
+	began := time.Now()
+	parts, err := gatherAfter(ctx, r, r.scanHedge.at(began), request.At, request.Slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (scanPage, error) {
 		request := request
 		request.Slots = slots
 		if m == nil {
@@ -142,6 +144,9 @@ func (r *Replica) openSources(ctx context.Context, request scanRequest) ([]*sour
 	})
 	if err != nil {
 		return nil, err
+	}
+	if !slices.ContainsFunc(parts, func(p part[scanPage]) bool { return p.round > 1 }) {
+		r.scanHedge.noteUnaided(began, time.Now())
 	}
 	var sources []*source
 	for _, part := range parts {
