@@ -148,6 +148,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [The manual's exceptions and contradictions](exceptions.md)
 - [One queue for the tests](ci.md)
 - [Tests that failed without a fault](flaky-tests.md)
+- [Scans of rows that are often rewritten](rewritten-rows.md)
 
 ## The load generator
 

@@ -17,10 +17,13 @@ We read those tests for races, and repeated them in shuffled order on a machine 
 
 We considered making the node wait for a check's token before it asks whether it is fresh. But a node that is a minute behind would then hold each such check for 5 s, where it now sends the client elsewhere at once.
 
-`kill-layering` still depends on the processor. On four cores with the detector an import took up to 26 s, which leaves it less than one chance in its two minutes.
+A second reader (a model) found that the first change no longer asked the trailing node with the token, so a wrong answer there would go unseen. That check now comes first again, and may only be allowed or `UNAVAILABLE`.
 
-A slow run of `TestChaosOnSegments` also grows slower. One reached the limit of 20 minutes with the detector, on the full machine. After 900 s a node spent 62% of its time on scans for other nodes, most of that gathering and sorting the delta's rows.
-Refilling a node took 78 s and later 197 s. This is not mended. A scan of one snapshot could drop superseded versions before it sorts, or count them towards a merge.
+`kill-layering` also depended on the processor. An import took up to 26 s on four cores, and a victim that merged over a second after the sixth did so unseen.
+Now the victim gets enough checks to count as busy, so it merges after two imports. Its disk holds a trap, which tells the harness when that work begins a file, and stops the work from removing its inputs. `kill-joining` uses the trap too. The victim's stacks still decide whether a kill counts.
+With the detector on four cores, the episode of `kill-layering` took 9 to 10 s in two runs, against 24 s in one run before.
+
+A slow run of `TestChaosOnSegments` also grew slower, which was [a fault of the scans](rewritten-rows.md).
 
 ## Starvation
 
