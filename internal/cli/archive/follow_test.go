@@ -27,6 +27,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -148,6 +149,19 @@ func (f fixture) trail(method string, request trail.Request) (lines []string, _ 
 			lines = append(lines, fmt.Sprint(e))
 		}
 	}
+}
+
+func TestARestoredTrailKeepsTheFiltersOfAChange(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		selection := trail.Request{Subject: "user:bo", Since: time.Now()}
+		offboard := &changing.ChangeRequest{DeleteObjects: []*v1.ObjectReference{{ObjectType: "user", ObjectId: "bo"}}}
+		must.Get(changing.NewChangeServiceClient(f.client.Conn).Change(f.Context(), offboard))
+		before := must.Get(f.trail(trail.ListMethod, selection))
+		f.settle()
+		if after := must.Get(f.restored(Until{}).trail(trail.ListMethod, selection)); len(after) != 1 || !slices.Equal(after, before) {
+			f.Errorf("the trail is\n%q, and before the restore it was\n%q", after, before)
+		}
+	})
 }
 
 func TestARestoredClusterKeepsTheKeysAndTheTrail(t *testing.T) {

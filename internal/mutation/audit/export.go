@@ -81,6 +81,9 @@ func (e *exporter) add(ctx context.Context, r *change.Record, key *trail.Key, la
 		if r.Filter != nil {
 			c.Filter = tuple.AppendFilter(nil, *r.Filter)
 		}
+		for _, f := range r.Cleared {
+			c.Cleared = tuple.AppendFilter(c.Cleared, f)
+		}
 	case change.Schema:
 		stored := change.UnmarkSchema(r.Text).Text
 		if _, c.Schema, err = change.SplitSchema(stored); err != nil {

@@ -51,6 +51,8 @@ type Change struct {
 	Lineage []byte `cbor:"10,keyasint,omitempty"`
 	// Key is set if the request had an Idempotency-Key. Of several parts, only the last has it.
 	Key *Key `cbor:"11,keyasint,omitempty"`
+	// Cleared holds the filters that a write has cleared, one after another.
+	Cleared []byte `cbor:"12,keyasint,omitempty"`
 }
 
 // Key is what the log remembers of a request, to answer a repeat of it.
@@ -67,7 +69,7 @@ func (c *Change) Revision() tuple.Revision { return token.RevisionOf(c.Token) }
 // SizeBytes returns about what the change takes once it is encoded.
 func (c *Change) SizeBytes() int {
 	const fixedBytes = 96
-	return fixedBytes + len(c.Author) + len(c.Metadata) + len(c.Filter) + len(c.Updates) + len(c.Schema) + len(c.Lineage)
+	return fixedBytes + len(c.Author) + len(c.Metadata) + len(c.Filter) + len(c.Cleared) + len(c.Updates) + len(c.Schema) + len(c.Lineage)
 }
 
 // Record returns the change as a record, without a schema's text.
@@ -80,7 +82,11 @@ func (c *Change) Record() (change.Record, error) {
 	for d.Len() > 0 && d.Err() == nil {
 		r.Updates = append(r.Updates, d.Update())
 	}
-	return r, d.Finish()
+	cleared := tuple.NewDecoder(string(c.Cleared))
+	for cleared.Len() > 0 && cleared.Err() == nil {
+		r.Cleared = append(r.Cleared, cleared.Filter())
+	}
+	return r, cmp.Or(d.Finish(), cleared.Finish())
 }
 
 // Last returns the chunk's last change.
