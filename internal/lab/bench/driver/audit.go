@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -44,6 +45,9 @@ func (r *run) audit(ctx context.Context) (err error) {
 		return fmt.Errorf("read the final snapshot: %w", err)
 	}
 	if len(doubtful) > 0 && !record.Opaque {
+		if r.Changes == nil {
+			r.Changes = r.nearby().Changes
+		}
 		err := r.Changes(ctx, r.traffic.World, *r.doubtAfter, record.End, func(c history.Change) {
 			if !acknowledged[c.Revision] && slices.ContainsFunc(c.Updates, func(u workload.Update) bool { return doubtful[u.Tuple] }) {
 				record.Seen = append(record.Seen, c)
@@ -55,6 +59,13 @@ func (r *run) audit(ctx context.Context) (err error) {
 		}
 	}
 	return r.readBack(ctx)
+}
+
+// nearby returns the nodes that get this generator's checks. Each generator begins at another, so that no node sends the run's whole log to them all.
+func (r *run) nearby() *target.Target {
+	nodes := r.askable(r.checked)
+	first := r.Part % len(nodes)
+	return &target.Target{Nodes: slices.Concat(nodes[first:], nodes[:first])}
 }
 
 func (r *run) readBack(ctx context.Context) error {

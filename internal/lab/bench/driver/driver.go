@@ -274,9 +274,6 @@ func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
 			return nil, fmt.Errorf("there is no region %q; choose from %v", region, regions)
 		}
 	}
-	if c.Changes == nil {
-		c.Changes = t.Changes
-	}
 	r := &run{
 		Config: c, traffic: traffic, target: t, checked: t.In(c.CheckRegions...), regions: map[*target.Node]int{},
 		meter: report.NewMeter(c.Settings, regions), length: time.Duration(c.Warmup+c.Seconds) * time.Second,
