@@ -96,6 +96,8 @@ type Engine struct {
 	batched, meetings, cachedResults, haloSearches atomic.Uint64
 	// longSteps counts the work of all long passes.
 	longSteps atomic.Uint64
+	// shortWalksUntil is a time by its clock.
+	shortWalksUntil atomic.Int64
 }
 
 // New starts an engine, and has it observe the replica.

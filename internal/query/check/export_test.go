@@ -15,3 +15,6 @@ func (e *Engine) OccupyLongPasses(client string) {
 		begun <- struct{}{}
 	}
 }
+
+// WalkSteps returns those that a quick pass ahead of the skeleton may take now.
+func (e *Engine) WalkSteps() int { return e.walkSteps() }

@@ -13,6 +13,8 @@ import (
 const (
 	// passesPerCore bounds one client's long passes that have begun, since each holds memory.
 	passesPerCore = 2
+	// For shortWalkTime after a walk ahead of the skeleton has run out, others get a shortWalkShare of its steps.
+	shortWalkTime, shortWalkShare = 10 * time.Millisecond, 8
 )
 
 // runLong makes a pass of any length, in the time that other checks leave, for as long as the caller wants it.
@@ -65,5 +67,38 @@ func (t *task) owner(ctx context.Context) pace.Owner {
 func (t *task) passAgain() bool {
 	u := &turn{spare: spareWork}
 	defer t.engine.endTurn(u)
-	return t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: &u.spare}, u)
+	return t.passQuickly(u)
+}
+
+// passQuickly makes a quick pass, and reports whether that was enough.
+//
+// While the skeleton reads an import, a pass walks lists. One through deep groups then runs out, having cost as much as
+// fifty checks, and waits for the skeleton after all. So after each of those, others give up sooner for a while.
+func (t *task) passQuickly(u *turn) bool {
+	e, walks := t.engine, t.isAheadOfSkeleton()
+	effort := eval.Effort{Steps: e.Thresholds.QuickSteps, Spare: &u.spare}
+	if walks {
+		effort.Steps = e.walkSteps()
+	}
+	enough := t.pass(effort, u)
+	if walks && !enough && effort.Steps == e.Thresholds.QuickSteps {
+		e.shortWalksUntil.Store(int64(e.clock() + shortWalkTime))
+	}
+	return enough
+}
+
+// walkSteps returns those that a quick pass ahead of the skeleton may take now.
+func (e *Engine) walkSteps() int {
+	if e.clock() < time.Duration(e.shortWalksUntil.Load()) {
+		return max(e.Thresholds.QuickSteps/shortWalkShare, 1)
+	}
+	return e.Thresholds.QuickSteps
+}
+
+func (t *task) isAheadOfSkeleton() bool {
+	if t.skeleton != (skeleton.View{}) {
+		return false
+	}
+	newest := t.engine.skeleton.Newest()
+	return newest != nil && newest.Revision < t.view.Revision
 }

@@ -99,3 +99,19 @@ func TestOverAThousandChecksMayWaitForAnImport(t *testing.T) {
 		ask()
 	})
 }
+
+func TestWalksAreCutShortForAWhileAfterOneRunsOut(t *testing.T) {
+	behindAnImport(t, func(engine *check.Engine, ask func()) {
+		var askers sync.WaitGroup
+		defer askers.Wait()
+		full := engine.Thresholds.QuickSteps
+		// The second runs out too, but it was short, and so prolongs nothing.
+		for _, want := range []int{full, full / 8, full} {
+			if got := engine.WalkSteps(); got != want {
+				t.Errorf("a walk may take %d steps, want %d", got, want)
+			}
+			askers.Go(ask)
+			time.Sleep(6 * time.Millisecond)
+		}
+	})
+}

@@ -127,7 +127,7 @@ func (t *task) run(u *turn) {
 		t.finish(Outcome{Err: t.roundErr})
 		return
 	}
-	if t.ahead.pass == nil && t.pass(eval.Effort{Steps: t.engine.Thresholds.QuickSteps, Spare: &u.spare}, u) {
+	if t.ahead.pass == nil && t.passQuickly(u) {
 		return
 	}
 	t.goLong()
