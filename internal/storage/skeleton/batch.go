@@ -101,6 +101,7 @@ type Evaluator struct {
 	// burst holds what the next stage will read.
 	burst         prefetch.Burst
 	runs          []listedRun
+	subjectEdits  []edit
 	filters       []uint64
 	payloads      []tuple.Payload
 	listedPayload tuple.Payload
@@ -234,17 +235,25 @@ func (e *Evaluator) readSubjectList(c *checking) {
 }
 
 func (e *Evaluator) readSubjects() {
-	e.filters = e.filters[:0]
+	e.filters, e.subjectEdits = e.filters[:0], e.subjectEdits[:0]
 	for _, c := range e.live {
 		s := &c.subject
 		if s.numbered && s.at.cost(s.words) > maxSubjectCost {
 			e.readSubjectList(c)
 		} else if s.numbered {
-			s.links = e.kept.read(s.words, s.at, e.revision)
+			e.readSubjectLinks(s)
 		}
 		s.fillFilter(e.graph, &e.filters)
 		c.done, c.effort = s.overflowed != 0 || c.LacksSubject, min(effortGrowth*s.count, descentLinks/2)
 	}
+}
+
+func (e *Evaluator) readSubjectLinks(s *subject) {
+	record, edits := e.kept.gatherEdits(s.words, s.at, e.revision, anyEdge)
+	start := len(e.subjectEdits)
+	e.subjectEdits = append(e.subjectEdits, edits...)
+	clear(edits)
+	s.links, s.edits = e.kept.read(s.words, record, e.revision), e.subjectEdits[start:]
 }
 
 func (e *Evaluator) enterResource(c *checking) {
@@ -289,6 +298,7 @@ func (e *Evaluator) end() {
 	}
 	clear(e.runs)
 	clear(e.payloads)
+	clear(e.subjectEdits)
 	e.kept.reset()
 	e.narrower.Release()
 	e.View, e.inputs, e.payloads = View{}, nil, e.payloads[:0]

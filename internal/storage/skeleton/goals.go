@@ -207,6 +207,7 @@ func (e *Evaluator) beginMeeting(c *checking) {
 		return
 	}
 	e.counts.Meetings++
+	c.subject.mergeEdits(&e.kept)
 	e.seeds = e.appendSeeds(e.seeds[:0], c.SubjectType, &c.subject)
 	c.meeting = e.takeMeeting()
 	c.meeting.begin(&e.View, e.roots, e.seeds, true)

@@ -180,15 +180,13 @@ func (c *checking) Allows(links int) bool {
 // readNarrowed returns those of a long record's links that may put the subject in a union, until the next call.
 // If those are not few, it leaves the check undecided.
 func (e *Evaluator) readNarrowed(c *checking, o *opened, u *union) Links {
-	r := &e.narrower
-	r.Reset(e.View, c)
-	r.seek(c.SubjectType, c.subject)
 	mayNarrow := slices.ContainsFunc(u.byLane, func(a action) bool { return a&bounded != 0 })
 	isQuick := c.subject.count <= longRecord && c.Allows(1+c.subject.count+o.at.cost(o.words)/editCost)
-	if !mayNarrow || !isQuick || !r.climbAll(longRecord) {
+	if !mayNarrow || !isQuick || !e.climbFromSubject(c) {
 		c.done = true
 		return Links{}
 	}
+	r := &e.narrower
 	s, g := &r.walked, e.graph
 	record, edits := s.gatherEdits(o.words, o.at, e.revision, func(edge Edge) bool {
 		a := u.along(g.lane(edge))
@@ -210,6 +208,14 @@ func (e *Evaluator) readNarrowed(c *checking, o *opened, u *union) Links {
 		}
 	}
 	return s.merge(chosen, edits)
+}
+
+// climbFromSubject reports whether the narrower has soon found all the sets that a check's subject may be in.
+func (e *Evaluator) climbFromSubject(c *checking) bool {
+	c.subject.mergeEdits(&e.kept)
+	e.narrower.Reset(e.View, c)
+	e.narrower.seek(c.SubjectType, c.subject)
+	return e.narrower.climbAll(longRecord)
 }
 
 func (all *reachable) sortedVertices() []Vertex {

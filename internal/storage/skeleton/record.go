@@ -277,10 +277,12 @@ func (s *scratch) read(words *slabTable, at entry, revision tuple.Revision) Link
 	if plain, ok := s.readPlain(words, at, revision); ok {
 		return Links{Plain: plain}
 	}
-	record, edits := s.gatherEdits(words, at, revision, func(Edge) bool { return true })
+	record, edits := s.gatherEdits(words, at, revision, anyEdge)
 	defer clear(edits)
 	return s.merge(s.read(words, record, revision), edits)
 }
+
+func anyEdge(Edge) bool { return true }
 
 // gatherEdits returns the entry beneath a vertex's edits, and those of them that count at a revision and are wanted.
 func (s *scratch) gatherEdits(words *slabTable, at entry, revision tuple.Revision, wants func(Edge) bool) (entry, []edit) {

@@ -24,7 +24,9 @@ type subject struct {
 	// overflowed has the bits of the kinds that the list lacks.
 	overflowed uint64
 	links      Links
-	list       list.List
+	// edits lie on top of the links, newest first. A batch leaves them so, since merging would copy all the links.
+	edits []edit
+	list  list.List
 	// words and at are where the links are.
 	words *slabTable
 	at    entry
@@ -50,7 +52,7 @@ func (s *subject) mayBeAt(v Vertex, at entry) bool {
 
 // fillFilter counts the relationships, and cuts the filter from some words.
 func (s *subject) fillFilter(g *graph, words *[]uint64) {
-	s.count, s.overflowed = s.links.Len(), 0
+	s.count, s.overflowed = s.links.Len()+len(s.edits), 0
 	for rest := s.list; len(rest) > 0; {
 		var run list.Run
 		if run, rest = rest.Next(); run.Overflowed() {
@@ -69,6 +71,9 @@ func (s *subject) fillFilter(g *graph, words *[]uint64) {
 	add := func(key uint32) { filter[int(key/64)&(len(filter)-1)] |= 1 << (key % 64) }
 	for e := range s.links.Plain.all {
 		add(uint32(g.target(e)))
+	}
+	for i := range s.edits {
+		add(uint32(g.target(s.edits[i].Edge)))
 	}
 	for i := range s.links.Guarded {
 		add(uint32(g.target(s.links.Guarded[i].Edge)))
@@ -94,6 +99,11 @@ func (s *subject) membership(g *graph, kind heldKind, v Vertex, id ident.ID) (_ 
 		return tuple.Payload{}, false
 	}
 	edge := g.edge(kind.lane, v)
+	for i := range s.edits {
+		if e := &s.edits[i]; e.Edge == edge {
+			return e.Payload, !e.remove
+		}
+	}
 	if found := s.links.Plain.has(edge); found || len(s.links.Guarded) == 0 {
 		return tuple.Payload{}, found
 	}
@@ -102,6 +112,9 @@ func (s *subject) membership(g *graph, kind heldKind, v Vertex, id ident.ID) (_ 
 	}
 	return tuple.Payload{}, false
 }
+
+// mergeEdits must precede any use of all the links.
+func (s *subject) mergeEdits(into *scratch) { s.links, s.edits = into.merge(s.links, s.edits), nil }
 
 func (l *layout) heldKind(k *plan.Kind) heldKind {
 	return heldKind{k.Tag, l.kinds[k.Index].along[member]}
