@@ -12,8 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
@@ -176,18 +174,6 @@ func isValidCheck(s *schema.Schema, resource *tuple.Object, permission string, s
 	}
 	validRelations := tuple.ValidRelation(permission) && (subject.Relation == "" || tuple.ValidRelation(subject.Relation))
 	return validRelations && tuple.ValidType(resource.Type) && tuple.ValidType(subject.Type) && validID(resource.ID) && validID(subject.ID)
-}
-
-// argumentsOf decodes a check's context, which may be empty.
-func argumentsOf(context string) (_ map[string]any, valid bool) {
-	if context == "" {
-		return nil, true
-	}
-	var arguments structpb.Struct
-	if len(context) > maxRequestContextBytes || proto.Unmarshal([]byte(context), &arguments) != nil {
-		return nil, false
-	}
-	return arguments.AsMap(), true
 }
 
 func (c *inlineCall) Context() context.Context { return c.call.Context() }
