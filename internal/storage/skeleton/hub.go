@@ -16,9 +16,9 @@ const (
 	hubGroups, hubLinks = 1 << 14, 1 << 17
 	// Only a meeting of longMeeting steps or more asks for a hub.
 	longMeeting = 10
-	// A hub is made once meetings have marked hubPrice groups for each link that the last one took, or firstHubPrice in all.
+	// A hub is made once meetings have marked a group for each link that the last one took, or firstHubPrice in all.
 	// That doubles, up to mostHubDoublings times, for each hub in a row that served fewer meetings than it failed.
-	hubPrice, firstHubPrice, mostHubDoublings = 4, 1 << 12, 6
+	firstHubPrice, mostHubDoublings = 1 << 12, 6
 	// A meeting looks in a hub for hubTries of the groups at each of its ends.
 	hubTries = 8
 )
@@ -47,9 +47,10 @@ type hubPlace struct {
 	doublings int
 	_         [40]byte
 
-	// Since the last hub was made, so many meetings were served, and so many long ones failed and marked credit groups.
+	// Since the last hub was made, it has served so many meetings and failed so many long ones while it held.
+	// All long ones have marked credit groups.
 	served, failed, credit atomic.Int64
-	// nominee is the middle of the last that failed, as a set above a vertex.
+	// nominee is the middle of the last of those, as a set above a vertex.
 	nominee atomic.Uint64
 	_       [32]byte
 }
@@ -82,6 +83,10 @@ func (s hubSide) cell(v Vertex) *uint64 {
 // from returns the group that led to one, or zero if it lacks that.
 func (s hubSide) from(v Vertex) Vertex { return Vertex(*s.cell(v)) }
 
+func (h *hub) serves(v *View) bool {
+	return !h.void.Load() && h.layout == v.layout && h.since <= v.revision
+}
+
 func (h *hub) relies(on nesting) bool {
 	return h.sides[down].from(on.child) == on.parent || h.sides[up].from(on.parent) == on.child
 }
@@ -110,7 +115,7 @@ func (m *meeting) crossesHub(v *View) bool {
 	for _, low := range m.sown[:min(len(m.sown), hubTries)] {
 		place := v.graph.hubs.place(low.bound)
 		h := place.hub.Load()
-		if h == nil || h.void.Load() || h.layout != v.layout || h.since > v.revision {
+		if h == nil || !h.serves(v) {
 			continue
 		}
 		has := func(side direction, s state) bool { return s.set == h.centre.set && h.sides[side].from(s.vertex) != 0 }
@@ -123,13 +128,16 @@ func (m *meeting) crossesHub(v *View) bool {
 }
 
 // nominate asks for a hub in the middle of a meeting that has met, if that took long.
-func (m *meeting) nominate(g *graph) {
+func (m *meeting) nominate(v *View) {
+	g := v.graph
 	if m.steps < longMeeting || m.middle.vertex == 0 {
 		return
 	}
 	place := g.hubs.place(m.middle.bound)
 	place.nominee.Store(uint64(m.middle.set)<<wordBits | uint64(m.middle.vertex))
-	place.failed.Add(1)
+	if h := place.hub.Load(); h != nil && h.serves(v) {
+		place.failed.Add(1)
+	}
 	place.credit.Add(int64(m.marks.count))
 	if place.isDue() {
 		pause.Wake(g.hubs.wanted)
@@ -185,7 +193,7 @@ func (f *follower) replaceHub(place *hubPlace) error {
 	}
 	made := at.makeHub(centre)
 	f.keeper.yield()
-	place.price.Store(int64(hubPrice*made.links) << place.doublings)
+	place.price.Store(int64(made.links) << place.doublings)
 	return f.locked(func() error {
 		made.void.Store(!at.Exact() || slices.ContainsFunc(g.hubs.cuts, made.relies))
 		g.hubs.cuts = nil

@@ -351,7 +351,7 @@ func (m *meeting) follow(v *View) {
 	}
 	m.step = min(firstStep+m.allowed/stepGrowth, maxStep)
 	if m.outcome == met {
-		m.nominate(g)
+		m.nominate(v)
 	}
 }
 
