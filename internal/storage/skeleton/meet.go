@@ -1,6 +1,10 @@
 package skeleton
 
-import "quillhouse.example/pemba/internal/platform/prefetch"
+import (
+	"slices"
+
+	"quillhouse.example/pemba/internal/platform/prefetch"
+)
 
 // Each side of a meeting may follow firstStep links in a step, and a stepGrowth-th of all that it has been allowed so far.
 // It examines a group for each usualLinks of those.
@@ -188,7 +192,7 @@ func (m *meeting) sow(v *View) {
 	m.sown = m.sown[:0]
 	for _, s := range m.seeds {
 		switch l := g.label(s.vertex); {
-		case !m.mayLieBetween(l):
+		case !m.mayLieBetween(l) || !m.mayLieBelowARoot(g, l):
 		case s.conditional:
 			m.end(doubtful)
 		default:
@@ -200,6 +204,12 @@ func (m *meeting) sow(v *View) {
 	} else if len(m.sown) > 0 {
 		m.markEnds(g)
 	}
+}
+
+// mayLieBelowARoot is sharper than mayLieBetween if the roots are of several hierarchies.
+func (m *meeting) mayLieBelowARoot(g *graph, l label) bool {
+	const fewRoots = 16
+	return m.anyOrigin == 0 || len(m.roots) > fewRoots || slices.ContainsFunc(m.roots, func(root state) bool { return g.label(root.vertex).mayHold(l) })
 }
 
 func (m *meeting) markEnds(g *graph) {
