@@ -141,7 +141,7 @@ func (e *Evaluator) follow(c *checking, o *opened) {
 	}
 	if o.action&meets != 0 {
 		if weight > min(c.effort, longRecord) {
-			c.deferred = append(c.deferred, o.visit)
+			e.deferGroup(c, o.visit)
 			return
 		}
 		c.effort -= weight
