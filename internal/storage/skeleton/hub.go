@@ -87,10 +87,6 @@ func (h *hub) serves(v *View) bool {
 	return !h.void.Load() && h.layout == v.layout && h.since <= v.revision
 }
 
-func (h *hub) has(side direction, s state) bool {
-	return s.set == h.centre.set && h.sides[side].from(s.vertex) != 0
-}
-
 func (h *hub) relies(on nesting) bool {
 	return h.sides[down].from(on.child) == on.parent || h.sides[up].from(on.parent) == on.child
 }
@@ -122,32 +118,13 @@ func (m *meeting) crossesHub(v *View) bool {
 		if h == nil || !h.serves(v) {
 			continue
 		}
-		if h.has(down, low.state) && slices.ContainsFunc(m.roots[:min(len(m.roots), hubTries)], func(high state) bool { return h.has(up, high) }) {
+		has := func(side direction, s state) bool { return s.set == h.centre.set && h.sides[side].from(s.vertex) != 0 }
+		if has(down, low.state) && slices.ContainsFunc(m.roots[:min(len(m.roots), hubTries)], func(high state) bool { return has(up, high) }) {
 			place.served.Add(1)
 			return true
 		}
 	}
 	return false
-}
-
-// deferGroup leaves a group for a meeting. That waits for all of the check's other visits, so the first looks for a hub at once.
-func (e *Evaluator) deferGroup(c *checking, v visit) {
-	c.deferred = append(c.deferred, v)
-	if len(c.deferred) > 1 || c.subject.count > hubTries {
-		return
-	}
-	place := e.graph.hubs.place(e.graph.label(v.vertex))
-	h := place.hub.Load()
-	if h == nil || !h.serves(&e.View) || !h.has(up, state{v.vertex, e.table.unions[v.action.index()].group}) {
-		return
-	}
-	c.subject.mergeEdits(&e.kept)
-	e.seeds = e.appendSeeds(e.seeds[:0], c.SubjectType, &c.subject)
-	if slices.ContainsFunc(e.seeds, func(s membership) bool { return !s.conditional && h.has(down, s.state) }) {
-		place.served.Add(1)
-		e.counts.Hubs++
-		e.prove(v.goal)
-	}
 }
 
 // nominate asks for a hub in the middle of a meeting that has met, if that took long.

@@ -141,7 +141,7 @@ func (e *Evaluator) follow(c *checking, o *opened) {
 	}
 	if o.action&meets != 0 {
 		if weight > min(c.effort, longRecord) {
-			e.deferGroup(c, o.visit)
+			c.deferred = append(c.deferred, o.visit)
 			return
 		}
 		c.effort -= weight
