@@ -57,6 +57,8 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Where a condition runs](costly-conditions.md)
 - [Checks that advance together, and what went into the graph](batches.md)
 - [Evaluation in thin batches, with cold caches](thin-batches.md)
+- [Lists with the skeleton's numbers](numbered-lists.md)
+- [Hubs, regions and long records](hubs.md)
 - [A check is bound by cache misses](cache-misses.md)
 - [The round: one dispatcher, and what a packet costs](rounds.md)
 - [One round on real machines](one-round.md)

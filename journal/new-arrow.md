@@ -3,7 +3,7 @@
 ## The problem
 
 A node [refused 21% of 100,000 checks a second](write-garbage.md#measured-afterwards) after a schema added `attachment`, with `permission view = doc->view`. We blamed the skeleton, which must then read every document.
-**That was wrong. The arrow changes which list holds a document's users.** It is not mended.
+**That was wrong. The arrow changes which list holds a document's users.** The last section has the cure.
 
 `plan.chooseHomes` gives the subject's list the direct members of every set that an arrow reaches. So the arrow moves a document's owners, editors, viewers and banned users out of its list, and into theirs. At the schema's revision:
 
@@ -28,7 +28,7 @@ That run showed a second fault, which failed no check. The skeleton had all subj
 
 ## Options
 
-None was built.
+None of these was built.
 
 | Option | What it needs, and costs |
 |---|---|
@@ -36,3 +36,24 @@ None was built.
 | **That, and then move them in steps**: both lists hold the kind, and checks change over once merges and the skeleton have it | We would build this. A table must stay usable while it lacks a kind that no check reads from it yet, and so must the delta |
 | Answer from the snapshot before the schema meanwhile | Only for the 5 s that a snapshot is fresh, and not for checks with a newer token |
 | Merge on every core | A shorter time, in which more checks fail |
+
+## What was built: both lists hold the kind
+
+The first option would leave a type slow for ever if its rows were loaded before its permissions were written. So the subjects' lists do gain the kinds, and the documents' lists *retain* them.
+
+- The node that proposes a schema names the kinds to retain, if it holds about 16,000 relationships of their type. The record has the names, from format 4 on.
+- A check that begins at a document reads its users from its own list, as it did. So it needs nothing that the skeleton or the subjects' lists still lack.
+- The delta says for each side since when it is exact, so documents' lists stay in memory.
+- The second fault was as we guessed, or at least could be: in a test, a successor took over without subjects. It now waits for them.
+
+One node had two cores of a busy machine, 20 million tuples and 50,000 checks/s. Each is one verified run, with the arrow after 15 s. No run checked an attachment.
+
+| | Failed | Lists built from rows | A second's p99 after the arrow |
+|---|---|---|---|
+| Before, 35 s | 404,105, in 18 s | 293,000 | Failed |
+| After, 50 s | None | 600 | 6 to 53 ms. It had been 8 to 14 in most seconds before |
+
+Three runs at 100,000 a second on four cores failed 1 to 22%. Their host withheld a third of the CPU time and the generator was 29 to 43 ms late, so they show nothing either way.
+
+Left: checks through the new arrow are walked until the skeleton has the documents, which took 30 s here. A node with no room for those drops its subjects first. One that has no subjects still builds users' lists from rows until they are merged.
+Retained kinds stay in both lists until the arrow goes, or the data is restored.

@@ -1,6 +1,7 @@
 # Numbers for objects
 
 **Open.** Lists hold whole 128-bit IDs, which are 16 of their 22 bytes a relationship. This file has what is known, so that the decision need not start afresh.
+Where the skeleton has room for subjects, lists in memory now [have its numbers](numbered-lists.md).
 
 ## Why it matters
 

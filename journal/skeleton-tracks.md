@@ -147,3 +147,13 @@ That rule is for queues, where a longer one is only slower. It also refuses chec
 
 Checks that wait for the skeleton all go on together, so they no longer count, and only the budget bounds them. `TestOverAThousandChecksMayWaitForAnImport` fails without that.
 
+
+## A second cause: walks that run out
+
+Before it waited for the skeleton, each check with a fresh token made a quick pass over lists. In `mesh` that runs to its limit of 2,048 steps. In a profile of the burst those walks took nearly as long as all the batches, on the port's own threads.
+Now each walk that runs out leaves others an eighth of the steps for 10 ms. We did not lower the limit outright, since a walk of `quillhouse` usually succeeds, and so spares its check the wait.
+
+With two cores, 4 million tuples and 35,000 checks/s, 5,450 checks failed before, and none after. The worst second's p99 was then 330 ms. These are single unverified runs, and the large import was still committing when each ended.
+One run at 20 million on a starved host failed 0.9%, so the original case is not shown to be cured.
+
+**A cell still fails checks.** Each part of a large import leaves it without subjects for seconds, and every check then takes a round. Making those links as edits, as for a small import, was worse in one run on three cores: subjects were missing for 10 s at a stretch.
