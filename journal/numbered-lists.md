@@ -2,7 +2,7 @@
 
 ## The problem
 
-In the headline run a node owns 50 of 200 million tuples. Its cap of 2.5 GB leaves 1,350 MB for the skeleton and its own lists. The skeleton takes about 1,050 with subjects, and the documents' lists 635.
+In the headline run a node owns 50 of 200 million tuples. Its cap of 2.5 GB leaves, as we first reckoned, 1,350 MB for the skeleton and its own lists. The skeleton takes about 1,050 with subjects, and the documents' lists 635.
 
 We ran a tenth of that: one cell of four nodes, 20 million tuples, and `--memory` of 169 MiB. The node that we looked at left subjects out, and **41% of checks took a round**, although the client knew every owner.
 
@@ -32,8 +32,13 @@ The same cell, with 177 MiB, at 50,000 checks/s on three busy cores that it shar
 | Servers' µs a check | 41 | 23 |
 | p99, ms | 19.7 | 5.5 |
 
-**200 million under the kernel's cap has still not been run with this.** Our one try ran out of time on a starved host. The small run lacks `huge-group`'s 2 million users, and the process's own memory.
-By arithmetic about 100 MB is then left, of the 1,450 that lists may take when that lets all of them fit.
+**That model was wrong, and the real thing did not fit.** On real machines under the cap, nodes lowered `--memory` to 1,499 MiB to leave a quarter as much for requests. The skeleton and lists then had 1,190 MB, and needed about 1,375.
+Of 40 nodes, 29 shed their subjects, and 84% of checks failed. Two changes followed:
+
+- Under a tight limit, a large budget for requests yields up to 192 MiB. By arithmetic the skeleton and lists then have about 1,260 MB.
+- Numbered lists that nearly fit may take an eighth more, from the copies. They had been allowed a fourteenth, and only if all of them fitted by sizes that are not known until they are loaded.
+
+A tenth of that, less what `huge-group`'s users take, is 157 MiB. With it the small cell took no round, and the node that we looked at read no list from disk. **200 million under the cap has not been run again.** About 45 MB would be left, which garbage in the skeleton may use up.
 
 These are µs a check in `BenchmarkEvaluation`, at 20 million tuples, in batches of 32, with 10,000 writes/s. All builds ran at once on one core of a busy machine, and were timed by their threads' CPU clocks.
 Two builds that hardly differed came within 2%. Each figure is one run, on the seed that we tuned to.

@@ -73,13 +73,19 @@ type account struct {
 // LimitFor returns the size of the budget of a node whose caches may take memoryBytes: a quarter as much again.
 func LimitFor(memoryBytes int64) int { return max(leastBytes, int(memoryBytes/4)) }
 
-// LeastRoomFor returns the least that the process of such a node must leave for requests.
-func LeastRoomFor(memoryBytes int64) int { return LimitFor(memoryBytes) + leastOverdraftBytes }
+// LeastRoomFor returns the least that the process of such a node must leave for requests. With no more than that, a budget
+// of over ampleBytes yields some of itself to the caches.
+func LeastRoomFor(memoryBytes int64) int {
+	const ampleBytes, yieldedBytes = 256 << 20, 192 << 20
+	limitBytes := LimitFor(memoryBytes)
+	return max(min(limitBytes, ampleBytes), limitBytes-yieldedBytes) + leastOverdraftBytes
+}
 
 // New returns the budget of such a node, whose process has roomBytes for requests. Zero means that it has no limit.
 func New(memoryBytes int64, roomBytes int) *Budget {
+	roomBytes = max(cmp.Or(roomBytes, math.MaxInt), LeastRoomFor(memoryBytes))
 	return &Budget{
-		limitBytes: LimitFor(memoryBytes), roomBytes: max(cmp.Or(roomBytes, math.MaxInt), LeastRoomFor(memoryBytes)),
+		limitBytes: min(LimitFor(memoryBytes), roomBytes-leastOverdraftBytes), roomBytes: roomBytes,
 		accounts: map[accountKey]*account{},
 	}
 }

@@ -22,7 +22,7 @@ func (e *Engine) subjectRoom() (neededBytes, maxBytes int) {
 	if neededBytes <= own.SubjectBytes { // In a narrow cell they all take less than the lists of its own, which they replace.
 		return neededBytes, maxBytes
 	}
-	return neededBytes, maxBytes - own.ResourceBytes/2/4
+	return neededBytes, min(maxBytes, e.Replica.Store().StretchedListBytes()-own.ResourceBytes/2/4)
 }
 
 // keepSparing tells the store which lists the skeleton stands in for, until the engine stops.

@@ -280,15 +280,34 @@ const (
 
 func (c candidate) isNeeded() bool { return c.class <= startingLists }
 
-// If that lets all the needed lists be in memory, they may pass their budget by a stretchShare. Few copies are then of any use,
-// and this is half of what the node sets aside for those.
-const stretchShare = 14
+// Needed lists that are numbered may pass their budget by a stretchShare, if they then nearly all fit. That is most of what
+// the node sets aside for copies, which are then of little use.
+const stretchShare = 8
+
+// StretchedListBytes returns the most that the skeleton and numbered lists may take together.
+func (s *Store) StretchedListBytes() int { return s.listBytes + s.listBytes/stretchShare }
+
+// stretched returns the budget for tables that are to be numbered.
+func stretched(maxBytes, skeletonBytes int, all []candidate) int {
+	neededBytes, hopedBytes := skeletonBytes, skeletonBytes
+	for _, c := range all {
+		if c.isNeeded() {
+			neededBytes += c.ResidentBytes()
+			hopedBytes += min(c.ResidentBytes(), c.ListBytes/2) // Only loading a table shows what its numbers save.
+		}
+	}
+	if stretch := maxBytes / stretchShare; hopedBytes <= maxBytes+2*stretch {
+		return min(max(maxBytes, neededBytes), maxBytes+stretch)
+	}
+	return maxBytes
+}
 
 // chooseResident divides the tables into those that fit in memory and the rest. First come the lists that checks
 // reach from other lists, such as folders' and groups', then subjects', and then those that only start a check.
 // A skeleton stands in for the first of those, which then come after those, and any that are spared come last.
 // Within each of those, the types that take least come first.
 func (v *Layers) chooseResident(maxBytes, skeletonBytes int, spared *Spared) (wanted, unwanted []candidate) {
+	isNumbered := spared != nil && spared.Numbers.Numbering != nil
 	if spared == nil || spared.SchemaRevision != v.schemaRevision || spared.Tables == nil {
 		spared = &Spared{Tables: make([]bool, 2*len(v.plan.Types))}
 	}
@@ -320,14 +339,8 @@ func (v *Layers) chooseResident(maxBytes, skeletonBytes int, spared *Spared) (wa
 		return cmp.Or(int(a.class-b.class), sizes[a.table]-sizes[b.table], a.table-b.table,
 			cmp.Compare(b.layer.First, a.layer.First), cmp.Compare(nextSlot(&a.layer.Slots, 0), nextSlot(&b.layer.Slots, 0)))
 	})
-	neededBytes := skeletonBytes
-	for _, c := range all {
-		if c.isNeeded() {
-			neededBytes += c.ResidentBytes()
-		}
-	}
-	if neededBytes <= maxBytes+maxBytes/stretchShare {
-		maxBytes = max(maxBytes, neededBytes)
+	if isNumbered {
+		maxBytes = stretched(maxBytes, skeletonBytes, all)
 	}
 	for i, c := range all {
 		if maxBytes -= c.ResidentBytes(); maxBytes < skeletonBytes {
