@@ -16,8 +16,8 @@ import (
 const (
 	// With gatherProposals lately sent or unanswered, more are sure to follow, so a gap is left between frames.
 	gatherProposals = 12
-	// A frame costs the node and its voter as much as ten writes. The gap is a tripShare of a trip to the log, within these bounds.
-	tripShare                         = 8
+	// A frame costs the node and its voter as much as ten writes. The gap is a tripShare of a standing probe's time, within these bounds.
+	tripShare                         = 16
 	shortestFrameGap, longestFrameGap = 4 * time.Millisecond, 8 * time.Millisecond
 	// If a gap gathers nothing, because every writer is waiting for its answer, frames leave at once for eagerTime.
 	eagerTime = 100 * time.Millisecond
