@@ -35,6 +35,8 @@ const (
 	// A leader yields to a voter whose cost has been lower by yieldMargin for yieldTicks.
 	yieldMargin = 20 * time.Millisecond
 	yieldTicks  = 60
+	// A voter whose latest round trips all exceed its distance by slowedTrip is no better a leader.
+	slowedTrip = 100 * time.Millisecond
 	// Once a majority takes slowElectionSync to sync, an election costs seconds, and a shorter trip is not worth one.
 	slowElectionSync = 500 * time.Millisecond
 	// unreachableCost is added to a voter's cost for each other voter that it cannot reach.
@@ -281,12 +283,20 @@ func (c *core) yieldLeadership() {
 	if syncTime, _ := c.majoritysSyncTime(); syncTime > slowElectionSync {
 		margin = unreachableCost / 2
 	}
-	if best == nil || c.costOf(best)+margin > c.cost() && !leaving {
+	if yields := best != nil && (leaving || c.outshoneBy(best, margin)); !yields {
 		c.outshoneTicks = 0
 	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks {
 		c.config.Logger.Info("handing over the lead", "to", best.Name, "its write", best.report.Cost, "this voter's", c.cost())
 		c.outshoneTicks, c.heir = 0, best.id
 	}
+}
+
+// outshoneBy goes by costs, which hold the distances of the last minutes. So a sound leader also looks at the present trip.
+func (c *core) outshoneBy(p *peer, margin time.Duration) bool {
+	if sound := c.cost() < unreachableCost; sound && p.roundTrip() > p.distance.get()+slowedTrip {
+		return false
+	}
+	return c.costOf(p)+margin <= c.cost()
 }
 
 // handOver passes the lead to the heir once every batch is committed and the followers have been told. News

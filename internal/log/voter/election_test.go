@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/format"
 )
@@ -25,6 +26,25 @@ func TestTheReturnOfABareMajoritysThirdVoterSplitsNoVote(t *testing.T) {
 				g.Errorf("a return at %v took %d elections", offset, terms)
 			}
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestTheLeadDoesNotMoveToAVoterWhoseLinksHaveJustSlowed(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		nearer, others := []*host{g.hosts[0], g.hosts[2]}, []*host{g.hosts[1], g.hosts[3], g.hosts[4]}
+		g.kill(nearer...)
+		time.Sleep(3 * time.Second)
+		leader := others[0].Status().Leader
+		g.start(nearer...)
+		g.awaitServing(nearer...)
+		for _, from := range nearer {
+			for _, to := range others {
+				g.network.Obstruct(from.member.Name, to.member.Name, netem.NewBottleneck(netem.Slowness{Delay: 200 * time.Millisecond}, 1))
+			}
+		}
+		if time.Sleep(8 * time.Second); others[0].Status().Leader != leader {
+			g.Errorf("the lead went from %s to %s", leader, others[0].Status().Leader)
 		}
 	})
 }
