@@ -94,7 +94,7 @@ Each cell is from 100 faults on the feed's test cluster: how many had a write of
 **Seed 7206 of `TestOutageSeeds` resumed 5.2 s after a restart.** The two voters that were left had used up their one yield, and split the vote when the third came back. A restarted voter's first answer now gives the rival another turn.
 The seed resumes in 3.4 s. Of twelve moments of return, two or three split the vote before, and none does now.
 
-**Seed 8312 of `TestSlowSeeds`**, in a second batch after those fixes, held writes for over 3.5 s too. The leader handed over to a nearer voter whose delay had been rising for 4 s, since distances are those of the last minutes. It now looks at the present trip as well.
+**Seed 8312 of `TestSlowSeeds`**, the only failure in 1,600 further runs after those fixes, held writes for over 3.5 s too. The leader handed over to a nearer voter whose delay had been rising for 4 s, since distances are those of the last minutes. It now looks at the present trip as well.
 
 **Writes with an idempotency key are now hedged too.** One copy might be refused for want of room for keys, and another then be committed. So that refusal is definite only for a write that was sent once. A write that was resent after a broken link had the same hole.
 Behind a stalled connection, the slowest of 20 such writes took 5.3 s, and now under 1.5.

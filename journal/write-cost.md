@@ -53,3 +53,12 @@ Two were not timed alone: frames every 8 ms where the log is far away, and writi
 We expected Pebble's compactions to cause the tail of `heavy-writes`. In ten minutes on a busy machine they took 0.75% of a core, once entries were compressed. They now give way to checks like merges.
 The collector is the likelier cause. The heap held 830 to 900 MB under a goal of about 1,020, and 78 MB were allocated each second. So it marked for 20 to 50 ms every 1.8 s, which is more than 1% of the time.
 A fifth of that garbage is new lists and slabs, and the rest is spread over a dozen places. The network in memory no longer makes its fifteenth.
+
+Four such nodes then ran side by side on a quiet machine, for five minutes at 120,000 checks/s with seed 641, unverified. Two had the build before this entry, and two a later one that also has other changes to checks. Nothing failed.
+
+| | Checks' p99, and that of the worst minute, in ms | Worst second | Cores | Median write, ms |
+|---|---|---|---|---|
+| Before | 4.1, 4.3; 3.8, 4.1 | 16; 32 | 1.87; 1.85 | 4.9 |
+| After | 3.7, 3.9; 3.8, 4.1 | 11; 88 | 1.53; 1.52 | 6.6 |
+
+Both hold 10 ms, so this shows no gain from pacing, and **the last five minutes were not run**. We take the slower write for the longer gap between frames, which had reached single nodes by mistake. That was mended, and not timed again.
