@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -190,6 +191,7 @@ func (s *Store) exchange(ctx context.Context, wanted, unwanted []candidate, leve
 	if level == overdue && len(unwanted) == 0 {
 		wanted = unsparableFirst(wanted)
 	}
+	hurrying := semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/hurryingShare, 1)))
 	var outgrown error
 	reservedBytes := int(s.reservedBytes.Load())
 	for _, c := range wanted {
@@ -197,9 +199,16 @@ func (s *Store) exchange(ctx context.Context, wanted, unwanted []candidate, leve
 			outgrown = errOutgrown
 			break
 		}
-		if mayWait := level == overdue && s.isSpared(c); !mayWait {
-			loading.Go(func() error { return s.loadTable(ctx, c, s.pacer(level)) })
+		if mayWait := level == overdue && s.isSpared(c); mayWait {
+			continue
 		}
+		loading.Go(func() error {
+			if !hurrying.TryAcquire(1) {
+				return s.loadTable(ctx, c, s.pacerUntilRead(level))
+			}
+			defer hurrying.Release(1)
+			return s.loadTable(ctx, c, s.pacer(level))
+		})
 	}
 	if err := loading.Wait(); err != nil || len(wanted) == 0 {
 		return err
@@ -226,6 +235,22 @@ func unsparableFirst(tables []candidate) []candidate {
 func (s *Store) isSpared(c candidate) bool {
 	spared := s.spared.Load()
 	return spared != nil && spared.SchemaRevision == s.layers.Load().schemaRevision && c.table < len(spared.Tables) && spared.Tables[c.table]
+}
+
+// Once checks read lists from the disk, as they must if no other node has those, only a part in hurryingShare of the cores
+// load without giving way. Each such read would otherwise wait for several of the scheduler's turns.
+const hurryingShare = 4
+
+// pacerUntilRead is pacer, but gives way at any level once a list has been read from the disk.
+func (s *Store) pacerUntilRead(level urgency) func() {
+	hurry, giveWay := s.pacer(level), s.pacer(needed)
+	return func() {
+		if s.hasBeenRead.Load() {
+			giveWay()
+		} else {
+			hurry()
+		}
+	}
 }
 
 // loaders returns how many tables are loaded at once.

@@ -148,7 +148,9 @@ type Store struct {
 	balanced atomic.Pointer[balanced]
 
 	mergeWanted, joinWanted, layersChanged, prefixSought, loaded chan struct{}
-	lastFile, scratchFiles                                       atomic.Uint64
+	// hasBeenRead is set by the first call of Read.
+	hasBeenRead            atomic.Bool
+	lastFile, scratchFiles atomic.Uint64
 }
 
 // Open opens the store in the directory, or creates an empty one. It holds no slot until Hold, and neither
