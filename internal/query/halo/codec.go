@@ -19,7 +19,7 @@ import (
 // count u16 | size of its lists u16. Long lists are left out, and are read again.
 const (
 	magic = "pemba halo 2\n"
-	// The buckets are decoded on all cores, about sectionBytes at a time.
+	// The buckets are decoded on several cores, about sectionBytes at a time.
 	sectionBytes = 1 << 20
 )
 
@@ -108,7 +108,7 @@ func (d *description) isSound() bool {
 	return hasIndexBits && len(d.Types) > 0 && len(d.Types) <= typeCodes && d.Layouts != nil
 }
 
-// directory has the sizes of a saved halo's buckets. With it each can be checked alone, while it is in the cache.
+// directory has the sizes of a saved halo's buckets. With it the file can be cut into sections without being decoded.
 type directory struct{ counts, listBytes []uint16 }
 
 func (d directory) columnBytes(index int) int {
@@ -156,7 +156,7 @@ func (t *table) decodeBuckets(ctx context.Context, in *saved.Decoder, dir direct
 		return in.Err()
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	for range runtime.GOMAXPROCS(0) {
+	for range (runtime.GOMAXPROCS(0) + 1) / 2 { // Peers may already need the node's own lists.
 		workers.Go(func() error {
 			var s section
 			var decoded formCounts
@@ -185,7 +185,7 @@ func (t *table) decodeSection(s section, dir directory, decoded *formCounts) boo
 		for _, column := range b.columns() {
 			s.columns = s.columns[copy(column, s.columns):]
 		}
-		if !b.isSound(len(t.types), dir.counts) {
+		if !b.isSound(len(t.types), len(t.buckets)) {
 			return false
 		}
 		for position := range count {
@@ -200,12 +200,12 @@ func (t *table) decodeSection(s section, dir directory, decoded *formCounts) boo
 }
 
 // isSound reports whether a bucket that has been decoded can be read without running past the end of anything.
-func (b *bucket) isSound(types int, counts []uint16) bool {
+func (b *bucket) isSound(types, buckets int) bool {
 	start, lists := 0, packed(b.lists())
 	for position := range b.count {
 		f, end := b.form(position), b.end(position)
 		hasType := f == 0 || (f.code() > 0 && f.code() < types)
-		if !hasType || end < start || end > len(lists) || !lists[start:end].isSound(counts) {
+		if !hasType || end < start || end > len(lists) || !lists[start:end].isSound(buckets) {
 			return false
 		}
 		start = end
@@ -213,14 +213,15 @@ func (b *bucket) isSound(types int, counts []uint16) bool {
 	return start == len(lists)
 }
 
-func (p packed) isSound(counts []uint16) bool {
+// isSound does not look at a link's position, since that would be a wait for memory, and table.holder does.
+func (p packed) isSound(buckets int) bool {
 	for len(p) > 0 {
 		run, rest, ok := p.next()
 		if !ok || !run.verbatim.WellFormed() {
 			return false
 		}
 		for i := range run.links.Len() {
-			if n := run.links.At(i); n.index() >= len(counts) || n.position() >= int(counts[n.index()]) {
+			if run.links.At(i).index() >= buckets {
 				return false
 			}
 		}
