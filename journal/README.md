@@ -166,6 +166,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Runs on one machine](runs-one-machine.md)
 - [Reaching 2 million checks/s on 200 cores](peak.md)
 - [The peak on one machine](peak-on-one-machine.md)
+- [One cell of small machines, at the real share](thirty-billion.md)
 - [The whole peak on real machines](peak-on-real-machines.md)
 - [What 200 million relationships on real machines taught us](real-machines.md)
 - [200 million relationships on real machines](runs-200-million.md)

@@ -19,7 +19,7 @@ All figures here are single runs on a busy machine. A cell is 48 nodes, which sh
 An object that a list names is entered as wanted. So the table is the survey's queue and its set of visited objects, and a failed read, an import and a moved slot all come to the same thing: some entries are wanted.
 Buckets are replaced and never changed, so copying their pointers is a snapshot that can be saved.
 
-**Nothing was run at the full size.** `BenchmarkFill`, which has no network, read 100 million lists in 229 s on two cores, and restored them in 12 s. They took 2.6 GB, and the process 3.3 GB at most.
+**Nothing here was run at the full size**; [a later run](thirty-billion.md) had half of it. `BenchmarkFill`, which has no network, read 100 million lists in 229 s on two cores, and restored them in 12 s. They took 2.6 GB, and the process 3.3 GB at most.
 For 280 million that would be 11 minutes, 33 s and 7.2 GB. Its forest is far deeper than `quillhouse`'s, and so copies each bucket more often. At 20 million, rebuilding each bucket from its entries
 took 6.1 µs of processor a list, and patching it in one copy 4.0.
 

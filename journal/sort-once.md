@@ -73,7 +73,7 @@ Single runs of the new version:
 | One node and its client on four cores | 250 million | Sorted in 105 s, and not yet committed when the run was ended at 300 s |
 | Four nodes on 28 cores, beside that run | 1 billion | Not yet sorted when the run was ended at 200 s. The limit was too short to show anything |
 
-30 billion has not been run. At 5 to 8 µs, a node's 312 million rows take 7 to 11 minutes of four cores, and 13 GB each way on its network.
+[7.5 billion](thirty-billion.md) has since been loaded, and 30 billion has not. At 5 to 8 µs, a node's 312 million rows take 7 to 11 minutes of four cores, and 13 GB each way on its network.
 
 A stream of 50,000 rows every 2 s, with one load of 5 million, beside 10,000 checks a second on four full cores, three runs each:
 

@@ -15,3 +15,107 @@ On 24, with 7.5 billion, which is the least size at which folders do not fit in 
 4. How long do the load and the reading of the halo take, and how much memory and disk are left?
 5. Does each node hold its share of the real rate, 4,200 checks a second, beside all 20,000 writes a second, with none failed? What is p99, beside the floor?
 6. How soon does a node serve after a SIGKILL under that load, and which checks fail meanwhile?
+
+Every figure below is a single run of `scripts/measure/machines.sh`, with a profile-guided build, on nested virtual machines whose traffic passes through a tunnel on their own cores. The two clusters took 132 core-hours.
+
+## The machines
+
+| | |
+|---|---|
+| Free disk | 25.7 GB |
+| Random reads | 70 to 100 µs alone, and 36,000 to 67,000 a second at most |
+| The network during a load | 30 to 60 MB/s each way. The processors were the limit |
+| Random reads of memory | The fastest of 24 made 2.3 times as many as the slowest. One lost 30% of its time to its host for ten minutes |
+
+| Floor, p50 and p99 in ms | One trip | And a round of 2.5 requests |
+|---|---|---|
+| 4 nodes, nearly idle | 3.2, 6.1 | 5.6, 11.3 |
+| 4 nodes, 4,200 a second each | 3.6, 9.7 | 8.3, 18.4 |
+| 24 nodes, the same | | 19 to 23, 55 to 59 |
+
+**So no server could meet 10 ms here.** One more pair of runs on four nodes, just after a test of the disks, had a p99 of 230 ms. The floor sends each request alone, and so had 22,000 packets a second each way where the nodes had 14,000.
+
+## The load
+
+| | 4 nodes, 1.25 billion | 24 nodes, 7.5 billion |
+|---|---|---|
+| Sending the rows | 4 min 45 s | 9 min 20 s. The fastest machines took 4 minutes |
+| Sorting | 3 min 7 s | 1 min 38 s to 4 min 10 s |
+| Validating | About 1 min 10 s | About 1 min 25 s |
+| Committed after | 9 minutes | 14 min 58 s |
+| A node's disk, at most and at the end | 12.1 and 9.1 GB | The same |
+| A node's memory while it sorts | 2.3 GB | 2.8 GB |
+| Reading a halo of 143 million lists, 4.1 GB | None was needed | 4 min 53 s to 7 min 49 s, and over 10 minutes on the worst host |
+
+Two of the 24 machines failed at once, because the generator put an organization of over 4 million members into one part. We mended it and started those two again five minutes late, and the others waited for them.
+
+On one machine, 55 million rows of `user:*` went into one slot, which is a third more than 30 billion has and passes the limit of one sort. It was sorted in 84 s and then merged in under 20 s, within 3.9 GB.
+
+## The checks
+
+100,000 checks a second through six proxies, with the four scenarios, beside 20,000 writes a second. Every run was verified, and no promise was broken.
+From the second run on, nodes had `--memory 6400MiB` beside 4 GiB of ballast. That leaves their own lists 1.4 GB, near what a halo of the full size would, so each node read 2,000 to 3,000 lists a second from its disk.
+
+| Run | What had changed | Failed | p50, p99 in ms | Nodes' cores, of 96 |
+|---|---|---|---|---|
+| 1 | | 2.8% | 32 | 82 |
+| 2 | An excerpt for long searches; the smaller memory | 10.9% | 54 | 77 |
+| 3 | The governor makes up missed slices; excerpts are renewed sooner | 3.0% | 40 | 76 |
+| 4 | A subject's list is no costly read | **None in 60 s**, and 489 in the 10 s of warm-up after a restart of every node | 28, 148 | 73 |
+
+In the fourth, 99.0% of checks took at most one round and 99.97% at most two. The busiest node took 1.07 times the median.
+
+**`deep` took half of a node.** In a halo of 4 GB each of a hierarchy's 5,000 groups lies on its own page, and a miss cost about 300 ns there. Small cells had hidden that, since their whole halo fits in a cache.
+
+| Option | Verdict |
+|---|---|
+| Keep each top group's descendants | Not built. A node is asked about one once a second, and a re-nesting ends them all five times a second |
+| A second, small table of the same kind | Not built. It would still decode each list and look at its stamp |
+| **An excerpt: arrays of objects and links, in which the log marks what it changes** | Built. Searches fell from 1.05 to 0.42 cores of a node between the first two runs |
+
+Each of four planted bugs in its marking failed a test.
+
+**We blamed `deep` for the failures, and were at least partly wrong.** In the third run few passes were long, and still 3% of checks took seconds. A round of over 48 requests was costly as a whole, so its subject's list waited for the governor on its owner's disk.
+That queue also charged each read for the time that its reader had been idle. And the governor began one slice each time that it woke, which on these machines takes milliseconds.
+The third run changed two things and saved its halos at other times, so we do not know what the governor's change gained by itself. On a simulated clock with wakings of 8 ms, it gives 0.25 cores in place of 0.03.
+
+## A SIGKILL
+
+Twice under that load, the node answered its peers within about 4 s, and was warm after about 60 and 47 s. **But 3 to 5% of checks went on failing for about 25 s**, and a few dozen in later seconds.
+Eight loaders of lists and four decoders of the halo had its four cores, and each read for a peer waited for several of the scheduler's turns. We did not check that only the checks which needed that node failed.
+
+A start now gives way on three cores of four once a list has been read from the disk, and the halo is decoded on half of them. Three fifths of the decoding had been a check of each link's position, which readers make anyway.
+These two changes came too late for those machines.
+On a busy machine, one of two nodes with 50 million rows and two cores was killed under 20,000 checks a second, three times with each build in turn. It had no halo.
+
+| | Checks that failed | Seconds in which any did | Warm after |
+|---|---|---|---|
+| Before | 4,378, 3,217, 4,405 | 3, 3, 5 | 4.6, 4.8, 7.8 s |
+| After | 3,168, 3,744, 3,822 | 1, 2, 2 | 3.7, 4.0, 5.0 s |
+
+## Reading the halo
+
+A node reads about half a million lists a second with half of its cores idle, since one goroutine at a time may write to the table.
+
+| Change | By itself |
+|---|---|
+| The owner prefetches the lists that it is asked for | Its cost stayed at about 1 µs a list on the one node that we profiled. With six batches in place of three, the cell took 4 min 28 s to 8 min 37 s, with buckets twice as full. No clear gain |
+| One goroutine adopts them all | 1.70 and 1.79 µs a list against 1.92 and 1.99, in `BenchmarkFill` on a busy machine |
+| Sections of the saved file are decoded in parallel | 31 to 36 ns a list on four cores, against 120 on two before. After a restart of all 24 nodes, they were warm in 17 to 28 s |
+
+Dividing the table among writers would be the next step.
+
+## What differs at 96 nodes
+
+| | At 24 | At 96, by the census | What was done |
+|---|---|---|---|
+| The halo | 4.1 GB | 7.8 GB, of the 8.5 that it may take | The smaller memory above. A start loaded 6.8 GB of lists beside the halo that it was restoring, and now stops once their room is reserved |
+| Its file | Needed twice its size free | 15.6 of 16.5 GB | It needs a quarter more than its size, and goes if the disk runs short |
+| A slot | 1.8 million rows | 7.3 million | Sorts of several slots, and the wildcard's, were larger |
+| The largest organization | 7 million members | 28 million | The generator cuts it into parts |
+| `hot-folder` | Half of the checks | An eighth | **Not tested.** More checks are then cold, and fewer share a packet, on nodes that were three quarters busy |
+| The generator and verifier | | | Run at 30 billion on one machine, against a node without the data, whose answers the verifier rejected |
+| Links, the log's tree, and hierarchies of which a node owns little | | | 96 nodes on four cores loaded 32 million rows, and no answer was wrong |
+
+Those 96 nodes took 2.3 cores or more at any rate that we tried. With three or four scenarios at 400 to 500 checks a second, three runs failed 92%, 1.2% and none. The first came just after the load. We took that for saturation, and did not prove it.
+In the last, 99.8% of checks took at most two rounds.
