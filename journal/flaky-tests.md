@@ -21,7 +21,7 @@ A second reader (a model) found that the first change no longer asked the traili
 
 `kill-layering` also depended on the processor. An import took up to 26 s on four cores, and a victim that merged over a second after the sixth did so unseen.
 Now the victim gets enough checks to count as busy, so it merges after two imports. Its disk holds a trap, which tells the harness when that work begins a file, and stops the work from removing its inputs. `kill-joining` uses the trap too. The victim's stacks still decide whether a kill counts.
-With the detector on four cores, the episode of `kill-layering` took 9 to 10 s in two runs, against 24 s in one run before.
+With the detector on four cores, the episode of `kill-layering` took 7 to 10 s in three runs, against 24 s in one run before.
 
 A slow run of `TestChaosOnSegments` also grew slower, which was [a fault of the scans](rewritten-rows.md).
 

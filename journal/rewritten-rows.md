@@ -29,6 +29,8 @@ That is one run of each on a busy machine, and the second build also has the gov
 ## What failed
 
 The first three changes were not enough. The test still failed on those four cores, since an export of about 60,000 rows did not end within its 10 s. The profile showed five times as much scanning for peers as for the node itself, where a cell of two should show the same amount. That led to the hedges.
-With the fourth change, but without the governor's, it failed there again.
+It failed there again with the fourth change, both with and without the governor's. With the detector, the test's reads alone then fill four cores, and many of them run until their deadline of 8 s. Nothing refuses them at the door. That is not mended.
+
+About a third of what scans still cost was neither rows nor segments. A scan of one type looked into every slot that had any written row, so the delta now notes each table's slots. In its test, a scan looks into 1 slot and not 100. We did not time that.
 
 We considered passing over a piece of the delta whose fingerprints have all been seen. But two rows can share a fingerprint, and one of them would be lost. So a scan still reads each version until the merge.

@@ -1,6 +1,6 @@
 # Scans grew dearer as their rows were rewritten, and kept a cluster overloaded
 
-State: fixed.
+State: fixed. With the race detector, the test still needs more than four cores.
 
 **Found by** `.ci/run`, where `TestChaosOnSegments` reached its timeout with the race detector.
 

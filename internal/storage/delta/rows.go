@@ -25,7 +25,7 @@ import (
 type Rows struct {
 	slots [ident.Slots]*slotRows
 	// occupied has a bit for each slot that has rows.
-	occupied [len(ident.SlotSet{})]atomic.Uint64
+	occupied slotBits
 	*common
 }
 
@@ -34,6 +34,8 @@ type common struct {
 	// tables holds, in order, the table of every position that has been added. recent has some, by fingerprint, for the writer.
 	tables atomic.Pointer[[][]byte]
 	recent [256][]byte
+	// tableSlots has, by the top of a table's fingerprint, every slot in which a row of it has been added.
+	tableSlots [1 << tableSlotsBits]slotBits
 	// dropped holds the slots whose earlier pieces are void, until the files say so.
 	dropped ident.SlotSet
 
@@ -115,6 +117,7 @@ const (
 	restMask   = 1<<26 - 1
 
 	fingerprintBytes = 8
+	tableSlotsBits   = 6
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -169,13 +172,28 @@ func (r *Rows) Add(added Row) {
 	r.mu.Lock()
 	r.filling.add(&added, slot, bits)
 	r.mu.Unlock()
-	r.occupy(slot)
+	r.occupied.add(slot)
+	r.slotsOfTable(bits).add(slot)
 }
 
-func (r *Rows) occupy(slot ident.Slot) {
-	if word, bit := &r.occupied[slot/64], uint64(1)<<(slot%64); word.Load()&bit == 0 {
+func (c *common) slotsOfTable(fingerprint uint64) *slotBits {
+	return &c.tableSlots[fingerprint>>(64-tableSlotsBits)]
+}
+
+// slotBits is a set of slots that can be read while it is added to.
+type slotBits [len(ident.SlotSet{})]atomic.Uint64
+
+func (b *slotBits) add(slot ident.Slot) {
+	if word, bit := &b[slot/64], uint64(1)<<(slot%64); word.Load()&bit == 0 {
 		word.Or(bit)
 	}
+}
+
+func (b *slotBits) load() (slots ident.SlotSet) {
+	for i := range slots {
+		slots[i] = b[i].Load()
+	}
+	return slots
 }
 
 // noteTable returns the copy that is kept of a table.
@@ -198,11 +216,16 @@ func (c *common) UnwrittenBytes() int {
 }
 
 // Occupied returns the slots that have rows.
-func (r *Rows) Occupied() (slots ident.SlotSet) {
-	for i := range slots {
-		slots[i] = r.occupied[i].Load()
+func (r *Rows) Occupied() ident.SlotSet { return r.occupied.load() }
+
+// OccupiedBy returns the slots that may have rows whose positions start with a prefix.
+func (r *Rows) OccupiedBy(prefix []byte) ident.SlotSet {
+	table := row.TableLen(prefix)
+	if table == 0 {
+		return r.Occupied()
 	}
-	return slots
+	bits, _ := fingerprint(prefix[:table])
+	return r.Occupied().Intersect(r.slotsOfTable(bits).load())
 }
 
 // Everything is the revision with which Without removes all of the slots' rows for good.
@@ -224,7 +247,7 @@ func (r *Rows) Without(slots ident.SlotSet, through tuple.Revision) *Rows {
 		}
 		kept.fingerprints, kept.pieces = append([]uint64(nil), kept.fingerprints...), append([]piece(nil), kept.pieces...)
 		if next.slots[slot] = &kept; buffered || kept.rows > 0 {
-			next.occupy(slot)
+			next.occupied.add(slot)
 		}
 	}
 	return next

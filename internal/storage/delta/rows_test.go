@@ -111,6 +111,9 @@ func TestRowsEqualAPlainListThroughMergesDropsAndCrashes(t *testing.T) {
 				sel.From = anyPosition(slot)
 			}
 			want := expected(r.all, sel)
+			if occupied := r.rows.OccupiedBy(sel.Prefix); len(want) > 0 && !occupied.Has(slot) {
+				t.Fatalf("seed %d: slot %d has rows of %q, and would be passed over", seed, slot, sel.Prefix)
+			}
 			preload := random.IntN(3)
 			if preload == 1 {
 				r.check(reader.Preload(ident.AllSlots(), func() {}))
@@ -246,5 +249,21 @@ func TestTheNewestAreTheFirstVersionsOfAPlainList(t *testing.T) {
 			}
 		}
 		reader.Close()
+	}
+}
+
+func TestATableIsNotSoughtInTheSlotsOfOthers(t *testing.T) {
+	r := newRig(t)
+	for slot := range ident.Slot(100) {
+		r.add(1, position(slot, "doc", 1, 1))
+	}
+	r.add(1, position(7, "group", 1, 1))
+	r.sync(1)
+	for range 2 {
+		if slots := r.rows.OccupiedBy(row.AppendTable(nil, row.ByResource, "group")); slots.Len() != 1 || !slots.Has(7) {
+			t.Errorf("it may be in %d slots", slots.Len())
+		}
+		r.files.Close()
+		r.check(r.open())
 	}
 }

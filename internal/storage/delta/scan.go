@@ -22,7 +22,7 @@ type scan struct {
 	// A piece with no rows voids the slot's earlier ones.
 	pieces       []piece
 	fingerprints []uint64
-	tables       map[string]bool
+	tables       map[string]*ident.SlotSet
 	// room is how many more fingerprints all the scans may keep.
 	room *atomic.Int64
 }
@@ -31,7 +31,7 @@ func (s *scan) read(files *Files, f *file, merged func(ident.Slot) tuple.Revisio
 	if f.File, err = files.fs.Open(files.path(f.Start)); err != nil {
 		return damage(err)
 	}
-	s.tables = map[string]bool{}
+	s.tables = map[string]*ident.SlotSet{}
 	in, sum := bufio.NewReaderSize(io.NewSectionReader(f, 0, f.End-f.Start), writeBytes), uint32(0)
 	for offset, data := f.Start, []byte(nil); offset < f.End; offset += int64(len(data)) {
 		header, err := in.Peek(headerBytes)
@@ -79,17 +79,24 @@ func (s *scan) add(slot ident.Slot, offset int64, rows []byte, merged tuple.Revi
 			bits, _ := fingerprint(r.Position)
 			s.fingerprints = append(s.fingerprints, bits)
 		}
-		if table := r.Position[:row.TableLen(r.Position)]; !s.tables[string(table)] {
-			s.tables[string(table)] = true
+		table := r.Position[:row.TableLen(r.Position)]
+		slots := s.tables[string(table)]
+		if slots == nil {
+			slots = new(ident.SlotSet)
+			s.tables[string(table)] = slots
 		}
+		slots.Add(slot)
 	}
 	s.slots, s.pieces = append(s.slots, slot), append(s.pieces, p)
 	return true
 }
 
 func (s *scan) addTo(rows *Rows) {
-	for table := range s.tables {
-		rows.noteTable([]byte(table))
+	for table, slots := range s.tables {
+		bits, _ := fingerprint(rows.noteTable([]byte(table)))
+		for slot := range slots.All() {
+			rows.slotsOfTable(bits).add(slot)
+		}
 	}
 	for i, p := range s.pieces {
 		slot := s.slots[i]
@@ -101,7 +108,7 @@ func (s *scan) addTo(rows *Rows) {
 		}
 		c.addPiece(p, s.fingerprints[:p.printed])
 		s.fingerprints = s.fingerprints[p.printed:]
-		rows.occupy(slot)
+		rows.occupied.add(slot)
 	}
 }
 

@@ -171,7 +171,7 @@ func (c *cursor) openLayer(l *layer) bool {
 }
 
 func (c *cursor) openDelta() {
-	slots := c.slots.Intersect(c.layers.rows.Occupied())
+	slots := c.slots.Intersect(c.layers.rows.OccupiedBy(c.prefix))
 	if slot, one := c.oneSlot(); one && !slots.Has(slot) {
 		return
 	}
