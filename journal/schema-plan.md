@@ -17,7 +17,7 @@ Only the last was built.
 ## How it is exact
 
 A permission is evaluated only if something that it depends on differs. For each object, the candidates are the subjects of every list that either schema reads from there.
-Anybody else has the wildcard's answer. Candidates that are in the same lists, with no caveat, have the same answers, so one of each class is checked.
+Anybody else has the wildcard's answer. Candidates of one type that are in the same lists, with no caveat, have the same answers, so one of each class is checked.
 
 Three cases would have given a false "no change". With `self`, an object that has no relationships can gain a permission, so an unnamed object is examined too, and no two subjects count as alike.
 An answer that is conditional under both schemas may be so on different conditions, so it "may" change. And a sample that shows nothing has its own exit status.

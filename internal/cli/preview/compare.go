@@ -69,7 +69,9 @@ func (c *comparer) classes(r *reach, more subjectID) [][]subjectID {
 	refine(more)
 	for _, l := range r.lists {
 		if l != nil {
-			refine(l.alike...)
+			for _, ofOneType := range l.alike {
+				refine(ofOneType...)
+			}
 			for _, id := range l.unlike {
 				refine(id)
 			}

@@ -76,6 +76,31 @@ doc#view, on all 4 objects, changes.
 	})
 }
 
+func TestAWildcardTellsApartTheTypesInOneList(t *testing.T) {
+	const mixed = `definition bot {}
+definition user {}
+definition doc {
+	relation viewer: bot | user
+	relation marked: bot:* | user:*
+	permission view = viewer%s
+}`
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(fmt.Sprintf(mixed, ""))
+		c.MustWrite(testcluster.Touch("doc:bots#viewer@bot:ci", "doc:bots#viewer@user:ana", "doc:bots#marked@bot:*",
+			"doc:users#viewer@bot:ci", "doc:users#viewer@user:ana", "doc:users#marked@user:*"))
+		for narrowing, want := range map[string]string{
+			" - marked": "bot:ci on 1, such as doc:bots\n    user:ana on 1, such as doc:users",
+			" & marked": "bot:ci on 1, such as doc:users\n    user:ana on 1, such as doc:bots",
+		} {
+			next, out := must.Get(schema.Compile(fmt.Sprintf(mixed, narrowing))), new(strings.Builder)
+			if must.Get(preview.Plan(t.Context(), c.Conn, next, preview.Limits{})).Print(out); !strings.Contains(out.String(), want) {
+				t.Errorf("%q gave:\n%swant:\n%s", narrowing, out, want)
+			}
+		}
+	})
+}
+
 // randomSchema may leave out a form of subject, whose rows then block it.
 func randomSchema(r *rand.Rand, whole bool) string {
 	var expression func(depth int) string

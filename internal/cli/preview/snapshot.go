@@ -35,7 +35,9 @@ type list struct {
 	general []tuple.Tuple
 	named   map[tuple.Subject]int
 	// alike are the subjects that this list treats in the same way, and unlike are the others.
-	alike, unlike []subjectID
+	// The first are by type, since a wildcard in any list bears on one type alone.
+	alike  map[string][]subjectID
+	unlike []subjectID
 	// blocks is set if some row blocks the new schema.
 	blocks bool
 }
@@ -131,7 +133,7 @@ func (s *snapshot) read(ctx context.Context, o tuple.Object) (map[string]*list, 
 	lists := map[string]*list{}
 	return lists, s.scan(ctx, tuple.Filter{ResourceType: o.Type, ResourceID: o.ID}, func(t tuple.Tuple) bool {
 		if lists[t.Relation] == nil {
-			lists[t.Relation] = &list{named: map[tuple.Subject]int{}}
+			lists[t.Relation] = &list{named: map[tuple.Subject]int{}, alike: map[string][]subjectID{}}
 		}
 		s.add(lists[t.Relation], t)
 		return true
@@ -153,7 +155,7 @@ func (s *snapshot) add(l *list, t tuple.Tuple) {
 	case general || blocks || t.Caveat != "":
 		l.unlike = append(l.unlike, id)
 	default:
-		l.alike = append(l.alike, id)
+		l.alike[t.Subject.Type] = append(l.alike[t.Subject.Type], id)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
