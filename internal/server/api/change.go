@@ -53,11 +53,17 @@ func (s *Server) Change(ctx context.Context, req *changing.ChangeRequest) (*chan
 	return &changing.ChangeResponse{WrittenAt: s.token(revision)}, nil
 }
 
-func checkChangeSize(req *changing.ChangeRequest) error {
+// updatesIn counts the new subjects of replacements too.
+func updatesIn(req *changing.ChangeRequest) int {
 	updates := len(req.GetUpdates())
 	for _, r := range req.GetReplace() {
 		updates += len(r.GetSubjects())
 	}
+	return updates
+}
+
+func checkChangeSize(req *changing.ChangeRequest) error {
+	updates := updatesIn(req)
 	switch parts, required := len(req.GetReplace())+len(req.GetDeleteObjects()), len(req.GetRequiredPermissions()); {
 	case updates > maxUpdates:
 		return exceeds("TOO_MANY_UPDATES_IN_REQUEST", "the number of updates and new subjects", updates, maxUpdates, "update_count", "maximum_updates_allowed")

@@ -4,6 +4,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
 	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -40,6 +41,8 @@ func oweForItems(key *auth.Key, class pace.Class, request any) {
 		items = len(r.GetItems()) //nolint:staticcheck // The deprecated call is still served.
 	case *listing.FilterRequest:
 		items = len(r.GetIds())
+	case *changing.ChangeRequest:
+		items = updatesIn(r) + len(r.GetReplace()) + len(r.GetDeleteObjects()) + len(r.GetRequiredPermissions())
 	case interface {
 		GetUpdates() []*v1.RelationshipUpdate
 	}:

@@ -21,6 +21,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
@@ -64,6 +65,24 @@ func writeMany(t *testing.T, c *testcluster.Client, n int) error {
 	return err
 }
 
+// changeMany makes a change with one update, replacement and deleted object, and n each of new subjects and required permissions.
+func changeMany(t *testing.T, c *testcluster.Client, n int) error {
+	r := relationship(anaMayView)
+	replaced := &changing.Replacement{Resource: &v1.ObjectReference{ObjectType: "doc", ObjectId: "replaced"}, Relation: "viewer"}
+	request := &changing.ChangeRequest{
+		Updates:       []*v1.RelationshipUpdate{{Operation: v1.RelationshipUpdate_OPERATION_TOUCH, Relationship: relationship(anaViews)}},
+		Replace:       []*changing.Replacement{replaced},
+		DeleteObjects: []*v1.ObjectReference{{ObjectType: "doc", ObjectId: "gone"}},
+	}
+	for i := range n {
+		replaced.Subjects = append(replaced.Subjects, &changing.NewSubject{Object: &v1.ObjectReference{ObjectType: "user", ObjectId: strconv.Itoa(i)}})
+		request.RequiredPermissions = append(request.RequiredPermissions,
+			&v1.CheckBulkPermissionsRequestItem{Resource: r.GetResource(), Permission: r.GetRelation(), Subject: r.GetSubject()})
+	}
+	_, err := changing.NewChangeServiceClient(c.Conn).Change(t.Context(), request)
+	return err
+}
+
 func serveWeb(t *testing.T, p *testcluster.Process, secret, method, path string) *httptest.ResponseRecorder {
 	request, response := httptest.NewRequestWithContext(t.Context(), method, path, strings.NewReader("{}")), httptest.NewRecorder()
 	request.Header.Set("Authorization", "Bearer "+secret)
@@ -74,6 +93,7 @@ func serveWeb(t *testing.T, p *testcluster.Process, secret, method, path string)
 func TestAKeyOverItsRateIsToldWhenToReturn(t *testing.T) {
 	withQuotas(t, func(t *testing.T, p *testcluster.Process, as func(string) *testcluster.Client) {
 		old, renewed, free := as("old"), as("new"), as("free")
+		free.MustWrite(testcluster.Touch(anaViews))
 		for name, call := range map[string]struct {
 			requests int
 			make     func(*testcluster.Client) error
@@ -83,6 +103,7 @@ func TestAKeyOverItsRateIsToldWhenToReturn(t *testing.T) {
 			"small bulk":   {10, func(c *testcluster.Client) error { return checkMany(t, c, 10) }},
 			"large bulk":   {260, func(c *testcluster.Client) error { return checkMany(t, c, 260) }},
 			"write":        {2, func(c *testcluster.Client) error { return writeMany(t, c, 2) }},
+			"change":       {9, func(c *testcluster.Client) error { return changeMany(t, c, 3) }},
 		} {
 			const rate = 4
 			began, spent := time.Now(), 0
