@@ -69,6 +69,19 @@ func TestAssumedRelationshipsOverHTTPCountInTracesTreesAndAuthZEN(t *testing.T) 
 	})
 }
 
+func TestAssumedRelationshipsCountUnderTheNameThatHTTPGivesToMetadata(t *testing.T) {
+	withKeys(t, testcluster.Options{}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+		const body = `{"resource": {"objectType": "docs/doc", "objectId": "plan"}, "permission": "view", "subject": {"object": {"objectType": "user", "objectId": "bo"}}}`
+		request, reply := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/permissions/check", strings.NewReader(body)), httptest.NewRecorder()
+		request.Header = http.Header{
+			"Authorization": {"Bearer sso"}, "Pemba-Assume": {"people/team:guests#member@user:bo"}, "Grpc-Metadata-Pemba-Assume": {"docs/doc:plan#team@people/team:guests"},
+		}
+		if cluster.Nodes[0].Node.HTTP.ServeHTTP(reply, request); !strings.Contains(reply.Body.String(), "HAS_PERMISSION") {
+			t.Errorf("got %d %s", reply.Code, reply.Body)
+		}
+	})
+}
+
 func TestAssumedRelationshipsAreRefusedAndNeverIgnored(t *testing.T) {
 	withKeys(t, testcluster.Options{Format: format.Level3}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
 		p := cluster.Nodes[0]

@@ -131,6 +131,8 @@ func passedHeaders(_ context.Context, r *http.Request) metadata.MD {
 	for _, name := range []string{"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate", checkstream.HistoryHeader, checkstream.ClockHeader, wire.AssumeHeader} {
 		md.Set(name, r.Header.Values(name)...)
 	}
+	// Responses name metadata in this way, so a client may too, and an ignored ban would allow.
+	md.Append(wire.AssumeHeader, r.Header.Values(runtime.MetadataHeaderPrefix+wire.AssumeHeader)...)
 	return md
 }
 
