@@ -58,3 +58,20 @@ Another reviewer (a model), which wrote none of these changes, read each one.
 | `TestChecksAreRightWhenTheSkeletonDoesNotFit` | It turns off the halo and the cached results | Its assertions are all there, but it no longer ran a partial skeleton with the defaults. **Restored** as `TestChecksAreRightWhenTheHaloHasWhatTheSkeletonOmits`, without the count of rounds |
 | `TestASortThatIsShortOfRoomFreesItsPileAndGoesOnAfterACrash` | It stops the sort at the first freed file, not at the fiftieth segment | The same assertions |
 | `TestALoadNotesItsScenariosToo` | It looks for a scenario's row at the noted snapshot, and no longer compares that with the head | As strict about the rows |
+
+## Tests that changed with the saved skeleton, hubs and extended ids
+
+A third reviewer (a model), which wrote none of these changes, read each changed line of the existing tests, and did not run them. One Test function is gone, and it is in the first row.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| skeleton `TestATrailIsTakenOnlyAsFarAsItsLinksHold` | Renamed `TestAHubIsBelievedOnlyWhileItsLinksHold`, since hubs replaced trails | As strict. It keeps every comparison, adds one while the link is cut, and cuts some by an import |
+| `TestChecksAreRightWhileTheSkeletonIsInTransit`, `TestANodeIsStartingUntilItsSkeletonHasItsSubjects`, and the simulation's `starveOfPeers` | The node loses its saved skeleton before it restarts | As strict: they still test a transfer. They say nothing of a restored skeleton, which had [a fault of its own](bugs/restored-node-serves-cold.md) |
+| The chaos faults `kill-layering` and `kill-joining` | A trap catches the work. The first also keeps its victim busy | The same patience, and stricter in that an earlier run's stacks no longer count. **The workload differs**: it has more checks, but kills a merge of two imports where an idle victim merged six, and no longer kills at misses |
+| The simulation's match of a schema with its record | It takes the retained kinds from the record | The text is still exact. It does not judge the choice of those kinds |
+| The voters' searches in `life` | A loss is excused while most disks are old and no rollback has been declared | As strict. That applies only to the new searches, which have epochs |
+| `TestParseNamesTheCause`, `TestSyntaxAgreesWithPatterns` | `a.b` now parses, and the schema refuses it | As strict. `PlainID` is held to the old pattern |
+| `TestANodeThatMissedASwapFindsTheVoterInItsConfigFile` | Its first check may be `UNAVAILABLE` | As strict about answers, and it adds two checks that must allow. [Flaky tests](flaky-tests.md) has the reason, and the other changes of that kind |
+| `TestOfferedTwiceWhatItsNodesTakeItRefusesTheRestAtOnceAndRecovers`, `TestOnlyTheKeyThatCommitsASharedLoadCanAddToIt` | Their bodies are shared with new tests | The same load and assertions |
+
+The other changes follow a new signature or add cases.
