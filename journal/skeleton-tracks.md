@@ -154,6 +154,7 @@ Before it waited for the skeleton, each check with a fresh token made a quick pa
 Now each walk that runs out leaves others an eighth of the steps for 10 ms. We did not lower the limit outright, since a walk of `quillhouse` usually succeeds, and so spares its check the wait.
 
 With two cores, 4 million tuples and 35,000 checks/s, 5,450 checks failed before, and none after. The worst second's p99 was then 330 ms. These are single unverified runs, and the large import was still committing when each ended.
-One run at 20 million on a starved host failed 0.9%, so the original case is not shown to be cured.
+**That did not cure it.** A later run of 80 s, which held a whole commit, failed 0.47% in one burst, and one at 20 million on a starved host 0.9%. In the first, labelling a part took 1.1 s, half of it for [regions](hubs.md#regions).
+A large import now leaves those to a relabelling in the background. One run of 70 s then failed none, and its worst second had a p99 of 123 ms. Another passed our time limit and gave no report.
 
 **A cell still fails checks.** Each part of a large import leaves it without subjects for seconds, and every check then takes a round. Making those links as edits, as for a small import, was worse in one run on three cores: subjects were missing for 10 s at a stretch.

@@ -3,6 +3,8 @@ package skeleton
 const (
 	// A part is searched for regions if it has denseLinks for each group. A region has at least leastRegion groups.
 	denseLinks, leastRegion = 2, 128
+	// Checks wait while an import is labelled, so the regions of over promptGroups are left to the next relabelling.
+	promptGroups = 1 << 16
 	// Each of so many samples of the edges tells apart regionsEach regions of a part.
 	regionSamples = 2
 	regionsEach   = regionBits / regionSamples
@@ -16,6 +18,10 @@ const (
 // Any set of groups would give true labels, so a poor choice costs only time.
 func (r *relabeller) markRegions(parts int) {
 	groups := r.denseGroups(parts)
+	if r.scope != wholeGraph && len(groups) > promptGroups {
+		r.owesRegions = true
+		return
+	}
 	for sample := range uint64(regionSamples) {
 		regions := r.findRegions(groups, sample)
 		if len(regions) == 0 {

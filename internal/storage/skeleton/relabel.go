@@ -21,6 +21,8 @@ type relabeller struct {
 	scope        scope
 	// firstPart is the first of its connected parts.
 	firstPart int
+	// owesRegions is set if it has not looked for those.
+	owesRegions bool
 }
 
 // scope is the vertices that a relabeller labels.

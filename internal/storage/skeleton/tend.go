@@ -281,6 +281,9 @@ func (f *follower) labelImport() error {
 	if err == nil {
 		err = f.locked(func() error {
 			g.parts += parts
+			if r != nil && r.owesRegions {
+				g.wear = max(g.wear, g.labelled/wornShare+1)
+			}
 			for _, e := range edges {
 				g.noteNesting(e.parent, e.child)
 			}
