@@ -25,7 +25,8 @@ Cells are µs a check in the 20 nodes.
 | Go's scheduler and monitor, and the reserve | 1.4 | 0.6 | 0.16 |
 | All, with the rest | 14.4 | 11.2 | 7.9 |
 
-The last column has the next three sections' changes, and one thread and one core for each node. It lacks the later work on evaluation.
+The last column has the next two sections' changes to streams, and one thread and one core for each node. It lacks the later work on evaluation.
+**Later builds did far worse**, as [the last section](#measured-afterwards) says.
 
 ## The lagging node's checks
 
@@ -83,3 +84,31 @@ The slow "first measured second" was the first of the warm-up, with which a repo
 
 A `new-enemy` check is sent the moment that its write is acknowledged, to every node, as a standard call. So a quarter of them are handed over, and wait their turn on a busy thread three times.
 A region has 600 in 30 s, so its p99 is their sixth slowest, and the class's median is about 1 ms above the others'.
+
+## Measured afterwards
+
+**The peak is missed, and its last runs collapsed.** These are `peak.sh` at 44a8c39d, with seed 6029, 40 million tuples, no cap, and 30 s each, one after another. The cluster had been stopped 2 s after its load (`SETTLE=2`), and served 14 s after its next start.
+The host withheld about one core on average. None of 120,000 verified answers was wrong, and no write failed. A fourth run was cut off, and the output of an earlier set was lost.
+
+| Offered a second | Answered | Took a round | Nodes' cores, user + system |
+|---|---|---|---|
+| 1,500,000 | 517,000 | 19% | 12.2 + 6.2 |
+| 2,000,000 | 531,000 | 15% | 14.9 + 1.8 |
+| 2,000,000 | 1,013,000 | 13% | 15.5 + 1.8 |
+
+All three sets that we saw begin from a saved skeleton, in the first start after a load, were overloaded from their first second. Each spent 5 to 7 cores in the kernel at first, and one had no steal.
+The sets that read their skeletons for 30 s or more were not. Nor was the one second start from a saved skeleton, which answered all of 2 million on 16.3 cores, with a p99 of 17 ms and 1.8 cores stolen. It lacked the later work on evaluation.
+
+[One cause](bugs/restored-node-serves-cold.md) was mended before this last set, so it was not the only one. We suspect the first touch of memory, and merges and numbering that are left for after SERVING.
+An overloaded node of one thread gives those little time, and clients add rounds by turning to its peers, so the overload lasts. None of that is proved.
+
+We also noticed that a port which is behind yields once a tick, and that the governor takes each yield for idle time. A build that mended this was among those that collapsed, so we could not time it and did not keep it.
+
+One node on four cores, at the same commit with 20 million tuples, met its targets. These are single runs, three side by side, each with about 4,000 to 5,000 answers verified and none wrong.
+
+| Load | p99, ms | Cores |
+|---|---|---|
+| 500,000 single checks/s, 30 s | 4.6 | 2.6 |
+| 600,000, 6 s | 5.2 | 2.8 |
+| 1 million in calls of 50, 30 s | 8.9 | 3.1 |
+| 400,000 for 5 s, after a flood of 1 million/s of which 718,000/s were answered | 16.6. It recovered within 1 s, and one later second was slow | 2.5 |
