@@ -1,6 +1,6 @@
 # A voter of a discarded history gave the running log its members, or stopped its voters
 
-State: fixed for members, while most voters of the discarded history have left it. The rest is fixed from when the operator declares the rollback, for the voters that have heard that, and no safe fix is possible before that.
+State: fixed for members, while most voters of the discarded history have left it. The rest is fixed from when `pemba voter rollback` succeeds, and no safe fix is possible before that.
 
 **Found by** an independent tester (a model), working on the voters.
 
@@ -23,10 +23,21 @@ Two kinds of disk are still heard: one that a release before format 4 runs, and 
 **What the search found.** An empty voter that had heard the stray first refused the real voter of that name, and the refusal stopped it. A voter now ignores the refusals of an empty one that lacks its declaration.
 `TestAnEmptyVoterThatHasHeardAStrayStopsNoOther` fails without that.
 
-A voter with data that has missed the declaration still takes a stray's claims, and passes them on. That is **open**, and `TestAVoterThatMissedTheDeclarationPassesOnNoStrayClaim` is expected to fail.
-If that voter's disk is also older than what it has acknowledged, the stray can vouch for it, and a write is lost. Two of three disks are then old, which the log has never survived.
-It would have to be refused until it had dropped its claims, as an empty voter is. But it has vouched for some of those, and a crash just after the declaration could leave most voters refused. We found no rule for that which we could show to be safe.
+A voter with data that lacked the declaration took a stray's claims too, and passed them on, which stopped another voter. If its disk was also older than what it had acknowledged, the stray could vouch for it, and a write was lost.
+Two of three disks were then bad, which is more than the promises allow. But the stop needed only a stray and a voter that was down during the command.
+
+**The second round.** A voter can lack the declaration in two ways, and each has its rule.
+
+1. It never had it. The command used to return once the leader had it in memory. It now waits until every member has it on disk, and otherwise fails and names those that are missing.
+2. Its disk was put back. In a second round, the voters note that all have had the declaration. From then on they refuse a voter that starts without it. That voter takes it on the word of as many peers as must vouch for it, drops the claims of all others, and is then heard.
+
+Refusing such voters at once was ruled out: one that has only missed the declaration has vouched for claims, and a crash just after it could have had most voters drop theirs.
+After the second round, a voter that lacks it is known to have an old disk, and nobody has vouched for its run. So dropping claims takes no more from it than the old disk did.
+
+A voter that is in Raft without the declaration is still heard. It takes a majority of bad disks to vouch for one, or a disk that is put back between the two rounds, and old disks that lead beside the real log must be heard to learn that they have to stop.
+The price is a wait. An old disk that too few peers can tell, as when the log has shrunk since or two of three are old, stays out until it is emptied.
 
 **Cost.** 12 bytes in each report for each cold start that the log has had.
 
 **Tests.** `TestAVoterOfADiscardedHistoryGivesTheLogNoMembers` fails without the fix. `TestAVoterOfADiscardedHistoryStopsNoOther` makes no declaration, and is expected to fail. `TestAfterADeclaredRollbackNoLaterDiskStopsAVoter` makes one. The script passes, but for its mode with new disks.
+`TestAVoterThatMissedTheDeclarationPassesOnNoStrayClaim`, `TestAVoterThatForgotARollbackRejoinsAndStopsNoOther` and `TestARollbackIsNotDeclaredUntilEveryVoterHasNotedIt` cover the second round.

@@ -49,9 +49,7 @@ func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 	mesh.Handle(e, moveMethod, func(ctx context.Context, former []string) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.ask(life.Move{Former: former}) })
 	})
-	mesh.Handle(e, rollbackMethod, func(ctx context.Context, declared life.Rollback) (struct{}, error) {
-		return run(ctx, func(c *core) error { return c.ask(declared) })
-	})
+	mesh.Handle(e, rollbackMethod, v.noteRollback)
 	mesh.Handle(e, skipCopyMethod, func(context.Context, struct{}) (string, error) { return v.skipCopy() })
 	mesh.Handle(e, clockMethod, func(ctx context.Context, _ struct{}) (Offset, error) { return v.AcceptClock(ctx) })
 	mesh.Handle(e, reseatMethod, func(ctx context.Context, r Reseat) (struct{}, error) {
@@ -187,24 +185,6 @@ func (a Admin) AcceptClock(ctx context.Context) (outcome string, _ error) {
 	default:
 		return fmt.Sprintf("The log's time has moved %s ahead, to the voter's clock.", step), nil
 	}
-}
-
-// Rollback declares that the running log was put back from a copy on purpose. The leader passes that on to the others.
-func (a Admin) Rollback(ctx context.Context) error {
-	leader, err := a.awaitLeader(ctx)
-	if err != nil {
-		return err
-	}
-	for _, s := range a.Survey(ctx) {
-		switch {
-		case s.Format < format.Level4:
-			return fmt.Errorf("voter %s runs an earlier version: upgrade it, and run this again", s.Name)
-		case s.Leader == s.Name && s.Name != leader.Name:
-			return fmt.Errorf("both %s and %s lead: stop any voter whose disk is from after the copy, and run this again", leader.Name, s.Name)
-		}
-	}
-	_, err = adminCall[struct{}](ctx, a, leader.Addr, rollbackMethod, life.Rollback{})
-	return err
 }
 
 func (a Admin) checkOneCluster(ctx context.Context) error {

@@ -42,6 +42,7 @@ func (l *link) send(e *envelope) bool {
 func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting life.Hello, opened func(*core)) {
 	for ok := true; ok; ok = pause.For(ctx, redialInterval) {
 		greeting.Origin = historyOf(new(v.Checkpoint())).Origin()
+		greeting.Awareness = *v.awareness.Load()
 		stream, err := v.dial(ctx, addr, greeting)
 		if err == nil {
 			l.up.Store(true)

@@ -14,6 +14,8 @@ type noting struct {
 	noted []byte
 	// synced are claims that are known to be on the disk.
 	synced life.Claims
+	// declared is the last declaration that was seen to be on the disk.
+	declared life.Declaration
 }
 
 // recall returns the note on disk, which is empty if there is none.
@@ -49,3 +51,13 @@ func (c *core) claimIsSynced(voter uint64) bool {
 	}
 	return len(n.Hearsay) == 0 && c.synced.Of(voter) == n.Claims.Of(voter)
 }
+
+// syncedDeclaration returns a declaration that this voter would still know of after a crash.
+func (c *core) syncedDeclaration() life.Declaration {
+	if n := c.life.Note(); n.Declaration != c.declared && bytes.Equal(c.log.Note(), encode(n)) {
+		c.declared = n.Declaration
+	}
+	return c.declared
+}
+
+func (c *core) publishAwareness() { c.awareness.Store(new(c.life.Awareness())) }

@@ -129,6 +129,7 @@ func (c *core) openLinks(p *peer) {
 
 func (c *core) openLink(ctx context.Context, to Member, opened func(*core)) *link {
 	l := &link{queue: make(chan *envelope, maxQueuedEnvelopes)}
+	c.publishAwareness()
 	greeting := c.life.Hello(to.Name)
 	if c.config.Endpoint != nil && to.Addr != "" {
 		c.workers.Go(func() { c.keepOpen(ctx, l, to.Addr, greeting, opened) })

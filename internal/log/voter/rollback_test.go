@@ -2,6 +2,7 @@ package voter
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,4 +77,65 @@ func TestADiscardedRollbackKeepsNoEmptyVoterOut(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARollbackIsNotDeclaredUntilEveryVoterHasNotedIt(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.raiseFormat(format.Level4)
+		g.kill(g.hosts...)
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		time.Sleep(2 * time.Second)
+		_, others := g.split()
+		absent := others[0]
+		g.kill(absent)
+		if err := g.admin().Rollback(g.within(time.Minute)); err == nil || !strings.Contains(err.Error(), "noted by "+absent.member.Name) {
+			g.Fatalf("with a voter down, the command gave %v", err)
+		}
+		g.start(absent)
+		g.awaitServing(absent)
+		g.must(g.admin().Rollback(g.within(time.Minute)))
+		g.kill(g.hosts...)
+		for _, h := range g.hosts {
+			g.start(h)
+			g.inCore(h, func(c *core) {
+				if c.life.Note().Unanimous == 0 {
+					g.Errorf("%s lost the declaration in a crash", h.member.Name)
+				}
+			})
+			g.kill(h)
+		}
+	})
+}
+
+// Two of five disks are bad: one is from before the declaration, and the other is of the discarded history.
+func TestAVoterThatForgotARollbackRejoinsAndStopsNoOther(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		hosts := slices.Clone(g.hosts)
+		refilled, forgetful := hosts[0], hosts[4]
+		var undeclared *vfs.MemFS
+		var heal func()
+		g.rollBackPastASwap(func() {
+			g.kill(refilled)
+			wipe(refilled)
+			g.start(refilled)
+			g.awaitServing(refilled)
+		}, func() {
+			undeclared = forgetful.copyDisk()
+			g.must(g.admin().Rollback(g.within(time.Minute)))
+			time.Sleep(2 * time.Second)
+			g.kill(forgetful)
+			forgetful.disk = undeclared
+			heal = g.cut(hosts[4:], hosts[:4])
+			g.start(forgetful)
+		})
+		time.Sleep(3 * time.Second)
+		heal()
+		g.awaitServing(hosts...)
+		revision := g.write(refilled, "later")
+		for _, h := range hosts {
+			g.mustHold(h, revision, "later")
+			g.must(h.Err())
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter/fitness"
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -72,6 +73,8 @@ type Status struct {
 	ReseatObstacle string `cbor:",omitempty"`
 	// SeatedAt is the index of the Raft entry that made the members what they are, or zero if only the config names them.
 	SeatedAt uint64
+	// Declared is what its disk holds of declared rollbacks.
+	Declared life.Declaration `cbor:",omitzero"`
 	// Peers holds the log's current members, this one included. It is shared, and must not be changed.
 	Peers []Peer
 }
@@ -125,7 +128,7 @@ func (c *core) publishStatus() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)
 	}
 	s.Serving = s.Problem == ""
-	s.StuckCopy = c.stuckCopy()
+	s.StuckCopy, s.Declared = c.stuckCopy(), c.syncedDeclaration()
 	if c.leader == c.id {
 		_, s.Offset, _ = c.logTime()
 		s.ReseatObstacle = c.reseatObstacle()
@@ -139,5 +142,6 @@ func (c *core) publishStatus() {
 		}
 		s.Peers = append(s.Peers, peer)
 	}
+	c.publishAwareness()
 	c.status.Store(s)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/log/voter/keyindex"
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -63,6 +64,8 @@ type Voter struct {
 	// keySource is the address of the voter whose keys are being copied, if it has them all.
 	keySource atomic.Pointer[string]
 	status    atomic.Pointer[Status]
+	// awareness is what the next greeting says of rollbacks.
+	awareness atomic.Pointer[life.Awareness]
 	inbox     chan func(*core)
 	// onwardTrip is a time.Duration. See SetOnwardTrip.
 	onwardTrip atomic.Int64

@@ -85,16 +85,24 @@ func (w *world) revert() {
 	}
 }
 
-// declare has a leader take the operator's word, and tell every other voter.
+// declare has a leader take the operator's word, in both rounds.
 func (w *world) declare(i int) bool {
-	if !w.hosts[i].leads || w.step(i, w.hosts[i].view(), Rollback{}) != nil {
+	if !w.declareRound(i, Rollback{}) || !w.declareRound(i, Rollback{NotedByAll: w.hosts[i].note.Rollback}) {
+		return false
+	}
+	w.undeclared, w.committed = false, w.hosts[i].log[:w.hosts[i].commit]
+	return true
+}
+
+// declareRound has a leader take a round and tell every other voter. It reports whether all have noted it.
+func (w *world) declareRound(i int, round Rollback) bool {
+	if !w.hosts[i].leads || w.step(i, w.hosts[i].view(), round) != nil {
 		return false
 	}
 	for j := range w.hosts {
 		w.hear(j, 1<<i)
 	}
-	w.undeclared, w.committed = false, w.hosts[i].log[:w.hosts[i].commit]
-	return true
+	return w.hostsWhere(func(h *host) bool { return h.note.Declaration != w.hosts[i].note.Declaration }) == 0
 }
 
 // stray starts a new host with the disk that a voter had before it was put back.

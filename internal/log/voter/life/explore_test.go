@@ -212,6 +212,7 @@ func (f *fingerprint) addHost(h *host) {
 	f.addLog(h.log)
 	f.add(f.rank[h.Name[0]-'a'], h.commit, int(h.term), h.starts, bit(h.forgot), bit(h.leads), bit(m.displaced()))
 	f.add(int(m.phase[0]), len(m.phase), bit(m.note.Lossy), bit(m.warm), int(m.roster.Index), bit(h.strayed), int(m.note.Rollback.Revision))
+	f.add(int(m.note.Unanimous))
 	if m.phase.InRaft() {
 		f.add(int(m.surveyed)*bit(!m.warm), int(m.floor.Term)*bit(!m.Sound()), int(m.floor.Index)*bit(!m.Sound()))
 	}
@@ -228,7 +229,7 @@ func (f *fingerprint) addHost(h *host) {
 			continue
 		}
 		answerMatters := f.gossip != instant || !m.roster.Votes(p.id)
-		f.add(bit(p.Addr == other.Addr), bit(p.said != nil && !m.warm && answerMatters))
+		f.add(bit(p.Addr == other.Addr), bit(p.said != nil && !m.warm && answerMatters), int(p.missed.Revision))
 		if f.gossip == instant {
 			continue
 		}

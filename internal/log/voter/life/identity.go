@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-
-	"quillhouse.example/pemba/internal/model/token"
 )
 
 // laterDiskWait is how long a later disk is given to be heard from. A voter that has just started needs a moment.
@@ -73,8 +71,7 @@ type Hello struct {
 	// Disk and Generation are those of the sender's claim.
 	Disk, Generation uint64
 	Origin
-	// Rollback is that of the sender's Note.
-	Rollback token.Stamp `cbor:",omitzero"`
+	Awareness
 }
 
 func (h Hello) claim() Claim {
@@ -82,7 +79,8 @@ func (h Hello) claim() Claim {
 }
 
 func (h Hello) happen(m *Machine) {
-	m.hearDeclaration(h.From.ID(), h.Cluster, token.Stamp{})
+	m.hearDeclaration(h.From.ID(), h.Cluster, Declaration{})
+	m.hearMissed(h.From.ID(), h.Cluster, h.Declaration)
 	if refused := m.judge(h); refused != nil {
 		m.do(Refuse{refused})
 		return
@@ -97,7 +95,7 @@ func (m *Machine) Hello(to string) Hello {
 	own := m.Claim()
 	return Hello{
 		From: m.config.Self, To: to, Incarnation: own.Run, Disk: own.Disk, Generation: own.Generation,
-		Origin: m.view.History.Origin(), Rollback: m.note.Rollback,
+		Origin: m.view.History.Origin(), Awareness: m.Awareness(),
 	}
 }
 
@@ -110,8 +108,7 @@ type Refusal struct {
 	Later   *Claim
 	Running bool
 	Origin
-	// Rollback is that of the sender's Note.
-	Rollback token.Stamp `cbor:",omitzero"`
+	Awareness
 }
 
 func (r *Refusal) Error() string { return r.Reason }
@@ -119,7 +116,7 @@ func (r *Refusal) Error() string { return r.Reason }
 // judge returns why a hello must be refused, or nil.
 func (m *Machine) judge(h Hello) *Refusal {
 	refuse := func(format string, args ...any) *Refusal {
-		return &Refusal{Reason: fmt.Sprintf(format, args...), Origin: m.view.History.Origin(), Rollback: m.note.Rollback}
+		return &Refusal{Reason: fmt.Sprintf(format, args...), Origin: m.view.History.Origin(), Awareness: m.Awareness()}
 	}
 	p, held := m.peer(h.From.ID()), m.rivalOf(h)
 	replaced := h.claim().before(held)
@@ -130,6 +127,8 @@ func (m *Machine) judge(h Hello) *Refusal {
 		return refuse("voter %s at %s has a disk from a history that `pemba voter rollback` has discarded: start it with an empty one", h.From.Name, h.From.Addr)
 	case m.uninformed(h.Cluster, h.Rollback):
 		return refuse("voter %s has an empty disk, and must first hear that the log was put back", h.From.Name)
+	case h.forgot(m.note.Declaration):
+		return refuse("voter %s has a disk from before `pemba voter rollback`, and must first hear of that from most voters, or else start with an empty disk", h.From.Name)
 	case h.Incarnation == held.Run:
 		return nil
 	case m.healthy(p) && p.Addr != h.From.Addr:
@@ -148,8 +147,9 @@ func (m *Machine) judge(h Hello) *Refusal {
 }
 
 func (r *Refusal) happen(m *Machine) {
-	m.hearDeclaration(r.From, r.Cluster, r.Rollback)
-	if m.discarded(r.history()) || m.uninformed(r.Cluster, r.Rollback) {
+	m.hearDeclaration(r.From, r.Cluster, r.Declaration)
+	m.hearMissed(r.From, r.Cluster, r.Declaration)
+	if m.discarded(r.history()) || m.uninformed(r.Cluster, r.Rollback) || r.forgot(m.note.Declaration) {
 		return
 	}
 	if r.Later != nil {

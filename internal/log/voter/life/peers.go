@@ -49,8 +49,8 @@ type Testimony struct {
 	NotLeading bool
 	// Awaits names those outside the roster that its cold start waits for.
 	Awaits []string
-	// Rollback is that of its Note.
-	Rollback token.Stamp `cbor:",omitzero"`
+	// Declaration is that of its Note.
+	Declaration
 
 	// cluster is the sender's as of the envelope.
 	cluster Cluster
@@ -69,6 +69,8 @@ type peer struct {
 	// declared is the Rollback of its Note. That word counts until declaredUntil.
 	declared      token.Stamp
 	declaredUntil time.Duration
+	// missed is a rollback that, by its word, every member has noted, although this voter has not.
+	missed token.Stamp
 }
 
 func (m *Machine) peer(id uint64) *peer {
@@ -221,7 +223,7 @@ func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level)
 	return Testimony{
 		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads,
 		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Roster: told, Unapplied: slices.Clone(m.view.Unapplied),
-		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Rollback: m.note.Rollback,
+		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
 	}
 }
 
@@ -239,8 +241,9 @@ func (e Answered) happen(m *Machine) {
 	}
 	m.followRosters()
 	m.learnAddresses(t.Roster)
-	m.hearDeclaration(e.From, e.Cluster, t.Rollback)
+	m.hearDeclaration(e.From, e.Cluster, t.Declaration)
 	m.learnRollback(t.Rollback)
+	m.learnUnanimity(t.Declaration)
 	if t.Diverged {
 		m.checkHistory()
 	}

@@ -2,7 +2,6 @@ package life
 
 import (
 	"quillhouse.example/pemba/internal/log/voter/recovery"
-	"quillhouse.example/pemba/internal/model/token"
 )
 
 // Note is what a voter must still know after a restart, besides its log.
@@ -12,8 +11,7 @@ type Note struct {
 	Claims  Claims
 	Hearsay hearsay `cbor:",omitempty"`
 	Binding binding
-	// Rollback is a record that came after the last declared rollback, if there was one.
-	Rollback token.Stamp `cbor:",omitzero"`
+	Declaration
 }
 
 func (e Started) happen(m *Machine) {

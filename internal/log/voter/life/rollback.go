@@ -4,24 +4,55 @@ import (
 	"cmp"
 	"log/slog"
 
+	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // After every disk has been put back from a copy, a voter's disk from after the copy may still start. The others cannot
 // tell its history from one that goes on out of their reach, so they would yield to its claims and its members. The operator
 // therefore declares the rollback. The note then names a record that came after it, and a history without that is not heard.
+//
+// A voter that lacks the declaration still hears such a history, and would pass on its claims. So there is a second round,
+// once every member has the declaration on disk. From then on, a voter that starts without it is known to have an old disk.
+// It is refused until it has taken the declaration and dropped the claims that it holds. That is safe because it has not
+// been vouched for: it forgets no more than if its disk had been put back a moment later.
+
+// Declaration is what a voter has noted of declared rollbacks.
+type Declaration struct {
+	// Rollback is a record that came after the last one, if there was one.
+	Rollback token.Stamp `cbor:",omitzero"`
+	// Unanimous is the revision of the last such record that every member has had on disk: Unanimous <= Rollback.Revision.
+	Unanimous tuple.Revision `cbor:",omitempty"`
+}
+
+// Awareness says whether the sender of a greeting or a refusal may have heard from a discarded history.
+type Awareness struct {
+	Declaration
+	// Unvouched is set unless it takes part in Raft.
+	Unvouched bool `cbor:",omitempty"`
+}
+
+// Awareness returns this voter's.
+func (m *Machine) Awareness() Awareness { return Awareness{m.note.Declaration, !m.phase.InRaft()} }
 
 // Rollback is the operator's word that every history but the running log's has been discarded.
-type Rollback struct{}
+type Rollback struct {
+	// NotedByAll is set in the second round, to the record that every member has noted in the first.
+	NotedByAll token.Stamp `cbor:",omitzero"`
+}
 
-func (Rollback) happen(m *Machine) {
+func (e Rollback) happen(m *Machine) {
 	switch name, epochs := m.config.Self.Name, m.view.History.Epochs; {
 	case !m.Sound() || !m.warm || m.view.Leader == 0:
 		m.refuse("voter %s follows no leader: start the voters that were put back, and run this again once the log has one", name)
 	case epochs == "":
 		m.refuse("the log of voter %s has never been started cold, so it has not been put back", name)
+	case e.NotedByAll.Revision != 0 && e.NotedByAll != epochs.Stamp(epochs.Last().First):
+		m.refuse("the log of voter %s has been started cold meanwhile: run this again", name)
 	default:
 		m.learnRollback(epochs.Stamp(epochs.Last().First))
+		m.learnUnanimity(Declaration{e.NotedByAll, e.NotedByAll.Revision})
 	}
 }
 
@@ -34,10 +65,40 @@ func (m *Machine) learnRollback(first token.Stamp) {
 	}
 }
 
+// learnUnanimity keeps the word that every member has noted this voter's declaration.
+func (m *Machine) learnUnanimity(told Declaration) {
+	if told.Rollback == m.note.Rollback && told.Unanimous > m.note.Unanimous {
+		m.note.Declaration, m.noteChanged = told, true
+	}
+}
+
+// hearMissed has a voter with an old disk take the declaration that it has forgotten. Any one peer may be a stray, so it
+// needs the word of as many as must vouch for it.
+func (m *Machine) hearMissed(from uint64, cluster Cluster, told Declaration) {
+	sender, own := m.peer(from), m.view.History
+	mayBeOwn := m.named() && cluster == own.Cluster && !own.lacks(told.Rollback)
+	if sender == nil || !mayBeOwn || !m.Awareness().forgot(told) {
+		return
+	}
+	sender.missed = told.Rollback
+	witnesses := 0
+	for _, p := range m.peers {
+		if p.missed == told.Rollback {
+			witnesses++
+		}
+	}
+	if witnesses < (recovery.Survey{Voters: m.view.Members.Voters()}).Needed() {
+		return
+	}
+	m.say(slog.LevelWarn, "this voter's disk is from before a declared rollback", "revision", told.Rollback.Revision)
+	m.note.Claims = Claims{m.Claim()}
+	m.takeOnTrust(told)
+}
+
 // hearDeclaration notes which rollback a peer with data goes by. One that has any refuses an empty voter that lacks it.
 // So a peer that only greets counts as having none, once any other word of its has lapsed.
-func (m *Machine) hearDeclaration(from uint64, cluster Cluster, first token.Stamp) {
-	p := m.peer(from)
+func (m *Machine) hearDeclaration(from uint64, cluster Cluster, told Declaration) {
+	p, first := m.peer(from), told.Rollback
 	if p == nil || cluster == noCluster {
 		return
 	}
@@ -63,7 +124,6 @@ func (m *Machine) commonDeclaration() (common token.Stamp) {
 }
 
 // trustRollback has an empty voter take a declaration on the word of most peers, since any one of them may be a stray.
-// It may have heard from the discarded history, so it drops what it would pass on, and has every peer greet it again.
 func (m *Machine) trustRollback() {
 	if m.named() {
 		return
@@ -73,8 +133,14 @@ func (m *Machine) trustRollback() {
 	if first == m.note.Rollback || onlyLapsed {
 		return
 	}
-	m.note.Rollback, m.noteChanged = first, true
-	if first.Revision != 0 && !m.phase.InRaft() {
+	m.takeOnTrust(Declaration{Rollback: first})
+}
+
+// takeOnTrust notes a declaration that this voter's own history does not bear out. It may have heard from the discarded
+// history, so it drops what it would pass on, and has every peer greet it again.
+func (m *Machine) takeOnTrust(told Declaration) {
+	m.note.Declaration, m.noteChanged = told, true
+	if told.Rollback.Revision != 0 && !m.phase.InRaft() {
 		m.note.Hearsay, m.roster = nil, RosterOf(m.config.Listed)
 	}
 	for _, p := range m.peers {
@@ -86,7 +152,7 @@ func (m *Machine) trustRollback() {
 // settleRollback drops a declaration that was taken on trust, if it turns out to be another log's.
 func (m *Machine) settleRollback() {
 	if m.view.History.lacks(m.note.Rollback) {
-		m.note.Rollback, m.noteChanged = token.Stamp{}, true
+		m.note.Declaration, m.noteChanged = Declaration{}, true
 	}
 }
 
@@ -102,4 +168,10 @@ func (m *Machine) discarded(other History) bool {
 // uninformed reports whether a peer is empty and lacks this voter's declaration. What it says may be from the discarded history.
 func (m *Machine) uninformed(cluster Cluster, declared token.Stamp) bool {
 	return cluster == noCluster && m.note.Rollback.Revision != 0 && declared != m.note.Rollback
+}
+
+// forgot reports whether a voter is starting without a declaration that every member has noted. One that is in Raft all the
+// same runs beside the real log, on old disks, and must be heard so that it learns that it has to stop.
+func (a Awareness) forgot(known Declaration) bool {
+	return a.Unvouched && a.Rollback.Revision < known.Unanimous
 }

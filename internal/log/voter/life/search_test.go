@@ -6,8 +6,6 @@ import (
 	"flag"
 	"strings"
 	"testing"
-
-	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 var deep = flag.Bool("deep", false, "also run the searches that take minutes")
@@ -47,9 +45,16 @@ const secondTerm = "a wins b, a sends b 3, a opens b, a sends b 4"
 const rolledBack = "c forgets, c hears ab, a writes, a writes, a sends b 4, a sends b 4, a sends c 4, a hears bc, b hears ac, a reverts," +
 	"a hears bc, b hears ac, c hears ab, b wins a, b sends a 3, b opens ac, b sends a 4, b sends a 4, b sends c 4, b declares"
 
+// fiveRolledBack are the same moves among five voters.
+const fiveRolledBack = "c forgets, c hears abde, a writes, a writes, a sends b 4, a sends d 4, a sends b 4, a sends c 4, a hears bcde, b hears acde, a reverts," +
+	"a hears bcde, b hears acde, c hears abde, d hears abce, e hears abcd, b wins ac, b sends a 3, b sends c 3, b opens acde," +
+	"b sends a 4, b sends c 4, b sends a 4, b sends c 4, b sends d 4, b sends e 4, b declares"
+
 var (
 	mostDisksOld = search{name: "three, most disks old", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 2, Forgetful: 3}}
 	strayDisk    = search{name: "three, a stray disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Restarts: 1}}
+
+	forgottenRollback = search{name: "three, a forgotten rollback", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack + ", a forgets 2 2", budget: budget{Strays: 1}}
 )
 
 var quickSearches = []search{
@@ -82,6 +87,9 @@ var deepSearches = []search{
 	{name: "three, all disks old", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 3, Forgetful: 3}},
 	{name: "three, a stray, an empty disk and an election", voters: 3, coarse: true, epochs: true, onlyEmpty: true, first: rolledBack, budget: budget{Writes: 1, Elections: 1, Strays: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, a stray and an empty disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Losses: 1, Forgetful: 1}, onlyEmpty: true},
+	{name: "three, a stray and an old disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, a stray, an old disk and an election", voters: 3, coarse: true, epochs: true, first: rolledBack, budget: budget{Writes: 1, Elections: 1, Strays: 1, Losses: 1, Forgetful: 1}},
+	{name: "five, a stray and a forgotten rollback", voters: 5, coarse: true, epochs: true, first: fiveRolledBack + ", a forgets 2 2", budget: budget{Elections: 1, Strays: 1}},
 	{name: "five, disks", voters: 5, gossip: instant, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
 	{name: "five, copies", voters: 5, budget: budget{Writes: 1, Elections: 1, Twins: 1, Forgetful: 2}},
 	{name: "five, a removal", voters: 5, gossip: instant, coarse: true, budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
@@ -115,6 +123,7 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 		{search{name: "unheard-removal-loses-writes", voters: 4, first: "a removes d, a sends b 3, a sends c 3", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}}, withoutUnapplied},
 		{mostDisksOld, withoutColdness},
 		{strayDisk, withoutOrigins},
+		{forgottenRollback, withoutUnanimity},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if c.run(t, c.without) == "" {
@@ -128,13 +137,9 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 }
 
 func TestAVoterThatMissedTheDeclarationPassesOnNoStrayClaim(t *testing.T) {
-	knownbug.Expect(t, "diverged-voter-poisons-the-log", "stops after the rollback was declared", func(t *testing.T) {
-		missed := strayDisk
-		missed.first += ", a forgets 2 2"
-		if missed.Restarts = 0; missed.run(t, nil) != "" {
-			t.Error("those moves break a promise")
-		}
-	})
+	if forgottenRollback.run(t, nil) != "" {
+		t.Error("those moves break a promise")
+	}
 }
 
 func TestAnEmptyVoterThatHasHeardAStrayStopsNoOther(t *testing.T) {
@@ -184,10 +189,19 @@ func withoutColdness(_ *View, e Event) Event {
 	return e
 }
 
-// withoutOrigins has no greeting name its history.
-func withoutOrigins(_ *View, e Event) Event {
-	if hello, ok := e.(Hello); ok {
+// withoutOrigins has no greeting name its history. Unanimity would refuse the stray too, so that is also taken out.
+func withoutOrigins(v *View, e Event) Event {
+	if hello, ok := withoutUnanimity(v, e).(Hello); ok {
 		hello.Origin = Origin{Cluster: hello.Cluster}
+		return hello
+	}
+	return e
+}
+
+// withoutUnanimity has no voter say that it is starting, so that none is refused for having forgotten a rollback.
+func withoutUnanimity(_ *View, e Event) Event {
+	if hello, ok := e.(Hello); ok {
+		hello.Unvouched = false
 		return hello
 	}
 	return e

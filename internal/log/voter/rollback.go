@@ -1,0 +1,72 @@
+package voter
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/life"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// noteRollback takes one round of the operator's declaration, and returns what the other voters must come to note.
+func (v *Voter) noteRollback(ctx context.Context, round life.Rollback) (life.Declaration, error) {
+	_, err := v.await(ctx, func(c *core, w waiter) {
+		refusal := c.ask(round)
+		c.publishAwareness()
+		w.answer(0, refusal)
+	})
+	return v.awareness.Load().Declaration, err
+}
+
+// Rollback declares that the running log was put back from a copy on purpose. It succeeds only once every member has
+// that on disk, and also that all the others have. Package life says why.
+func (a Admin) Rollback(ctx context.Context) error {
+	noted, err := a.declare(ctx, life.Rollback{})
+	if err == nil {
+		_, err = a.declare(ctx, life.Rollback{NotedByAll: noted.Rollback})
+	}
+	return err
+}
+
+// declare gives one round to the leader, which passes it on, and waits for every member to note it.
+func (a Admin) declare(ctx context.Context, round life.Rollback) (noted life.Declaration, _ error) {
+	leader, err := a.awaitLeader(ctx)
+	if err != nil {
+		return noted, err
+	}
+	for _, s := range a.Survey(ctx) {
+		switch {
+		case s.Format < format.Level4:
+			return noted, fmt.Errorf("voter %s runs an earlier version: upgrade it, and run this again", s.Name)
+		case s.Leader == s.Name && s.Name != leader.Name:
+			return noted, fmt.Errorf("both %s and %s lead: stop any voter whose disk is from after the copy, and run this again", leader.Name, s.Name)
+		}
+	}
+	if noted, err = adminCall[life.Declaration](ctx, a, leader.Addr, rollbackMethod, round); err != nil {
+		return noted, err
+	}
+	for began := time.Now(); ; {
+		missing := yetToNote(noted, leader.Peers, a.Survey(ctx))
+		if len(missing) == 0 {
+			return noted, nil
+		}
+		if time.Since(began) > adminPatience || !pause.For(ctx, adminPause) {
+			return noted, fmt.Errorf("the rollback is not in force until it is noted by %s: keep any disk from after the copy stopped, "+
+				"start or remove the voters that are missing, and run this again", strings.Join(missing, ", "))
+		}
+	}
+}
+
+// yetToNote names the members that are not known to have a declaration on disk.
+func yetToNote(declared life.Declaration, members []Peer, answers []Status) (names []string) {
+	for _, p := range members {
+		if !slices.ContainsFunc(answers, func(s Status) bool { return s.Name == p.Name && s.Declared == declared }) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
+}
