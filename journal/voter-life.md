@@ -78,8 +78,9 @@ After a declared rollback, a *stray* may start with a disk of the discarded hist
 | Two old disks; with sparse news; with two elections | 68,000; 152,000; 2,167,000 |
 | Three old disks | 595,000 |
 | A stray and an empty disk, with free news; or with a write and an election | 20,000; 270,000 |
+| The same with an old disk | 24,000; 598,000 |
 
-Without the voters' word that they are cold, the search gives one token to two records. It also found two ways in which [a stray still stops a voter](bugs/diverged-voter-poisons-the-log.md). The last row is after the fix of one, and the other is open.
+Without the voters' word that they are cold, the search gives one token to two records. It also found two ways in which [a stray still stops a voter](bugs/diverged-voter-poisons-the-log.md). The last two rows are after their fixes.
 
 ## Wrong guesses
 

@@ -37,6 +37,12 @@ After the second round, a voter that lacks it is known to have an old disk, and 
 A voter that is in Raft without the declaration is still heard. It takes a majority of bad disks to vouch for one, or a disk that is put back between the two rounds, and old disks that lead beside the real log must be heard to learn that they have to stop.
 The price is a wait. An old disk that too few peers can tell, as when the log has shrunk since or two of three are old, stays out until it is emptied.
 
+**What the search says now.** Without the second round, three voters with a stray and an old disk lose a write in 9 moves. With it, they break no promise in 598,000 states.
+A first version let a stray take the declaration on trust if its log ended before the declared record: see `TestAShortStrayTakesNoDeclarationOnTrust`.
+Among five voters, the search found a stop that stays. A stray that had applied nothing past the copy is vouched for as any old copy is, and replaces the voter of its name while that is out of reach.
+`TestAStrayThatAppliedNothingPastTheCopyStopsNoVoter` is expected to fail. No search gives such a stray unapplied entries of a term that the kept history used again.
+Where every stray has applied a later write, five voters break no promise in 84 states. With an election too, that search was stopped after 270 s, with nothing found.
+
 **Cost.** 12 bytes in each report for each cold start that the log has had.
 
 **Tests.** `TestAVoterOfADiscardedHistoryGivesTheLogNoMembers` fails without the fix. `TestAVoterOfADiscardedHistoryStopsNoOther` makes no declaration, and is expected to fail. `TestAfterADeclaredRollbackNoLaterDiskStopsAVoter` makes one. The script passes, but for its mode with new disks.

@@ -80,7 +80,7 @@ func (h Hello) claim() Claim {
 
 func (h Hello) happen(m *Machine) {
 	m.hearDeclaration(h.From.ID(), h.Cluster, Declaration{})
-	m.hearMissed(h.From.ID(), h.Cluster, h.Declaration)
+	m.hearMissed(h.From.ID(), h.history(), h.Declaration)
 	if refused := m.judge(h); refused != nil {
 		m.do(Refuse{refused})
 		return
@@ -148,7 +148,7 @@ func (m *Machine) judge(h Hello) *Refusal {
 
 func (r *Refusal) happen(m *Machine) {
 	m.hearDeclaration(r.From, r.Cluster, r.Declaration)
-	m.hearMissed(r.From, r.Cluster, r.Declaration)
+	m.hearMissed(r.From, r.history(), r.Declaration)
 	if m.discarded(r.history()) || m.uninformed(r.Cluster, r.Rollback) || r.forgot(m.note.Declaration) {
 		return
 	}

@@ -74,9 +74,9 @@ func (m *Machine) learnUnanimity(told Declaration) {
 
 // hearMissed has a voter with an old disk take the declaration that it has forgotten. Any one peer may be a stray, so it
 // needs the word of as many as must vouch for it.
-func (m *Machine) hearMissed(from uint64, cluster Cluster, told Declaration) {
+func (m *Machine) hearMissed(from uint64, theirs History, told Declaration) {
 	sender, own := m.peer(from), m.view.History
-	mayBeOwn := m.named() && cluster == own.Cluster && !own.lacks(told.Rollback)
+	mayBeOwn := m.named() && theirs.Cluster == own.Cluster && !own.lacks(told.Rollback) && !theirs.lacks(own.Last)
 	if sender == nil || !mayBeOwn || !m.Awareness().forgot(told) {
 		return
 	}

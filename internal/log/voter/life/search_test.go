@@ -6,6 +6,8 @@ import (
 	"flag"
 	"strings"
 	"testing"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 var deep = flag.Bool("deep", false, "also run the searches that take minutes")
@@ -45,8 +47,11 @@ const secondTerm = "a wins b, a sends b 3, a opens b, a sends b 4"
 const rolledBack = "c forgets, c hears ab, a writes, a writes, a sends b 4, a sends b 4, a sends c 4, a hears bc, b hears ac, a reverts," +
 	"a hears bc, b hears ac, c hears ab, b wins a, b sends a 3, b opens ac, b sends a 4, b sends a 4, b sends c 4, b declares"
 
-// fiveRolledBack are the same moves among five voters.
-const fiveRolledBack = "c forgets, c hears abde, a writes, a writes, a sends b 4, a sends d 4, a sends b 4, a sends c 4, a hears bcde, b hears acde, a reverts," +
+// fiveGoOn are the moves by which c is given a new disk, and a, b and c apply two batches. Voters d and e apply neither.
+const fiveGoOn = "c forgets, c hears abde, a writes, a writes, a sends b 4, a sends d 4, a sends b 4, a sends c 4,"
+
+// fiveRolledBack are the moves by which all five are then put back, and that is declared.
+const fiveRolledBack = "a hears bcde, b hears acde, a reverts," +
 	"a hears bcde, b hears acde, c hears abde, d hears abce, e hears abcd, b wins ac, b sends a 3, b sends c 3, b opens acde," +
 	"b sends a 4, b sends c 4, b sends a 4, b sends c 4, b sends d 4, b sends e 4, b declares"
 
@@ -89,7 +94,8 @@ var deepSearches = []search{
 	{name: "three, a stray and an empty disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Losses: 1, Forgetful: 1}, onlyEmpty: true},
 	{name: "three, a stray and an old disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, a stray, an old disk and an election", voters: 3, coarse: true, epochs: true, first: rolledBack, budget: budget{Writes: 1, Elections: 1, Strays: 1, Losses: 1, Forgetful: 1}},
-	{name: "five, a stray and a forgotten rollback", voters: 5, coarse: true, epochs: true, first: fiveRolledBack + ", a forgets 2 2", budget: budget{Elections: 1, Strays: 1}},
+	{name: "five, a stray and a forgotten rollback", voters: 5, coarse: true, epochs: true, first: fiveGoOn + "a sends d 4, a sends e 4," + fiveRolledBack + ", a forgets 2 2", budget: budget{Strays: 1}},
+	{name: "five, a stray, a forgotten rollback and an election", voters: 5, coarse: true, epochs: true, first: fiveGoOn + "a sends d 4, a sends e 4," + fiveRolledBack + ", a forgets 2 2", budget: budget{Elections: 1, Strays: 1}},
 	{name: "five, disks", voters: 5, gossip: instant, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
 	{name: "five, copies", voters: 5, budget: budget{Writes: 1, Elections: 1, Twins: 1, Forgetful: 2}},
 	{name: "five, a removal", voters: 5, gossip: instant, coarse: true, budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
@@ -140,6 +146,25 @@ func TestAVoterThatMissedTheDeclarationPassesOnNoStrayClaim(t *testing.T) {
 	if forgottenRollback.run(t, nil) != "" {
 		t.Error("those moves break a promise")
 	}
+}
+
+// After a second cold start, the declaration names a record beyond the stray's last, so the stray does not know that it lacks it.
+func TestAShortStrayTakesNoDeclarationOnTrust(t *testing.T) {
+	late := forgottenRollback
+	late.first = strings.Replace(late.first, "b declares", "b writes, b sends a 5, b sends a 5, b sends c 5, a restarts, b restarts, c restarts,"+
+		"a hears bc, b hears ac, c hears ab, b wins a, b sends a 6, b opens ac, b sends a 7, b sends a 7, b sends c 7, b declares", 1)
+	if late.run(t, nil) != "" {
+		t.Error("those moves break a promise")
+	}
+}
+
+func TestAStrayThatAppliedNothingPastTheCopyStopsNoVoter(t *testing.T) {
+	knownbug.Expect(t, "diverged-voter-poisons-the-log", "stops after the rollback was declared", func(t *testing.T) {
+		lagging := search{voters: 5, coarse: true, epochs: true, first: fiveGoOn + fiveRolledBack + ", a forgets 2 2, a hears bcd, d strays, f hears abc"}
+		if lagging.run(t, nil) != "" {
+			t.Error("those moves break a promise")
+		}
+	})
 }
 
 func TestAnEmptyVoterThatHasHeardAStrayStopsNoOther(t *testing.T) {
