@@ -16,7 +16,10 @@ import (
 const reasonPrefix = "ERROR_REASON_"
 
 // A call that is refused for the reason OverQuota has RetryAfterMillis in its metadata.
-const OverQuota, RetryAfterMillis = "QUOTA_EXCEEDED", "retry_after_ms"
+const (
+	OverQuota        = "QUOTA_EXCEEDED"
+	RetryAfterMillis = "retry_after_ms"
+)
 
 // Error is a failure as the API reports it.
 type Error struct {
