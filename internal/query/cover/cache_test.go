@@ -112,7 +112,9 @@ func TestANarrowCoverSparesTheFirstWideOneItsSweep(t *testing.T) {
 			t.Error("the cache still has the sweep's pages")
 		}
 		clear(w.read)
-		if got := describe(must.Get(e.Cover(t.Context(), w.snapshot, anaViews("parent")))); got != want || w.read["folder#parent"] > 2*e.sizes.fewSeeks {
+		got := describe(must.Get(e.Cover(t.Context(), w.snapshot, anaViews("parent"))))
+		synctest.Wait() // What it reads in the background counts too.
+		if got != want || w.read["folder#parent"] > 2*e.sizes.fewSeeks {
 			t.Errorf("after reading %v, the wide cover is %.200s", w.read, got)
 		}
 	})
