@@ -3,6 +3,8 @@ package feed
 import (
 	"slices"
 	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
 )
 
 // While a leader fails, each voter looks best in turn, and the leader most often. A node may then move several times,
@@ -26,13 +28,18 @@ func (l *lane) hedge() {
 	for _, p := range l.takeOverdue(second) {
 		c.running.Go(func() {
 			if receipt, err := c.proposeByCall(c.ctx, second, p); err == nil { // Errors are left to the original.
-				c.subscriptions.expect(receipt.Revision)
-				l.mu.Lock()
-				defer l.unlock()
-				l.due.add(p, receipt, nil)
+				l.settleByCopy(p, receipt)
 			}
 		})
 	}
+}
+
+// settleByCopy answers a proposal with the receipt of its copy, unless it has been answered.
+func (l *lane) settleByCopy(p *proposal, receipt change.Receipt) {
+	l.client.subscriptions.expect(receipt.Revision)
+	l.mu.Lock()
+	defer l.unlock()
+	l.due.add(p, receipt, nil)
 }
 
 // takeOverdue returns the proposals to hedge now, which count as copied from then on.

@@ -26,10 +26,16 @@ func (l *lane) race(ctx context.Context, addr string, f *flight, p *proposal, en
 	l.mu.Unlock()
 	time.AfterFunc(raceHandicap, func() {
 		rival := c.voters.next()
-		if ctx.Err() != nil || rival == "" || !c.voters.mayRace(addr) || !l.stillRacing(f, p) {
+		if ctx.Err() != nil || rival == "" || !c.voters.mayRace(addr) || !l.stillRacing(f, p, rival) {
 			return
 		}
-		if _, err := c.proposeByCall(ctx, rival, p); err == nil && pause.For(ctx, raceLead) && l.stillRacing(f, p) {
+		receipt, err := c.proposeByCall(ctx, rival, p)
+		if err != nil {
+			l.forgetCopy(p, rival)
+			return
+		}
+		defer l.settleByCopy(p, receipt)
+		if pause.For(ctx, raceLead) && l.stillRacing(f, p, rival) {
 			c.voters.measure(func(lags *lag.Judge, now time.Time) { lags.Outrun(now, addr) })
 			c.voters.note(rival, healthy, true)
 			if c.voters.current().addr != addr {
@@ -39,13 +45,25 @@ func (l *lane) race(ctx context.Context, addr string, f *flight, p *proposal, en
 	})
 }
 
-// stillRacing reports whether a flight's proposal is unanswered and wanted. If so, it counts as copied from then on.
-func (l *lane) stillRacing(f *flight, p *proposal) bool {
+// stillRacing reports whether a flight's proposal is unanswered and wanted. If so, it counts as copied from then on, and
+// as hedged with the rival. A hedge there would answer it before the race had ended, so that no race could be won.
+func (l *lane) stillRacing(f *flight, p *proposal, rival string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	racing := slices.Contains(f.sent, p) && p.wanted(time.Now())
-	p.copied = p.copied || racing
+	if racing {
+		p.hedgedWith, p.copied = rival, true
+	}
 	return racing
+}
+
+// forgetCopy lets a proposal be hedged with a rival after all, since its copy has failed.
+func (l *lane) forgetCopy(p *proposal, rival string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if p.hedgedWith == rival {
+		p.hedgedWith = ""
+	}
 }
 
 // mayRace is false once a voter has been left. If the next is slow too, the fault is more likely the node's own uplink.
