@@ -72,3 +72,8 @@ func (k *Keeper) DropHubCredit() {
 
 // Retire has a successor read.
 func (k *Keeper) Retire() { k.serving.Load().retire(errGarbage) }
+
+// MayHold reports whether the labels leave it open that one group is below another.
+func (v *View) MayHold(above, below Vertex) bool {
+	return v.graph.label(above).mayHold(v.graph.label(below))
+}

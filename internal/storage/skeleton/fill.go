@@ -94,7 +94,9 @@ func (l *loader) add(edges []list.Edge) error {
 }
 
 // floodedNestings is the most that a read floods labels for. It has all computed afresh for more.
-const floodedNestings = 1 << 16
+// Flooding a new hierarchy gives its groups nearly every origin, so that each denial there searches all of it.
+// In a large graph that is too little wear to bring on a relabelling.
+const floodedNestings = sliceLinks
 
 func (l *loader) noteNesting(n nesting) {
 	l.nested++

@@ -220,3 +220,47 @@ func TestARestoredSkeletonIsNotWarmUntilItHasTheSubjectsOfAnImportThatItMissed(t
 		}
 	})
 }
+
+// lattice returns levels of groups, each of which holds three of the next level.
+func lattice(name string, depth, width int) (rows []string) {
+	for level := range depth - 1 {
+		for i := range 3 * width {
+			rows = append(rows, fmt.Sprintf("group:%s-%d-%d#member@group:%s-%d-%d#member", name, level, i/3, name, level+1, i%width))
+		}
+	}
+	return rows
+}
+
+func TestARestoredSkeletonTellsApartTheHierarchiesOfAnImportThatItMissed(t *testing.T) {
+	const depth, width, pairs = 8, 60, 80_000
+	inSavedOffice(t, func(w *world, _ tuple.Revision) {
+		// Beside so many other groups, the lattices' labels are too few to count as worn.
+		var others []string
+		for i := range pairs {
+			others = append(others, fmt.Sprintf("group:outer%d#member@group:inner%d#member", i, i))
+		}
+		w.start()
+		settle()
+		w.importOnly(testcluster.Touch(others...))
+		time.Sleep(time.Minute)
+		w.stop()
+		w.importOnly(testcluster.Touch(append(lattice("east", depth, width), lattice("west", depth, width)...)...))
+		w.start()
+		if settle(); !w.State().Restored || w.State().Reading {
+			w.Fatalf("the skeleton is %+v", w.State())
+		}
+		view := w.View(w.Newest())
+		group := func(name string, level, i int) skeleton.Vertex {
+			return view.Find(w.cluster.Of(tuple.Object{Type: "group", ID: fmt.Sprintf("%s-%d-%d", name, level, i)}))
+		}
+		for i := range width {
+			top := group("east", 0, i)
+			if !view.MayHold(top, group("east", depth-1, i)) {
+				w.Fatalf("the labels hide the way down from group %d", i)
+			}
+			if view.MayHold(top, group("west", depth-1, i)) {
+				w.Fatalf("a denial from group %d would search a whole lattice", i)
+			}
+		}
+	})
+}
