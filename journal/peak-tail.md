@@ -26,7 +26,7 @@ Cells are µs a check in the 20 nodes.
 | All, with the rest | 14.4 | 11.2 | 7.9 |
 
 The last column has the next two sections' changes to streams, and one thread and one core for each node. It lacks the later work on evaluation.
-**Later builds did far worse**, as [the last section](#measured-afterwards) says.
+Later builds [collapsed](#measured-afterwards), until [their labels were mended](#the-collapse).
 
 ## The lagging node's checks
 
@@ -87,7 +87,7 @@ A region has 600 in 30 s, so its p99 is their sixth slowest, and the class's med
 
 ## Measured afterwards
 
-**The peak is missed, and its last runs collapsed.** These are `peak.sh` at 44a8c39d, with seed 6029, 40 million tuples, no cap, and 30 s each, one after another. The cluster had been stopped 2 s after its load (`SETTLE=2`), and served 14 s after its next start.
+**The peak is missed, and these runs collapsed.** These are `peak.sh` at 44a8c39d, with seed 6029, 40 million tuples, no cap, and 30 s each, one after another. The cluster had been stopped 2 s after its load (`SETTLE=2`), and served 14 s after its next start.
 The host withheld about one core on average. None of 120,000 verified answers was wrong, and no write failed. A fourth run was cut off, and the output of an earlier set was lost.
 
 | Offered a second | Answered | Took a round | Nodes' cores, user + system |
@@ -99,8 +99,7 @@ The host withheld about one core on average. None of 120,000 verified answers wa
 All three sets that we saw begin from a saved skeleton, in the first start after a load, were overloaded from their first second. Each spent 5 to 7 cores in the kernel at first, and one had no steal.
 The sets that read their skeletons for 30 s or more were not. Nor was the one second start from a saved skeleton, which answered all of 2 million on 16.3 cores, with a p99 of 17 ms and 1.8 cores stolen. It lacked the later work on evaluation.
 
-[One cause](bugs/restored-node-serves-cold.md) was mended before this last set, so it was not the only one. We suspect the first touch of memory, and merges and numbering that are left for after SERVING.
-An overloaded node of one thread gives those little time, and clients add rounds by turning to its peers, so the overload lasts. None of that is proved.
+[One cause](bugs/restored-node-serves-cold.md) was mended before this last set, so it was not the only one. [The next section](#the-collapse) has the other.
 
 We also noticed that a port which is behind yields once a tick, and that the governor takes each yield for idle time. A build that mended this was among those that collapsed, so we could not time it and did not keep it.
 
@@ -112,3 +111,37 @@ One node on four cores, at the same commit with 20 million tuples, met its targe
 | 600,000, 6 s | 5.2 | 2.8 |
 | 1 million in calls of 50, 30 s | 8.9 | 3.1 |
 | 400,000 for 5 s, after a flood of 1 million/s of which 718,000/s were answered | 16.6. It recovered within 1 s, and one later second was slow | 2.5 |
+
+## The collapse
+
+We had supposed that nodes said SERVING too soon, and that the overload then starved their loading and numbering. **That was wrong.** At SERVING all twenty had their subjects, and all their own lists in memory.
+They had numbered those within 3 s. These runs are at 3be8e3b7 with seed 6029, and were not verified. Steal was 0.3 cores or less.
+
+| When | Offered a second | Answered |
+|---|---|---|
+| The first start after the load, for 12 s | 1,500,000 | 73,000 |
+| After a rest of about 25 s, for 8 s | 1,750,000 | 166,000 |
+| After a second start, for 8 s | 1,750,000 | 270,000 |
+
+Searches from both ends took 55% of the first run's profile, and the kernel's time was mostly the clearing of new pages.
+Printing the labels of long searches showed that [those of `deep` ruled nothing out](bugs/read-import-blurs-labels.md). A skeleton that had been saved before that import had flooded them edge by edge.
+
+| Option | Outcome |
+|---|---|
+| **A read labels afresh for over 2,048 nesting links, in place of 65,536** | Built. It costs a relabelling of the whole graph, which we did not time |
+| A read labels only the hierarchies that it touches | Not built. That code relies on the log waiting meanwhile, which it does not during a read |
+| Long searches pay for a relabelling, as they do for hubs | Not built, for want of time. It would also cover a hierarchy that comes in small pieces |
+
+One region with the same seed and 40 million tuples showed it too, on a shared machine, in unverified runs of 4 s. It answered 49,500 of 60,000 checks/s before the change. After it and a new load, it held 60,000 with a p99 of 2.8 ms, and 300,000 with 3.5 ms.
+With 10 million tuples and seed 1, the old build held 150,000. We take it that the same wear is enough for a relabelling there.
+
+**After the change the peak no longer collapses, but it still misses its target.** These are `peak.sh` with 40 million tuples, no cap and `SETTLE=2`, for 30 s each. Each seed's runs came one after another, from the first start after its load.
+
+| Seed | Offered a second | Writes a second | Checks that failed | p50; p99, ms | Servers' cores | Generator's lateness, p99 ms |
+|---|---|---|---|---|---|---|
+| 7411 | 2,000,000 | 20,243 | 0.07% | 3.7; 87.5 | 16.3 | 21.3 |
+| 7411 | 1,750,000 | 17,688 | None | 2.3; 23.1 | 13.9 | 4.8 |
+| 7411 | 1,500,000 | 15,219 | None | 1.9; 8.8 | 12.4 | 1.4 |
+
+Each had about 30,000 answers verified. None was wrong, and no write failed. At 1.5 million, seven seconds were slow and `new-enemy` had a p99 of 11.9 ms, so that run missed too.
+Seed 7411 was new. Its host withheld 3.3 cores early in the first run, so we cannot say how much of the tail is ours.
