@@ -135,7 +135,7 @@ Printing the labels of long searches showed that [those of `deep` ruled nothing 
 One region with the same seed and 40 million tuples showed it too, on a shared machine, in unverified runs of 4 s. It answered 49,500 of 60,000 checks/s before the change. After it and a new load, it held 60,000 with a p99 of 2.8 ms, and 300,000 with 3.5 ms.
 With 10 million tuples and seed 1, the old build held 150,000. We take it that the same wear is enough for a relabelling there.
 
-**After the change the peak no longer collapses, but it still misses its target.** These are `peak.sh` with 40 million tuples, no cap and `SETTLE=2`, for 30 s each. Each seed's runs came one after another, from the first start after its load.
+**After the change the peak no longer collapses, but it still misses its target.** These are `peak.sh` with 40 million tuples, no cap and `SETTLE=2`, for 30 s each. They came one after another, from the first start after the load.
 
 | Seed | Offered a second | Writes a second | Checks that failed | p50; p99, ms | Servers' cores | Generator's lateness, p99 ms |
 |---|---|---|---|---|---|---|
@@ -145,3 +145,6 @@ With 10 million tuples and seed 1, the old build held 150,000. We take it that t
 
 Each had about 30,000 answers verified. None was wrong, and no write failed. At 1.5 million, seven seconds were slow and `new-enemy` had a p99 of 11.9 ms, so that run missed too.
 Seed 7411 was new. Its host withheld 3.3 cores early in the first run, so we cannot say how much of the tail is ours.
+
+We then offered 2 million with seed 6029, which had collapsed. Our time limit ended that run before its report, so it has no latencies and was not verified.
+The nodes' own counters showed 2.0 million checks/s in each of three readings over 26 s, with 0.3% taking a round. The nodes spent 2.6 to 4.5 cores in the kernel while their heaps grew.
