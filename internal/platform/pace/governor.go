@@ -28,6 +28,8 @@ type Processors interface {
 	Idle() bool
 	// Await waits for as long as a request that arrived now would wait to be read, and reports false if that is over the limit.
 	Await(limit time.Duration) bool
+	// AwaitRest waits, up to the limit, while checks that have arrived need every processor.
+	AwaitRest(limit time.Duration)
 }
 
 // Governor paces one node's work.
@@ -107,9 +109,13 @@ func (g *Governor) Run(ctx context.Context) error {
 	var delay delay
 	for ctx.Err() == nil {
 		began := g.clock()
-		idle := g.processors.Await(g.mostWait())
+		limit, forSlice := g.mostWait()
+		idle := g.processors.Await(limit)
 		if late, ended := delay.observe(began, g.clock(), idle); ended {
 			g.adjust(late)
+		}
+		if forSlice {
+			g.processors.AwaitRest(limit - (g.clock() - began))
 		}
 		if !g.admit() {
 			g.sleep(ctx)
@@ -119,13 +125,13 @@ func (g *Governor) Run(ctx context.Context) error {
 }
 
 // mostWait returns how long to wait for a free processor. After that a slice begins anyway, which gives the least share.
-func (g *Governor) mostWait() time.Duration {
+func (g *Governor) mostWait() (limit time.Duration, forSlice bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.queue.empty() {
-		return probeInterval
+		return probeInterval, false
 	}
-	return time.Duration(float64(g.queue.takeCost()) / leastShare / float64(runtime.GOMAXPROCS(0)))
+	return time.Duration(float64(g.queue.takeCost()) / leastShare / float64(runtime.GOMAXPROCS(0))), true
 }
 
 // admit begins one slice, and reports whether others wait.
