@@ -320,13 +320,17 @@ func TestAConnectionThatEndsFirstAnswersWhatOtherWorkersHold(t *testing.T) {
 
 // notedReserve counts what a Reserve is told.
 type notedReserve struct {
-	rests  atomic.Int32
-	behind atomic.Bool
+	rests             atomic.Int32
+	behind, wasBehind atomic.Bool
 }
 
-func (r *notedReserve) SetBehind(behind bool) { r.behind.Store(behind) }
-func (r *notedReserve) Rested(time.Time)      { r.rests.Add(1) }
-func (*notedReserve) Spare() bool             { return true }
+func (r *notedReserve) SetBehind(behind bool) {
+	r.behind.Store(behind)
+	r.wasBehind.CompareAndSwap(false, behind)
+}
+
+func (r *notedReserve) Rested(time.Time) { r.rests.Add(1) }
+func (*notedReserve) Spare() bool        { return true }
 
 func TestALoopThatCannotKeepUpDoesNotSayThatItRests(t *testing.T) {
 	simulateEachDriver(t, func(t *testing.T, d driver) {
@@ -360,8 +364,8 @@ func TestALoopSaysThatItIsBehindOnlyUntilItHasCaughtUp(t *testing.T) {
 				stream += 2
 				time.Sleep(tick)
 			}
-			if behind := reserve.behind.Load(); behind != (cost > tick) {
-				t.Errorf("with %v of work in each tick, it is behind: %v", cost, behind)
+			if behind := reserve.wasBehind.Load(); behind != (cost > tick) {
+				t.Errorf("with %v of work in each tick, it was behind: %v", cost, behind)
 			}
 		}
 		time.Sleep(100 * tick)
