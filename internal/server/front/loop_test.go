@@ -355,7 +355,7 @@ func TestALoopThatCannotKeepUpDoesNotSayThatItRests(t *testing.T) {
 func TestALoopSaysThatItIsBehindOnlyUntilItHasCaughtUp(t *testing.T) {
 	simulateEachDriver(t, func(t *testing.T, d driver) {
 		server, reserve := flushingSlowly(), new(notedReserve)
-		server.loop.maxWorkers, server.loop.reserve = 1, reserve
+		server.loop.maxWorkers, server.loop.reserve, server.loop.ticker = 1, reserve, ticker{on: true, since: time.Now().Add(time.Hour)}
 		p, stream := d.servePeers(t, server)(), uint32(1)
 		for _, cost := range []time.Duration{tick / 10, 2 * tick} {
 			for range 20 {
