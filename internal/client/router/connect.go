@@ -168,7 +168,9 @@ func (l *link) challenge() error {
 	defer r.mu.Unlock()
 	d, history := &r.directory, valueOf(header, checkstream.HistoryHeader)
 	proof := checkstream.Proof(d.secret, challenge, history, l.node.addr)
-	if d.secret == "" || !hmac.Equal([]byte(proof), []byte(valueOf(header, checkstream.ProofHeader))) || history != d.history && !l.node.admitted {
+	proved := d.secret != "" && hmac.Equal([]byte(proof), []byte(valueOf(header, checkstream.ProofHeader)))
+	mayBeACopy := history != d.history && !l.node.admitted
+	if !proved || mayBeACopy {
 		return fault.Unavailable("it has not shown that it is this cluster's node, so it was not sent the key")
 	}
 	return nil

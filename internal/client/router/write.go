@@ -46,7 +46,9 @@ func (r *Router) write(ctx context.Context, request any, send func(context.Conte
 	began := time.Now()
 	for tries, bound := 0, firstWritePause; ; tries, bound = tries+1, min(2*bound, maxWritePause) {
 		l, err := r.holdLink(ctx, tries)
-		if tries > 0 && lapsed(began) || err == nil && doubter != nil && l.cluster != doubter.cluster { // Another cluster lacks the key.
+		tooLate := tries > 0 && lapsed(began)
+		lacksKey := err == nil && doubter != nil && l.cluster != doubter.cluster
+		if tooLate || lacksKey {
 			if err == nil {
 				l.release()
 			}
@@ -61,7 +63,9 @@ func (r *Router) write(ctx context.Context, request any, send func(context.Conte
 			return err
 		}
 		last = err
-		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded || !pause.For(ctx, rand.N(bound)) {
+		code := status.Code(err)
+		retriable := code == codes.Unavailable || code == codes.DeadlineExceeded
+		if !retriable || !pause.For(ctx, rand.N(bound)) {
 			break
 		}
 	}

@@ -67,7 +67,9 @@ func (t Type) checkExact(value any) error {
 	var items []any
 	switch value := value.(type) {
 	case float64:
-		if math.Abs(value) > tuple.MaxExactInteger && (t.Name == "int" && value != math.MaxInt64 || t.Name == "uint" && value != math.MaxUint64) {
+		ordinaryInt := t.Name == "int" && value != math.MaxInt64
+		ordinaryUint := t.Name == "uint" && value != math.MaxUint64
+		if math.Abs(value) > tuple.MaxExactInteger && (ordinaryInt || ordinaryUint) {
 			return fmt.Errorf("%.0f may have been rounded, as a number keeps only 53 bits; send it as a string", value)
 		}
 	case []any:

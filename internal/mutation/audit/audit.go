@@ -67,8 +67,10 @@ func within(f, selected tuple.Filter) bool {
 // that, or names the same object or subject and could have matched there.
 func concerns(f, selected tuple.Filter) bool {
 	both := exampleOf(f, selected)
-	sameID := f.ResourceID != "" && f.ResourceID == selected.ResourceID || f.SubjectID != "" && f.SubjectID == selected.SubjectID
-	return within(f, selected) || sameID && f.Matches(both) && selected.Matches(both)
+	sameResource := f.ResourceID != "" && f.ResourceID == selected.ResourceID
+	sameSubject := f.SubjectID != "" && f.SubjectID == selected.SubjectID
+	overlaps := (sameResource || sameSubject) && f.Matches(both) && selected.Matches(both)
+	return within(f, selected) || overlaps
 }
 
 // exampleOf returns a key with the fields that a filter sets, and otherwise with those of another.

@@ -25,8 +25,9 @@ func (r *row) altered() bool { return r.before.Exists && r.left.Exists && r.befo
 
 // mayExceed reports whether a relationship with one payload may hold at some time, or for some request, where it would not with another.
 func mayExceed(p, other tuple.Payload) bool {
-	return other.Caveat != "" && (p.Caveat != other.Caveat || p.Context != other.Context) ||
-		other.Expires != 0 && (p.Expires == 0 || p.Expires > other.Expires)
+	otherCondition := other.Caveat != "" && (p.Caveat != other.Caveat || p.Context != other.Context)
+	outlasts := other.Expires != 0 && (p.Expires == 0 || p.Expires > other.Expires)
+	return otherCondition || outlasts
 }
 
 // gained reports whether any of the selected changes may have let the row hold where it did not before them.

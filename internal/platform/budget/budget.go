@@ -187,7 +187,9 @@ func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
 }
 
 func (g *Grant) mayOverdraw(sizeBytes int, n need) bool {
-	return !g.account.resting && (n != optional && g.heldBytes+sizeBytes > largeBytes || n == awaited && g.takesTurns)
+	large := n != optional && g.heldBytes+sizeBytes > largeBytes
+	inTurn := n == awaited && g.takesTurns
+	return !g.account.resting && (large || inTurn)
 }
 
 // hasRepaid reports whether a grant that has overdrawn can be counted in its account again.

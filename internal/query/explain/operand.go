@@ -96,7 +96,10 @@ func (o *operand) add(w *way) {
 }
 
 func (o *operand) settled() bool {
-	return o.every && len(o.ways[No]) > 0 || !o.every && !o.whole && o.verdict == Yes
+	if o.every {
+		return len(o.ways[No]) > 0
+	}
+	return !o.whole && o.verdict == Yes
 }
 
 // operand reads a leaf of a set's expression, or a relation if the leaf is nil. What cannot be read is Undecided.

@@ -26,7 +26,10 @@ func shape(root *Step) {
 			}
 			farthest := step.farthest()
 			step.Parts = slices.DeleteFunc(step.Parts, func(part *Step) bool {
-				kept := part.reach == 0 && shown < shownSteps && depth < maxDepth-1 || part.reach > 0 && (shown < maxSteps || part == farthest)
+				kept := shown < shownSteps && depth < maxDepth-1
+				if part.reach > 0 {
+					kept = shown < maxSteps || part == farthest
+				}
 				if kept {
 					shown++
 				} else if part.Set.Object != step.Set.Object || part.reach > 0 || part.Cut || len(part.Parts) > 0 {

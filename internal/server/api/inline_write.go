@@ -73,8 +73,13 @@ func (m inlineWrites) start(call *front.Call, message string) bool {
 	s := m.server
 	header, head := call.Authorization(), s.Replica.Head()
 	key, err := s.Keys.Authorize(header, writeMethod)
-	if err != nil || !head.HasSchema() || head.Restoring || budget.Excess(len(message)) > 0 || !s.inHistory(call.Values(checkstream.HistoryHeader)) ||
-		key.Quota != (pace.Quota{}) || needsHandler(call) || s.Tracer != nil && call.HasHeader("traceparent") {
+	mayBeRefused := err != nil || !head.HasSchema() || head.Restoring || !s.inHistory(call.Values(checkstream.HistoryHeader))
+	if mayBeRefused {
+		return false
+	}
+	metered := budget.Excess(len(message)) > 0 || key.Quota != (pace.Quota{})
+	traced := s.Tracer != nil && call.HasHeader("traceparent")
+	if metered || traced || needsHandler(call) {
 		return false
 	}
 	w := idleWrites.Get().(*inlineWrite)

@@ -20,8 +20,10 @@ import (
 // unlessRestoring refuses the calls of applications while a restore is unfinished. A node that has no schema to
 // serve from asks the log first, so that it neither misses the end of a restore nor misreads the tokens since.
 func (s *Server) unlessRestoring(ctx context.Context, method string) error {
-	if head := s.Replica.Head(); head.HasSchema() && !head.Restoring ||
-		strings.HasPrefix(method, "/"+loading.Service+"/") || strings.HasPrefix(method, "/grpc.") {
+	head := s.Replica.Head()
+	whole := head.HasSchema() && !head.Restoring
+	exempt := strings.HasPrefix(method, "/"+loading.Service+"/") || strings.HasPrefix(method, "/grpc.")
+	if whole || exempt {
 		return nil
 	}
 	_, err := s.latest(ctx)

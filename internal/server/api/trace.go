@@ -200,8 +200,9 @@ func confineTrace(key *auth.Key, trace *v1.CheckDebugTrace, subject *v1.ObjectRe
 	parts.Traces = slices.DeleteFunc(parts.Traces, func(part *v1.CheckDebugTrace) bool {
 		named := part.GetSubject().GetObject()
 		asked := named.GetObjectType() == subject.GetObjectType() && (named.GetObjectId() == subject.GetObjectId() || named.GetObjectId() == tuple.Wildcard)
-		// The steps that a cut skips may be of any type.
-		return !key.Covers(resourceType(part)) || !asked && !key.Covers(named.GetObjectType()) || trace.Source == cutSource && key.Limited()
+		hiddenSubject := !asked && !key.Covers(named.GetObjectType())
+		hiddenPath := trace.Source == cutSource && key.Limited() // The steps that a cut skips may be of any type.
+		return !key.Covers(resourceType(part)) || hiddenSubject || hiddenPath
 	})
 	for _, part := range parts.Traces {
 		confineTrace(key, part, subject)

@@ -55,7 +55,9 @@ func (b *backlog) read(now time.Time, busy bool, openLimit int) (ping bool) {
 	}
 	// A client that does not answer pings has no round trip, and is never refused.
 	waited := now.Sub(b.pinged) - b.roundTrip
-	if busy && b.roundTrip > 0 && (b.calls > openLimit*3/4 || waited > floodDelay && b.calls > minFloodCalls) {
+	nearlyFull := b.calls > openLimit*3/4
+	standing := waited > floodDelay && b.calls > minFloodCalls
+	if busy && b.roundTrip > 0 && (nearlyFull || standing) {
 		b.floodedUntil = now.Add(floodTime)
 	}
 	b.late = waited > lateDelay && now.Before(b.floodedUntil)

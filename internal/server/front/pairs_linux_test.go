@@ -32,7 +32,7 @@ func (n *pairs) stir() {
 }
 
 func listenInPairs(_ *testing.T, l *loop) (net.Listener, dialer) {
-	n, listener := &pairs{stirred: newSleeper()}, newGate()
+	n, listener := &pairs{stirred: newSleeper()}, newWebListener()
 	n.changed.L = &n.mu
 	l.newPoller = func() (poller, error) { return pairPoller{must.Get(newPoller()), n, newSleeper()}, nil }
 	return listener, func(context.Context) (net.Conn, error) {

@@ -101,14 +101,14 @@ type method struct {
 
 // Server is a grpc.ServiceRegistrar. Register everything before Serve.
 type Server struct {
-	config    Config
-	methods   map[string]*method
-	web       *http.Server
-	webGate   *gate
-	turns     *turns
-	loop      *loop
-	anonymous *anonymousSockets
-	keyed     keyedSockets
+	config      Config
+	methods     map[string]*method
+	web         *http.Server
+	webListener *webListener
+	turns       *turns
+	loop        *loop
+	anonymous   *anonymousSockets
+	keyed       keyedSockets
 	// files has an element for each socket that is open, or about to be accepted.
 	files   chan struct{}
 	running sync.WaitGroup
@@ -124,7 +124,7 @@ type Server struct {
 
 // New returns a server with no methods.
 func New(c Config) *Server {
-	s := &Server{config: c, methods: map[string]*method{}, conns: map[*socket]*conn{}, webConns: map[*greeted]struct{}{}, webGate: newGate(), turns: newTurns()}
+	s := &Server{config: c, methods: map[string]*method{}, conns: map[*socket]*conn{}, webConns: map[*greeted]struct{}{}, webListener: newWebListener(), turns: newTurns()}
 	s.loop = newLoop(c.NewBatch, s.turns, c.Reserve)
 	files := cmp.Or(c.MaxFiles, config.MaxOpenFiles()/2)
 	// As many descriptors as anonymous clients may have are left for the sockets that are closing, so Serve never waits long for one.
@@ -222,8 +222,8 @@ func (s *Server) Serve(listener net.Listener) error {
 		s.mu.Unlock()
 		return listener.Close()
 	}
-	s.webGate.addr = listener.Addr()
-	s.running.Go(func() { _ = s.web.Serve(s.webGate) }) // It fails only by being stopped.
+	s.webListener.addr = listener.Addr()
+	s.running.Go(func() { _ = s.web.Serve(s.webListener) }) // It fails only by being stopped.
 	s.mu.Unlock()
 	for {
 		s.files <- struct{}{}
@@ -300,7 +300,7 @@ func (s *Server) greetHTTP1(g *greeted) {
 	s.webConns[g] = struct{}{}
 	s.mu.Unlock()
 	_ = g.socket.SetDeadline(time.Time{}) // The next read reports a failure.
-	s.webGate.admit(g)
+	s.webListener.admit(g)
 }
 
 func (s *Server) greetHTTP2(c *conn) {
@@ -351,7 +351,7 @@ func (s *Server) Stop(ctx context.Context) {
 		s.mu.Unlock()
 		abandoning.Wait()
 	}
-	_ = s.webGate.Close()
+	_ = s.webListener.Close()
 	s.running.Wait()
 	s.closing.Do(func() {
 		s.loop.close()

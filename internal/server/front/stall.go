@@ -62,7 +62,9 @@ func (call *Call) look() {
 	defer c.mu.Unlock()
 	s, unread := call.stream, len(call.unsent) > 0
 	call.watching = false
-	if call.closed || c.failed || !unread && call.stage != awaitingRequest && (s == nil || !s.reading) {
+	reading := s != nil && s.reading
+	awaitsClient := unread || call.stage == awaitingRequest || reading
+	if call.closed || c.failed || !awaitsClient {
 		return
 	}
 	deadline, ok := call.Deadline()

@@ -135,8 +135,12 @@ func (r *Replica) collect(ctx context.Context, routes *Routes) error {
 // relieveDisk gives notice of halving the history, if the disk is short of space and the last cut has been made.
 func (r *Replica) relieveDisk(now tuple.Time) error {
 	usage, err := r.store.Usage()
-	if err != nil || usage.TotalBytes == 0 || float64(usage.StoreBytes) <= maxDiskShare*float64(usage.StoreBytes+usage.FreeBytes) && !r.store.Cramped() {
+	if err != nil || usage.TotalBytes == 0 {
 		return err
+	}
+	withinShare := float64(usage.StoreBytes) <= maxDiskShare*float64(usage.StoreBytes+usage.FreeBytes)
+	if withinShare && !r.store.Cramped() {
+		return nil
 	}
 	h, oldest := &r.history, max(1, r.store.Oldest())
 	if r.Retention().Horizon > oldest || time.Since(h.swept) < sweepSpacing-notice {

@@ -81,7 +81,9 @@ func (t *Table) Suits(p *plan.Plan) bool {
 			continue
 		}
 		kind := r.kind(p, &t.description)
-		if kind != nil && r.layout != layoutOf(kind, t.Side()) || kind == nil && r.Listed && (r.Overflows || p.Tagged(r.Tag) != nil) {
+		moved := kind != nil && r.layout != layoutOf(kind, t.Side())
+		misleading := kind == nil && r.Listed && (r.Overflows || p.Tagged(r.Tag) != nil)
+		if moved || misleading {
 			return false
 		}
 	}

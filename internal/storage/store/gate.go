@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 )
 
-// gate counts the calls in progress, because Pebble panics if it is used during or after its Close.
-type gate struct {
+// closeGate counts the calls in progress, because Pebble panics if it is used during or after its Close.
+type closeGate struct {
 	// calls is negative once the gate is shut.
 	calls    atomic.Int64
 	idle     chan struct{}
@@ -15,7 +15,7 @@ type gate struct {
 
 const gateShut = -1 << 63
 
-func (g *gate) enter() bool {
+func (g *closeGate) enter() bool {
 	if g.calls.Add(1) < 0 {
 		g.leave()
 		return false
@@ -23,14 +23,14 @@ func (g *gate) enter() bool {
 	return true
 }
 
-func (g *gate) leave() {
+func (g *closeGate) leave() {
 	if g.calls.Add(-1) == gateShut {
 		g.idleOnce.Do(func() { close(g.idle) })
 	}
 }
 
 // shut refuses new calls and waits for the others. It reports whether the gate was open.
-func (g *gate) shut() bool {
+func (g *closeGate) shut() bool {
 	calls := g.calls.Or(gateShut)
 	if calls > 0 {
 		<-g.idle

@@ -197,7 +197,8 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 	largest := slices.Max(deltaBytes[:])
 	afterLoad := !busy && !s.Loading()
 	start, firstEnd, end := s.files.Span()
-	sprawling := end-start > int64(2*s.deltaFileBytes()+3*v.rows.Size(allSlots).FileBytes) || end-start > crampedDeltaBytes && s.Cramped()
+	mostlyMerged := end-start > int64(2*s.deltaFileBytes()+3*v.rows.Size(allSlots).FileBytes)
+	sprawling := mostlyMerged || (end-start > crampedDeltaBytes && s.Cramped())
 	backlogs := make([]backlog, shards)
 	for shard := range backlogs {
 		b := &backlogs[shard]
@@ -207,8 +208,10 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 			if st := v.stacks[slot]; st.base <= applied && v.deltas[shard].since <= applied {
 				b.slots.Add(slot)
 				behind = behind || st.base < applied
-				stale, deep = stale || !st.readable, deep || len(st.layers) > maxDepth && st.layers[maxDepth].Last <= applied
-				hindering = hindering || busy && len(st.layers) > importDepth && st.layers[importDepth].Last <= applied
+				stale = stale || !st.readable
+				deeperThan := func(depth int) bool { return len(st.layers) > depth && st.layers[depth].Last <= applied }
+				deep = deep || deeperThan(maxDepth)
+				hindering = hindering || (busy && deeperThan(importDepth))
 			}
 		}
 		for _, l := range v.all {
@@ -222,10 +225,13 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 				b.imported += l.rowsIn(b.slots)
 			}
 			stale = stale || slices.ContainsFunc(l.tables, func(t boundTable) bool { return t.stale })
-			expired, wasteful = expired || l.Last <= s.Oldest() && l.hasExpired(oldestTime), wasteful || 2*l.Slots.Len() < l.SlotCount || !l.segment.IsCurrent()
+			expired = expired || (l.Last <= s.Oldest() && l.hasExpired(oldestTime))
+			wasteful = wasteful || 2*l.Slots.Len() < l.SlotCount || !l.segment.IsCurrent()
 		}
 		if behind { // Otherwise all the delta's rows are ahead of the disk, and no merge could take them.
-			b.written, wasteful = written[shard].Rows, wasteful || written[shard].Offset < firstEnd && sprawling
+			b.written = written[shard].Rows
+			pinsFirstFile := written[shard].Offset < firstEnd
+			wasteful = wasteful || (pinsFirstFile && sprawling)
 			b.listBytes += written[shard].FileBytes
 			b.crowded = debt > neededDebt && 2*deltaBytes[shard] > largest
 		}

@@ -82,7 +82,7 @@ type Store struct {
 	fs          vfs.FS
 	dir         string
 	failure     *disk.Guard
-	gate        gate
+	gate        closeGate
 	room        room
 	governor    *pace.Governor
 

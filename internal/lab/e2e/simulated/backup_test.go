@@ -7,13 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/cli/archive"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/log/voter"
-	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -54,19 +51,7 @@ func TestBackupsKeepTheHistoriesOfAnAcceptedLossApart(t *testing.T) {
 		lost := ahead.Client().MustWrite(testcluster.Delete(sharedPlan))
 		mustFollow(ahead, with)
 		ahead.Stop()
-		for _, p := range cluster.Voters {
-			if p != survivor {
-				p.Crash()
-				p.Disk = vfs.NewCrashableMem()
-				p.Start()
-			}
-		}
-		heal()
-		time.Sleep(6 * time.Second)
-		endpoint := must(mesh.Listen(cluster.Network.Host("operator"), "", nil))
-		defer endpoint.Close()
-		must(voter.Admin{Endpoint: endpoint, Addrs: []string{survivor.Addr}}.Override(t.Context(), true))
-		time.Sleep(5 * time.Second)
+		acceptLossOfAllBut(t, cluster, survivor, heal)
 		innocent.Start()
 		cluster.Await("the innocent node to serve", innocent.Node.API.Serving)
 

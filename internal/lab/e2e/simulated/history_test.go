@@ -287,19 +287,7 @@ func TestALossIsAcceptedBesideALeaderThatWasCutOff(t *testing.T) {
 		heal := strandRecords(t, cluster, survivor)
 		lost := ahead.Client().MustWrite(testcluster.Delete(sharedPlan))
 		time.Sleep(3 * time.Second)
-		for _, p := range cluster.Voters {
-			if p != survivor {
-				p.Crash()
-				p.Disk = vfs.NewCrashableMem()
-				p.Start()
-			}
-		}
-		heal()
-		time.Sleep(6 * time.Second)
-		endpoint := must(mesh.Listen(cluster.Network.Host("operator"), "", nil))
-		defer endpoint.Close()
-		must(voter.Admin{Endpoint: endpoint, Addrs: []string{survivor.Addr}}.Override(t.Context(), true))
-		time.Sleep(5 * time.Second)
+		acceptLossOfAllBut(t, cluster, survivor, heal)
 		ahead.Stop()
 		ahead.Start()
 		innocent.Start()
@@ -310,6 +298,23 @@ func TestALossIsAcceptedBesideALeaderThatWasCutOff(t *testing.T) {
 		}
 		wantStopped(t, cluster, ahead, "the log has lost records")
 	})
+}
+
+// acceptLossOfAllBut empties the other voters' disks, heals the network, and has the log go on from what the survivor holds.
+func acceptLossOfAllBut(t *testing.T, cluster *testcluster.Cluster, survivor *testcluster.Process, heal func()) {
+	for _, p := range cluster.Voters {
+		if p != survivor {
+			p.Crash()
+			p.Disk = vfs.NewCrashableMem()
+			p.Start()
+		}
+	}
+	heal()
+	time.Sleep(6 * time.Second)
+	endpoint := must(mesh.Listen(cluster.Network.Host("operator"), "", nil))
+	defer endpoint.Close()
+	must(voter.Admin{Endpoint: endpoint, Addrs: []string{survivor.Addr}}.Override(t.Context(), true))
+	time.Sleep(5 * time.Second)
 }
 
 func leaderOf(cluster *testcluster.Cluster) int {

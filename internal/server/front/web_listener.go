@@ -9,39 +9,41 @@ import (
 	"time"
 )
 
-// gate is the listener through which net/http gets the connections that are not HTTP/2.
-type gate struct {
+// webListener is the listener through which net/http gets the connections that are not HTTP/2.
+type webListener struct {
 	addr   net.Addr
 	conns  chan net.Conn
 	closed chan struct{}
 	once   sync.Once
 }
 
-func newGate() *gate { return &gate{conns: make(chan net.Conn), closed: make(chan struct{})} }
+func newWebListener() *webListener {
+	return &webListener{conns: make(chan net.Conn), closed: make(chan struct{})}
+}
 
-func (g *gate) admit(c net.Conn) {
+func (l *webListener) admit(c net.Conn) {
 	select {
-	case g.conns <- c:
-	case <-g.closed:
+	case l.conns <- c:
+	case <-l.closed:
 		_ = c.Close()
 	}
 }
 
-func (g *gate) Accept() (net.Conn, error) {
+func (l *webListener) Accept() (net.Conn, error) {
 	select {
-	case c := <-g.conns:
+	case c := <-l.conns:
 		return c, nil
-	case <-g.closed:
+	case <-l.closed:
 		return nil, net.ErrClosed
 	}
 }
 
-func (g *gate) Close() error {
-	g.once.Do(func() { close(g.closed) })
+func (l *webListener) Close() error {
+	l.once.Do(func() { close(l.closed) })
 	return nil
 }
 
-func (g *gate) Addr() net.Addr { return g.addr }
+func (l *webListener) Addr() net.Addr { return l.addr }
 
 // The states of a connection of HTTP/1.1. It never leaves the last.
 const (
