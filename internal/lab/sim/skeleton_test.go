@@ -35,6 +35,8 @@ type meshRun struct {
 	bars atomic.Bool
 	// While these are set, clients leave the schema alone, start no import into the mesh, and do not edit it.
 	keepsSchema, importsRest, editsRest atomic.Bool
+	// starved names a node that reads imports only after their commits, as one does that has missed their announcements.
+	starved string
 }
 
 // The numbers of these clients' receipts and schemas start above all others'.
@@ -48,6 +50,8 @@ func (m *meshRun) configure(c *node.Config) {
 	if m.restores {
 		c.History, c.LogTail = time.Hour, time.Hour
 	}
+	c.Thresholds.NeverReadsAhead = c.Self.Name == m.starved
+	c.Thresholds.AlwaysReadsAhead = strings.HasSuffix(c.Self.Name, "-2")
 	// The last region has room for no skeleton, the one before only for nesting, and the third none for subjects.
 	c.Thresholds.SkeletonBytes = []int{0, 0, 0, 150 << 10, 1}[slices.Index(netem.Regions(), c.Self.Region)]
 	c.Thresholds.AlwaysAsk, c.Thresholds.NoSubjects = true, c.Self.Region == netem.Regions()[2]
@@ -163,6 +167,7 @@ func (w *world) runSkeletonFaults() {
 	w.awaitOnSomeNode("new labels", func(s querycheck.Stats) bool { return s.Skeleton.Relabellings > 0 })
 	w.awaitOnSomeNode("a search in a part of the skeleton", func(s querycheck.Stats) bool { return s.Skeleton.Omitted > 0 && s.Meetings > 0 })
 	w.awaitOnSomeNode("an import to be read", func(s querycheck.Stats) bool { return s.Skeleton.Behind })
+	w.awaitOnSomeNode("an import to be read ahead", func(s querycheck.Stats) bool { return s.Skeleton.ReadAhead > 0 })
 	w.starveOfPeers(pick(w.random, w.Nodes[:6]...))
 	w.runFaults(faults, 1)
 }
@@ -195,6 +200,7 @@ func (w *world) starveOfPeers(p *testcluster.Process) {
 	w.mesh.importsRest.Store(true)
 	restart := w.crash(p)
 	p.LoseFile(skeleton.FileName)
+	w.mesh.starved = p.Name
 	delay(800 * time.Millisecond)
 	restart()
 	engine, r := p.Node.Engine, p.Node.Replica

@@ -28,7 +28,7 @@ const (
 	//   - names for an import's parts that differ between limited keys.
 	Level3
 	// Level4 is that of the fifth. It adds:
-	//   - an import's relationships by their IDs, which nodes send each other for their skeletons.
+	//   - an import's relationships by their IDs, which nodes send each other for their skeletons, and the call to read them before the commit.
 	//   - a version of the log's entries at which a voter of the fourth release stops.
 	//   - compressed records in the log's entries, and one string for the small proposals that a voter forwards.
 	//   - terms, in the first record of each leader and in tokens.

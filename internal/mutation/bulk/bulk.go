@@ -7,7 +7,8 @@
 //     They cross to each region once, and pass down a tree of its cells, in each of which one node deals them out.
 //  2. Sort (sort.go). Each node sorts what it has of all the parts, once, and stores it durably but unseen, as its share.
 //     Until then the parts lie in a pile. A part that names no pile is sorted as it arrives.
-//  3. Commit (load.go). The shares are counted and checked, and one Import record names them.
+//  3. Commit (load.go). The shares are counted and checked, and one Import record names them. Just before that,
+//     every busy node reads what its skeleton needs of them (announce.go).
 //
 // The stream of ImportBulkRelationships is a load of one part (stream.go). The clients of one load find each other
 // through the nodes (board.go).
@@ -47,7 +48,9 @@ type Config struct {
 	Replica  Replica
 	Feed     write.Log
 	Writer   *write.Writer
-	Logger   *slog.Logger
+	// ReadAhead gets the node ready for the commit of some parts, which may come within a time.
+	ReadAhead func(_ context.Context, parts []store.ImportID, keptFor time.Duration) (hasRead bool, _ error)
+	Logger    *slog.Logger
 }
 
 // Importer coordinates the imports that clients send to a node, and takes part in those of other nodes.
@@ -69,5 +72,6 @@ func New(config Config) *Importer {
 	mesh.Handle(im.Endpoint, unstageMethod, im.serveUnstage)
 	im.Endpoint.HandleStream(validationService, im.serveValidation)
 	mesh.Handle(im.Endpoint, keepMethod, im.serveKeep)
+	mesh.Handle(im.Endpoint, announceMethod, im.serveAnnouncement)
 	return im
 }

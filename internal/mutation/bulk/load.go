@@ -179,6 +179,7 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 		return 0, err
 	}
 	defer validators.close()
+	c.announce(ctx, held, snap)
 	if c.isListed() {
 		return c.commitListed(ctx, held, snap)
 	}

@@ -68,6 +68,8 @@ type Thresholds struct {
 	HaloBytes, ResultBytes int
 	// AlwaysHomes gives tangled types homes even if the halo has room for them.
 	AlwaysHomes bool
+	// The skeleton reads an import before its commit if the node is busy, unless one of these is set.
+	AlwaysReadsAhead, NeverReadsAhead bool
 }
 
 // Engine answers checks on one node.
@@ -154,6 +156,14 @@ func (e *Engine) Snapshot(head *replica.Snapshot, token tuple.Revision) *replica
 		return s
 	}
 	return head
+}
+
+// ReadAhead has the skeleton read a staged import, unless the node has no checks that its commit could hold up.
+func (e *Engine) ReadAhead(ctx context.Context, parts []store.ImportID, keptFor time.Duration) (hasRead bool, _ error) {
+	if isWorthIt := e.Replica.Store().Governor().Busy() || e.Thresholds.AlwaysReadsAhead; !isWorthIt || e.Thresholds.NeverReadsAhead {
+		return false, nil
+	}
+	return true, e.skeleton.ReadAhead(ctx, parts, keptFor)
 }
 
 // Check answers one check.

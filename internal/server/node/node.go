@@ -144,7 +144,7 @@ func (n *Node) assemble(c Config) error {
 	n.closeAtEnd(n.Engine.Close)
 	importer := bulk.New(bulk.Config{
 		Endpoint: endpoint, Store: n.Replica.Store(), Replica: n.Replica, Feed: n.Feed,
-		Writer: write.New(n.Replica, n.Feed), Logger: c.Logger,
+		Writer: write.New(n.Replica, n.Feed), ReadAhead: n.Engine.ReadAhead, Logger: c.Logger,
 	})
 	n.API = api.New(api.Config{
 		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer,

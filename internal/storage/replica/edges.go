@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // edgesMethod belongs to format.Level2. Each of a page's rows is
@@ -24,12 +25,14 @@ const edgesMethod = "replica.edges"
 
 var errMalformedEdges = errors.New("a peer sent a malformed page of relationships")
 
-// EdgeQuery selects relationships of some kinds of one type: those of a snapshot, or those that the import at its
-// revision wrote. Expired ones may be among them.
+// EdgeQuery selects relationships of some kinds of one type: those of a snapshot, those that the import at its
+// revision wrote, or those that an import has staged. Expired ones may be among them.
 type EdgeQuery struct {
 	Revision tuple.Revision
 	Kinds    []*plan.Kind
 	Imported bool
+	// Staged holds the parts of an import that has yet to be committed. It needs format.Level4.
+	Staged []store.ImportID
 	// Urgent has an import read without giving way to checks, on half of the cores.
 	Urgent bool
 }
@@ -42,6 +45,7 @@ type edgesRequest struct {
 	After    row.Position
 	// These belong to format.Level4.
 	Imported, Urgent bool
+	Staged           []store.ImportID `cbor:",omitempty"`
 }
 
 // ExpectsBulk keeps the pages off the connection that small calls share.
@@ -61,7 +65,7 @@ func (r *Replica) EachEdge(ctx context.Context, q EdgeQuery, visit func([]list.E
 	readers, ctx := errgroup.WithContext(ctx)
 	// Each reader takes a range of slots, which in a wide cell is spread over all the owners.
 	count := runtime.GOMAXPROCS(0)
-	if q.Urgent {
+	if q.Urgent || q.Staged != nil {
 		count = (count + 1) / 2
 	}
 	for reader := range count {
@@ -84,7 +88,7 @@ func (q *EdgeQuery) filters() (filters []tuple.Filter) {
 func (r *Replica) readEdges(ctx context.Context, q *EdgeQuery, slots ident.SlotSet, visit func([]list.Edge) error) error {
 	filters := q.filters()
 	ask := func(slots ident.SlotSet, after row.Position) edgesRequest {
-		return edgesRequest{Revision: q.Revision, Kinds: filters, Slots: slots, After: after, Imported: q.Imported, Urgent: q.Urgent}
+		return edgesRequest{Revision: q.Revision, Kinds: filters, Slots: slots, After: after, Imported: q.Imported, Urgent: q.Urgent, Staged: q.Staged}
 	}
 	var room []byte // One page at a time is read from this node's own disk.
 	local := func(ctx context.Context, request edgesRequest) (rowsPage, error) {
@@ -145,7 +149,7 @@ func (r *Replica) edgesLocal(ctx context.Context, request edgesRequest) (rowsPag
 }
 
 // edgesInto reads a page into the memory of room.
-func (r *Replica) edgesInto(ctx context.Context, request edgesRequest, room []byte) (page rowsPage, _ error) {
+func (r *Replica) edgesInto(ctx context.Context, request edgesRequest, room []byte) (page rowsPage, err error) {
 	if len(request.Kinds) == 0 {
 		return page, nil
 	}
@@ -163,7 +167,11 @@ func (r *Replica) edgesInto(ctx context.Context, request edgesRequest, room []by
 		page.Rows = tuple.AppendPayload(row.AppendID(page.Rows, subject), payload)
 		return len(page.Rows) < rowsPageBytes
 	}
-	err := r.awaitSlots(ctx, request.Slots, request.Revision, func() (err error) {
+	if len(request.Staged) > 0 { // They are the same at every revision.
+		page.Next, err = r.store.ScanStagedEdges(ctx, request.Kinds, request.Slots, request.Staged, request.After, add)
+		return page, err
+	}
+	err = r.awaitSlots(ctx, request.Slots, request.Revision, func() (err error) {
 		if request.Imported {
 			page.Next, err = r.store.ScanImportedEdges(ctx, request.Kinds, request.Slots, request.Revision, request.Urgent, request.After, add)
 		} else {

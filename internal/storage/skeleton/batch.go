@@ -94,6 +94,8 @@ type Evaluator struct {
 	// allNumbered is set if no subject is read from its list.
 	allNumbered bool
 	round       int32
+	// overlays is loaded before the subjects' entries, so those have the links of any overlay that has gone.
+	overlays *overlays
 
 	refs []list.Ref
 	// subjects holds the numbered ones, and named the other objects that the checks and their lists name.
@@ -219,6 +221,7 @@ func (e *Evaluator) findNames() {
 	e.live = slices.DeleteFunc(e.live, func(c *checking) bool { return c.done })
 	e.burst = g.appendCells(e.burst, e.named).Start()
 	g.confirm(e.subjects)
+	e.overlays = g.overlays.Load()
 	for _, c := range e.live {
 		if s := &c.subject; s.numbered {
 			s.words, s.at = g.entry(e.subjects[c.subjectName].vertex, member)
@@ -238,22 +241,29 @@ func (e *Evaluator) readSubjects() {
 	e.filters, e.subjectEdits = e.filters[:0], e.subjectEdits[:0]
 	for _, c := range e.live {
 		s := &c.subject
-		if s.numbered && s.at.cost(s.words) > maxSubjectCost {
+		if s.numbered && !e.readSubjectLinks(s, e.subjects[c.subjectName].vertex) {
 			e.readSubjectList(c)
-		} else if s.numbered {
-			e.readSubjectLinks(s)
 		}
 		s.fillFilter(e.graph, &e.filters)
 		c.done, c.effort = s.overflowed != 0 || c.LacksSubject, min(effortGrowth*s.count, descentLinks/2)
 	}
 }
 
-func (e *Evaluator) readSubjectLinks(s *subject) {
+// readSubjectLinks reports false if they would take too long to put together.
+func (e *Evaluator) readSubjectLinks(s *subject, v Vertex) (ok bool) {
+	if e.overlays != nil && e.overlays.count(v) > 0 {
+		s.links, ok = e.memberLinks(&e.kept, v)
+		return ok
+	}
+	if s.at.cost(s.words) > maxSubjectCost {
+		return false
+	}
 	record, edits := e.kept.gatherEdits(s.words, s.at, e.revision, anyEdge)
 	start := len(e.subjectEdits)
 	e.subjectEdits = append(e.subjectEdits, edits...)
 	clear(edits)
 	s.links, s.edits = e.kept.read(s.words, record, e.revision), e.subjectEdits[start:]
+	return true
 }
 
 func (e *Evaluator) enterResource(c *checking) {
@@ -301,5 +311,5 @@ func (e *Evaluator) end() {
 	clear(e.subjectEdits)
 	e.kept.reset()
 	e.narrower.Release()
-	e.View, e.inputs, e.payloads = View{}, nil, e.payloads[:0]
+	e.View, e.inputs, e.overlays, e.payloads = View{}, nil, nil, e.payloads[:0]
 }

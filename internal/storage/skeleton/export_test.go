@@ -77,3 +77,14 @@ func (k *Keeper) Retire() { k.serving.Load().retire(errGarbage) }
 func (v *View) MayHold(above, below Vertex) bool {
 	return v.graph.label(above).mayHold(v.graph.label(below))
 }
+
+// IsOverlaid reports whether an overlay has links for a subject.
+func (v *View) IsOverlaid(subject Vertex) bool { return v.graph.overlays.Load().count(subject) > 0 }
+
+// ShedSubjects drops them for a few seconds.
+func (k *Keeper) ShedSubjects() {
+	f := k.serving.Load()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.shedSubjects(errImports)
+}

@@ -24,7 +24,7 @@ type loader struct {
 	read     *read
 
 	mu     sync.Mutex // Guards the rest. It is taken before the follower's locks.
-	staged [][directions]stagedBlock
+	staged stagedLinks
 	// stagedBytes is about what those will add to the records.
 	stagedBytes int
 	// nested counts the nesting links, and nestings holds the first of them.
@@ -33,58 +33,20 @@ type loader struct {
 	wrote    bool
 }
 
-type stagedBlock struct {
-	// plain holds places in the block above edges.
-	plain   []uint64
-	guarded map[Vertex][]Link
-}
-
-// locked runs a step as the graph's writer, unless the read's links are no longer wanted.
-func (l *loader) locked(step func() error) error {
-	return l.follower.locked(func() error {
-		if err := l.read.ctx.Err(); err != nil {
-			return err
-		}
-		return step()
-	})
-}
+func (l *loader) locked(step func() error) error { return l.follower.lockedFor(l.read, step) }
 
 // add may be called by several goroutines, which look up the known objects side by side.
 func (l *loader) add(edges []list.Edge) error {
-	g, pace := l.follower.graph, l.pacer()
-	ends := make([]Vertex, 0, 2*len(edges))
-	for some := range slices.Chunk(edges, overlap) {
-		pace()
-		ids := make([]ident.ID, 0, 2*overlap)
-		for i := range some {
-			ids = append(ids, some[i].Resource, some[i].Subject)
-		}
-		g.warm(ids)
-		for _, id := range ids {
-			ends = append(ends, g.find(id))
-		}
+	ends, err := l.follower.number(l.read, edges, growQuickly, l.pacer())
+	if err != nil {
+		return err
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	const piece = sliceLinks / 4
-	for first := 0; first < len(edges); first += piece {
-		pace()
-		some := edges[first:min(first+piece, len(edges))]
-		if err := l.locked(func() error { return l.number(some, ends[2*first:]) }); err != nil {
-			return err
-		}
-	}
+	l.stagedBytes += l.staged.stage(l.follower.graph, edges, ends, l.read)
 	for i := range edges {
-		e, resource, subject := &edges[i], ends[2*i], ends[2*i+1]
-		lanes := l.read.lanes[e.Kind]
-		for d := range directions {
-			if lanes.kept.has(d) {
-				from, to := d.orient(resource, subject)
-				l.stage(from, d, Link{g.edge(lanes.along[d], to), e.Payload})
-			}
-		}
-		if lanes.kept.has(up) {
-			l.noteNesting(nesting{resource, subject})
+		if l.read.lanes[edges[i].Kind].kept.has(up) {
+			l.noteNesting(nesting{ends[2*i], ends[2*i+1]})
 		}
 	}
 	if l.stagedBytes*stagingFactor > max(l.follower.keeper.config.MaxBytes/stagingShare, leastStagingBytes) {
@@ -105,18 +67,42 @@ func (l *loader) noteNesting(n nesting) {
 	}
 }
 
-// number fills in the ends that had no number.
-func (l *loader) number(edges []list.Edge, ends []Vertex) (err error) {
-	for i := 0; i < len(edges) && err == nil; i++ {
-		if ends[2*i] == 0 || ends[2*i+1] == 0 {
-			ends[2*i], ends[2*i+1], err = l.follower.graph.ends(&edges[i], growQuickly)
+// number returns the ends of some relationships, in pairs, and gives numbers to those that have none.
+func (f *follower) number(r *read, edges []list.Edge, by growth, pace func()) ([]Vertex, error) {
+	g, ends := f.graph, make([]Vertex, 0, 2*len(edges))
+	for some := range slices.Chunk(edges, overlap) {
+		pace()
+		ids := make([]ident.ID, 0, 2*overlap)
+		for i := range some {
+			ids = append(ids, some[i].Resource, some[i].Subject)
+		}
+		g.warm(ids)
+		for _, id := range ids {
+			ends = append(ends, g.find(id))
 		}
 	}
-	return cmp.Or(err, l.checkSize())
+	const piece = sliceLinks / 4
+	for first := 0; first < len(edges); first += piece {
+		pace()
+		r.numbering.Lock()
+		err := f.lockedFor(r, func() (err error) {
+			for i := first; i < min(first+piece, len(edges)) && err == nil; i++ {
+				if ends[2*i] == 0 || ends[2*i+1] == 0 {
+					ends[2*i], ends[2*i+1], err = g.ends(&edges[i], by)
+				}
+			}
+			return cmp.Or(err, f.checkRoom())
+		})
+		r.numbering.Unlock()
+		if err != nil {
+			return nil, err
+		}
+	}
+	return ends, nil
 }
 
-func (l *loader) checkSize() error {
-	f := l.follower
+// checkRoom fails a read that has filled the budget.
+func (f *follower) checkRoom() error {
 	f.reserve(f.graph.Bytes)
 	if f.graph.Bytes > f.keeper.config.MaxBytes || len(f.graph.slabs) > fullSlabs {
 		return errFull
@@ -124,36 +110,33 @@ func (l *loader) checkSize() error {
 	return nil
 }
 
-func (l *loader) stage(v Vertex, d direction, link Link) {
-	if more := int(v/blockSize) + 1 - len(l.staged); more > 0 {
-		l.staged = append(l.staged, make([][directions]stagedBlock, more)...)
-	}
-	s := &l.staged[v/blockSize][d]
-	if link == (Link{Edge: link.Edge}) {
-		s.plain, l.stagedBytes = append(s.plain, uint64(v%blockSize)<<edgeBits|uint64(link.Edge)), l.stagedBytes+wordBytes
-		return
-	}
-	if s.guarded == nil {
-		s.guarded = map[Vertex][]Link{}
-	}
-	s.guarded[v%blockSize], l.stagedBytes = append(s.guarded[v%blockSize], link), l.stagedBytes+linkWords(&link)*wordBytes
-}
-
 // flush writes what has been staged.
 func (l *loader) flush() error {
+	staged := l.staged
+	l.staged, l.stagedBytes = nil, 0
+	staged.sort(l.pacer())
+	if err := l.write(staged); err != nil {
+		return err
+	}
+	return l.follower.sweep(l.part, false, l.pacer())
+}
+
+// write puts the part's links in the records. Unless readers share them, it lets go of each block as it does.
+func (l *loader) write(staged stagedLinks) error {
 	f, pace := l.follower, l.pacer()
 	added := new([blockSize]Links)
-	for block := range l.staged {
+	for b, block := range staged {
 		for d := range directions {
-			if !l.staged[block][d].takeInto(added, f.graph.isWide()) {
+			if block == nil || partOf(d) != l.part || block[d].isEmpty() {
 				continue
 			}
+			block[d].copyInto(added, f.graph.isWide())
 			f.rewriting.Lock()
 			err := l.locked(func() error {
 				l.begin()
 				for i, links := range added {
 					if links.Len() > 0 {
-						f.graph.addBeneath(Vertex(block*blockSize+i), d, links, l.read.revision)
+						f.graph.addBeneath(Vertex(b*blockSize+i), d, links, l.read.revision)
 					}
 				}
 				return l.checkSize()
@@ -164,18 +147,32 @@ func (l *loader) flush() error {
 			}
 			pace()
 		}
+		if l.read.overlaid == nil {
+			staged[b] = nil
+		}
 	}
-	l.stagedBytes = 0
-	return f.sweep(l.part, false, pace)
+	return nil
 }
 
-// isUrgent reports whether checks lack links that they have had. Each then costs so much more that they would leave the read no time.
-func (l *loader) isUrgent() bool { return l.read.imported }
+// checkSize lets an overlay pass, which takes more room than the records that replace it.
+func (l *loader) checkSize() error {
+	if l.read.overlaid != nil && len(l.follower.graph.slabs) <= fullSlabs {
+		return nil
+	}
+	return l.follower.checkRoom()
+}
 
-// pacer does not give way to checks then, or on a node that has no skeleton yet.
+// pacer does not give way to checks if the read is urgent, or on a node that has no skeleton yet.
 func (l *loader) pacer() func() {
 	f := l.follower
-	return f.pacer(l.isUrgent() || f.keeper.serving.Load() == f && !f.filled.Load())
+	hurry, usual := f.pacer(true), f.pacer(f.keeper.serving.Load() == f && !f.filled.Load())
+	return func() {
+		if l.read.urgent.Load() {
+			hurry()
+		} else {
+			usual()
+		}
+	}
 }
 
 // begin precedes the writing of records. An import's links would mislead readers of the snapshots before it.
@@ -184,28 +181,6 @@ func (l *loader) begin() {
 		l.follower.graph.raiseOldest(l.part, l.read.revision)
 	}
 	l.wrote = true
-}
-
-// takeInto empties the staged block into sorted links, and reports whether it had any.
-func (s *stagedBlock) takeInto(links *[blockSize]Links, isWide bool) bool {
-	if s.plain == nil && s.guarded == nil {
-		return false
-	}
-	clear(links[:])
-	slices.Sort(s.plain)
-	words := make([]uint32, 0, len(s.plain)<<bit(isWide))
-	for _, pair := range s.plain {
-		l := &links[pair>>edgeBits]
-		start := len(words) - len(l.Plain.words)
-		words = appendEdge(words, Edge(pair%(1<<edgeBits)), isWide)
-		l.Plain = Edges{words[start:], isWide}
-	}
-	for v, guarded := range s.guarded {
-		slices.SortFunc(guarded, func(a, b Link) int { return cmp.Compare(a.Edge, b.Edge) })
-		links[v].Guarded = guarded
-	}
-	*s = stagedBlock{}
-	return true
 }
 
 // finish gives back the dictionary's spare room, and labels the new nesting, which may then be searched.

@@ -16,6 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 const (
@@ -31,9 +32,9 @@ var errBehind = errors.New("it has fallen too far behind the log")
 
 // follower is one graph's way through the log.
 //
-// An import's rows do not pass through the log. They are read from the owners and made as edits, while later records
-// wait in a backlog and the graph stays exact for the snapshots before them. If that takes too long, the graph
-// goes on without the import's kinds, and leaves their rows to a read.
+// An import's rows do not pass through the log. A busy node reads them from the owners before the commit (ahead.go).
+// Otherwise they are read after it and made as edits, while later records wait in a backlog and the graph stays exact
+// for the snapshots before them. If that takes too long, the graph goes on without the import's kinds, and leaves their rows to a read.
 type follower struct {
 	keeper *Keeper
 	ctx    context.Context
@@ -81,6 +82,8 @@ type follower struct {
 	cut map[string]bool
 	// reads holds those that each part waits for, in order.
 	reads [parts][]*read
+	// aheads holds the imports that have been announced, and not yet committed.
+	aheads []*ahead
 	subjectKeeping
 	reservedBytes int
 }
@@ -95,6 +98,7 @@ type batch struct {
 }
 
 type imported struct {
+	parts []store.ImportID
 	kinds []*plan.Kind
 	// large is set if it changed more lists than a record can name.
 	large bool
@@ -332,6 +336,13 @@ func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread 
 	if err := f.flood(); err != nil {
 		return nil, err
 	}
+	var a *ahead
+	if err := f.locked(func() error { a = f.takeAhead(rows.parts); return nil }); err != nil {
+		return nil, err
+	}
+	if a != nil {
+		return f.applyAhead(a, rows, revision)
+	}
 	if err := f.weighImport(rows, revision); err != nil {
 		return nil, err
 	}
@@ -339,7 +350,8 @@ func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread 
 	var kinds []*plan.Kind
 	f.mu.Lock()
 	for d := range directions {
-		if len(f.reads[partOf(d)]) == 0 && (d != member || f.keepsSubjects && !rows.large) {
+		areFew := d != member || (f.keepsSubjects && !rows.large)
+		if areFew && !slices.ContainsFunc(f.reads[partOf(d)], (*read).isAwaited) {
 			quick = quick.with(d)
 		}
 	}

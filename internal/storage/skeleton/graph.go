@@ -92,6 +92,7 @@ type graph struct {
 	subjectEpoch atomic.Uint64
 	// labelEpoch is odd while the labels may be wrong, and changes whenever one that a reader may rely on does.
 	labelEpoch atomic.Uint64
+	overlays   atomic.Pointer[overlays]
 	hubs       hubs
 
 	// The rest is the writer's, and the padding keeps it out of the readers' cache lines.
@@ -296,16 +297,23 @@ func (g *graph) apply(c *stamped, l *lanes) error {
 	for d := range directions {
 		if l.kept.has(d) {
 			from, to := d.orient(resource, subject)
-			g.edit(from, d, edit{Link: Link{g.edge(l.along[d], to), payload}, remove: c.remove}, c.revision)
+			g.change(from, d, edit{Link: Link{g.edge(l.along[d], to), payload}, remove: c.remove}, c.revision)
 		}
 	}
-	if isPlain := !c.remove && payload == (tuple.Payload{}); l.kept.has(up) && !isPlain {
-		g.hubs.cut(nesting{resource, subject})
-	}
-	if l.kept.has(up) && !c.remove {
-		g.noteNesting(resource, subject)
-	}
 	return nil
+}
+
+// change is edit, and also tells the hubs and the labels of a nesting link.
+func (g *graph) change(from Vertex, d direction, e edit, revision tuple.Revision) {
+	if g.edit(from, d, e, revision); d != up {
+		return
+	}
+	if isPlain := !e.remove && e.Payload == (tuple.Payload{}); !isPlain {
+		g.hubs.cut(nesting{g.target(e.Edge), from})
+	}
+	if !e.remove {
+		g.noteNesting(g.target(e.Edge), from)
+	}
 }
 
 // dropSubjects drops all links of the member direction.

@@ -69,6 +69,7 @@ type Keeper struct {
 	// sizeBytes is the sum of the followers'.
 	sizeBytes atomic.Int64
 	saves     atomic.Int64
+	readAhead atomic.Int64
 	// yield is called between the slices of a flood.
 	yield func()
 	// narrowBits is the most that a narrow graph gives to a number. Tests lower it.
@@ -162,6 +163,8 @@ type State struct {
 	// Restored is set if the graph that serves came from the file, and Saves counts the times that that has been written.
 	Restored bool
 	Saves    int
+	// ReadAhead counts the imports whose links it had before their commits.
+	ReadAhead int
 }
 
 // State returns the keeper's present state.
@@ -170,6 +173,7 @@ func (k *Keeper) State() (s State) {
 	defer k.mu.Unlock()
 	// Nodes that start together refuse each other at first, which is no reason to serve without a skeleton.
 	hopeful := k.failingSince.IsZero() || time.Since(k.failingSince) < keptTicks*tick
+	s.ReadAhead = int(k.readAhead.Load())
 	if s.Saves = int(k.saves.Load()); len(k.followers) == 0 {
 		s.Reading = k.head == nil || k.head.Format >= format.Level2
 		s.Filling = s.Reading && hopeful
@@ -346,7 +350,7 @@ func importedBy(record *change.Record, p *plan.Plan) *imported {
 	}
 	load, _ := store.LoadOf(record) // One that cannot be read names no kinds.
 	touched := list.DecodeTouched(load.Touched, p)
-	found := &imported{large: touched == nil, at: time.Now()}
+	found := &imported{parts: load.Parts, large: touched == nil, at: time.Now()}
 	for _, k := range p.Kinds {
 		if (mayKeep(k, down) || mayKeep(k, member)) && (touched == nil || touched.Kinds()[k]) {
 			found.kinds = append(found.kinds, k)

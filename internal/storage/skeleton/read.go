@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/invariants"
@@ -31,6 +33,13 @@ func partOf(d direction) part {
 	return innerPart
 }
 
+func (p part) directions() directionSet {
+	if p == subjectPart {
+		return 1 << member
+	}
+	return 1<<down | 1<<up
+}
+
 // A part is given up once so many imports wait to be read, and the first has waited for longer than all of it took.
 const manyImports = 8
 
@@ -47,6 +56,12 @@ type read struct {
 	lanes  map[*plan.Kind]*lanes
 	tracks []*track
 	since  time.Time
+	// overlaid, unless it is nil, has the links already. Readers see them as an overlay, so no track waits for them.
+	overlaid *ahead
+	// urgent is set if checks lack links that they have had, until it has ended. Each then costs so much more that they would leave it no time.
+	urgent atomic.Bool
+	// numbering lets one of its goroutines at a time compete with the log for the follower's lock.
+	numbering sync.Mutex
 	// ctx ends once the links are no longer wanted.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -101,26 +116,68 @@ func (f *follower) deferImport(unread []wantedLinks, revision tuple.Revision) {
 
 // schedule adds a read of those links that a part keeps, and reports whether there are any.
 func (f *follower) schedule(p part, wanted []wantedLinks, revision tuple.Revision, imported bool) bool {
-	r := &read{revision: revision, imported: imported, lanes: map[*plan.Kind]*lanes{}, since: time.Now()}
+	var inPart []wantedLinks
+	for _, w := range wanted {
+		inPart = append(inPart, wantedLinks{w.kind, w.in & p.directions()})
+	}
+	r := f.newRead(revision, inPart)
+	if r.tracks == nil {
+		r.cancel()
+		return false
+	}
+	for _, t := range r.tracks {
+		t.reads++
+	}
+	context.AfterFunc(r.ctx, f.keeper.config.Source.Pin(revision-1))
+	r.imported = imported
+	if f.enqueue(p, r); imported {
+		r.urgent.Store(true)
+		f.hurryOverlays(p)
+	}
+	return true
+}
+
+// newRead returns one of those links that the graph keeps.
+func (f *follower) newRead(revision tuple.Revision, wanted []wantedLinks) *read {
+	r := &read{revision: revision, lanes: map[*plan.Kind]*lanes{}, since: time.Now()}
 	for _, w := range wanted {
 		l := new(lanes)
 		for d := range directions {
-			if t := f.tracks.of(w.kind, d); w.in.has(d) && partOf(d) == p && t != nil && !t.lost {
-				t.reads++
+			if t := f.tracks.of(w.kind, d); w.in.has(d) && t != nil && !t.lost {
 				l.along[d], l.kept = t.lane, l.kept.with(d)
 				r.lanes[w.kind], r.tracks = l, append(r.tracks, t)
 			}
 		}
 	}
-	if r.tracks == nil {
-		return false
-	}
 	r.ctx, r.cancel = context.WithCancel(f.ctx)
-	context.AfterFunc(r.ctx, f.keeper.config.Source.Pin(revision-1))
+	return r
+}
+
+func (f *follower) enqueue(p part, r *read) {
 	f.reads[p] = append(f.reads[p], r)
 	pause.Wake(f.wakeReader[p])
-	return true
 }
+
+// lockedFor runs a step as the graph's writer, unless a read's links are no longer wanted.
+func (f *follower) lockedFor(r *read, step func() error) error {
+	return f.locked(func() error {
+		if err := r.ctx.Err(); err != nil {
+			return err
+		}
+		return step()
+	})
+}
+
+// release ends a read, which is its part's first.
+func (f *follower) release(r *read) {
+	if r.cancel(); r.overlaid != nil {
+		f.graph.removeFirstOverlay()
+		f.resizeAhead(r.overlaid, 0)
+	}
+}
+
+// isAwaited reports whether some track lacks the links.
+func (r *read) isAwaited() bool { return r.overlaid == nil }
 
 // keepReading makes a part's reads, until the graph is given up.
 func (f *follower) keepReading(p part) error {
@@ -133,7 +190,7 @@ func (f *follower) keepReading(p part) error {
 			return err
 		}
 		began := time.Now()
-		if r.imported && waiting >= manyImports && min(began.Sub(r.since), began.Sub(lastWhole)) > keptTicks*tick+wholeTime {
+		if r.imported && r.isAwaited() && waiting >= manyImports && min(began.Sub(r.since), began.Sub(lastWhole)) > keptTicks*tick+wholeTime {
 			err = errImports
 		} else {
 			err = f.persist(p, r)
@@ -212,9 +269,12 @@ func (f *follower) load(p part, r *read) error {
 		return err
 	}
 	l := &loader{follower: f, part: p, read: r}
+	if r.overlaid != nil {
+		return l.writeOverlay()
+	}
 	tables := byResourceType(slices.Collect(maps.Keys(r.lanes)))
 	for i, table := range tables {
-		query := replica.EdgeQuery{Revision: r.revision, Kinds: table, Imported: r.imported, Urgent: l.isUrgent()}
+		query := replica.EdgeQuery{Revision: r.revision, Kinds: table, Imported: r.imported, Urgent: r.imported}
 		err := f.keeper.config.Source.EachEdge(r.ctx, query, l.add)
 		if err == nil {
 			err = l.flush()
@@ -242,9 +302,11 @@ func (f *follower) endRead(p part, r *read, failure error) error {
 				invariants.Assert(t.reads >= 0, "a track waits for %d reads", t.reads)
 			}
 		}
-		r.cancel()
-		f.reads[p] = f.reads[p][1:]
-		f.reveal()
+		f.release(r)
+		f.reads[p][0], f.reads[p] = nil, f.reads[p][1:]
+		if r.isAwaited() { // A new layout would cost the hubs and the compiled tables.
+			f.reveal()
+		}
 	case errors.Is(failure, errNarrow) && p == innerPart:
 		return failure
 	case p == subjectPart:

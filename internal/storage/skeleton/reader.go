@@ -140,11 +140,11 @@ func (r *Reader) Seek(subjectType *plan.Type, held list.List) {
 
 // SeekNumbered names a subject of a type that the view HasSubjects of, unless its list would serve better.
 func (r *Reader) SeekNumbered(subjectType *plan.Type, id ident.ID) bool {
-	words, at := r.graph.entry(r.graph.find(id), member)
-	if at.cost(words) > maxSubjectCost {
+	links, ok := r.memberLinks(&r.walked, r.graph.find(id))
+	if !ok {
 		return false
 	}
-	r.seek(subjectType, subject{numbered: true, links: r.walked.read(words, at, r.revision)})
+	r.seek(subjectType, subject{numbered: true, links: links})
 	for l, kind := range r.layout.subjects[subjectType.Index].kinds {
 		r.countGroups(kind, r.graph.run(r.subject.links, lane(l)).Len())
 	}

@@ -25,7 +25,7 @@ func (f *follower) mayKeepSubjects() bool {
 }
 
 func (f *follower) hasSubjects() bool {
-	return f.keepsSubjects && len(f.reads[subjectPart]) == 0 && !f.replaying
+	return f.keepsSubjects && !slices.ContainsFunc(f.reads[subjectPart], (*read).isAwaited) && !f.replaying
 }
 
 // awaitsSubjects reports whether subjects have yet to be weighed, some kind of theirs is being read whole, or the saved graph
@@ -72,7 +72,7 @@ func (f *follower) weighSubjects() {
 func (f *follower) shedSubjects(cause error) {
 	f.keeper.config.Logger.Info("the skeleton does without subjects for now, so more checks will take a round", "cause", cause)
 	for _, r := range f.reads[subjectPart] {
-		r.cancel()
+		f.release(r)
 	}
 	f.keepsSubjects, f.reads[subjectPart] = false, nil
 	f.subjectsPause = min(cmp.Or(2*f.subjectsPause, firstSubjectsPause), lastSubjectsPause)

@@ -127,11 +127,10 @@ func (v *View) SubjectList(t *plan.Type, id ident.ID, limits list.Limits) (list.
 	}
 	var s scratch
 	var b list.Builder
-	words, at := v.graph.entry(v.graph.find(id), member)
-	if at.cost(words) > maxSubjectCost || at.weight(words) > mostFiltered {
+	links, ok := v.memberLinks(&s, v.graph.find(id))
+	if !ok || links.Len() > mostFiltered {
 		return nil, false
 	}
-	links := s.read(words, at, v.revision)
 	for e := range links.Plain.all {
 		prefetch.One(v.graph.idPlace(v.graph.target(e)))
 	}

@@ -110,6 +110,7 @@ func (f *follower) weighAtTick() *replica.Snapshot {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.ctx.Err() == nil {
+		f.weighAheads()
 		f.weighSubjects()
 	}
 	return f.through
@@ -172,7 +173,8 @@ func (f *follower) fold(oldest *replica.Snapshot) error {
 	}
 	return f.locked(func() error {
 		u := f.graph.Usage
-		if len(f.reads[innerPart])+len(f.reads[subjectPart]) == 0 && u.Objects > 2*(u.Relationships+u.Memberships)+f.keeper.config.MaxBytes/bytesPerDeadObject {
+		awaitsLinks := len(f.reads[innerPart])+len(f.reads[subjectPart]) > 0 || slices.ContainsFunc(f.aheads, (*ahead).hasLinks)
+		if !awaitsLinks && u.Objects > 2*(u.Relationships+u.Memberships)+f.keeper.config.MaxBytes/bytesPerDeadObject {
 			f.retire(errGarbage)
 		} else if f.graph.isNearlyOutOfNumbers() && int(f.graph.lastVertex)*objectBytes < f.keeper.config.MaxBytes {
 			f.narrow.Store(true)

@@ -77,6 +77,33 @@ func newTracks(wanted *layout, subjects bool, maxBytes int) tracks {
 
 func (t *tracks) of(k *plan.Kind, d direction) *track { return t.named[trackName{k.String(), d}] }
 
+// hasAll reports whether some tracks still get the log's changes.
+func (t *tracks) hasAll(some []*track) bool {
+	live := map[*track]bool{}
+	for _, each := range t.named {
+		live[each] = !each.lost
+	}
+	return !slices.ContainsFunc(some, func(each *track) bool { return !live[each] })
+}
+
+// lacking returns the links of some kinds, but for those of the given tracks in the given directions.
+func (t *tracks) lacking(kinds []*plan.Kind, given []*track, in directionSet) (wanted []wantedLinks) {
+	isGiven := map[*track]bool{}
+	for _, each := range given {
+		isGiven[each] = true
+	}
+	for _, k := range kinds {
+		links := wantedLinks{kind: k}
+		for d := range directions {
+			if !in.has(d) || !isGiven[t.of(k, d)] {
+				links.in = links.in.with(d)
+			}
+		}
+		wanted = append(wanted, links)
+	}
+	return wanted
+}
+
 // begin gives a kind a track. That is lost from the start if no lane is left.
 func (t *tracks) begin(k *plan.Kind, d direction) *track {
 	group := groupOf(k, d)

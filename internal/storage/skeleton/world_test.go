@@ -39,7 +39,7 @@ type world struct {
 	head    *snapshot
 	// wide makes the graphs of later keepers so.
 	wide bool
-	// log holds each record, and imports each one's rows, by revision.
+	// log holds each record, and imports each one's rows, by revision or by its one part.
 	log, imports sync.Map
 	// From forkedAt on, unless that is zero, the revisions are of another history than they were.
 	forkedAt tuple.Revision
@@ -144,7 +144,11 @@ func (w *world) answer(ctx context.Context, isImport bool) error {
 
 func (w *world) EachEdge(ctx context.Context, q replica.EdgeQuery, visit func([]list.Edge) error) error {
 	var tuples []tuple.Tuple
-	if rows, _ := w.imports.Load(q.Revision); q.Imported {
+	rows, _ := w.imports.Load(q.Revision)
+	if q.Staged != nil {
+		rows, _ = w.imports.Load(q.Staged[0])
+	}
+	if q.Imported || q.Staged != nil {
 		for _, u := range rows.([]tuple.Update) {
 			if u.Delete {
 				u.Expires = 1

@@ -59,6 +59,24 @@ func (s *Store) ScanImportedEdges(
 	})
 }
 
+// ScanStagedEdges is ScanEdges for what the commit of some staged shares would write.
+func (s *Store) ScanStagedEdges(
+	ctx context.Context, kinds []tuple.Filter, slots ident.SlotSet, ids []ImportID, after row.Position, visit EdgeVisitor,
+) (next row.Position, _ error) {
+	layers, err := s.stagedLayers(ids, slots)
+	if err != nil {
+		return nil, err
+	}
+	c, err := s.open(selection{slots: &slots, prefix: edgeTable(kinds), layers: func(*Layers) []*layer { return layers }})
+	if err != nil {
+		return nil, err
+	}
+	return s.scanEdges(ctx, &edgeSkimmer{cursor: c, kinds: kinds, visit: visit}, after, s.importPacer(), func(e *row.Edge) (found, more bool) {
+		more = c.gather() && !c.stop(e.Decode(c.position, c.versions[0].Value)) // Staged rows have no revision, so the last share's counts.
+		return more, more
+	})
+}
+
 func edgeTable(kinds []tuple.Filter) []byte {
 	return row.AppendTable(nil, row.ByResource, kinds[0].ResourceType)
 }
