@@ -13,9 +13,11 @@ import (
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -265,6 +267,24 @@ func TestLinksThatWereReadAheadForSubjectsThatWereShedAreNotUsed(t *testing.T) {
 		settle()
 		if w.expectWithSubjects(w.head, bobViews, "yes"); w.State().ReadAhead != 0 {
 			t.Error("they were used")
+		}
+	})
+}
+
+func TestSubjectsListsStaySparedWhileAnImportIsReadAfterItsCommit(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		areSpared := func() bool {
+			view := w.View(w.head.Snapshot)
+			return view.Spares(w.head.Plan)[list.RefOf(list.Subject, w.head.Plan.Type("user"), ident.ID{}).Table]
+		}
+		settle()
+		w.stallImports.Store(true)
+		w.commitStaged(w.stage(newcomers(10)), asLarge)
+		if time.Sleep(skeleton.ImportWait + time.Second); w.State().Subjects || !areSpared() {
+			t.Errorf("they are spared: %v, beside a skeleton of %+v", areSpared(), w.State())
+		}
+		if w.ShedSubjects(); areSpared() {
+			t.Error("they are spared by a skeleton that has shed them")
 		}
 	})
 }

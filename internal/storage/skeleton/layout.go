@@ -40,6 +40,8 @@ type layout struct {
 type subjectLanes struct {
 	// lacking is set unless they stand for all that their lists hold.
 	lacking bool
+	// needsLists is set if that is for longer than an import takes to read.
+	needsLists bool
 	// kinds is indexed by lane, and has nil for one that is out of use.
 	kinds []*plan.Kind
 }
@@ -78,7 +80,7 @@ func (l *layout) over(all *tracks, subjectEpoch uint64) *layout {
 			s.kinds = extended(s.kinds, lanes.along[member])
 			s.kinds[lanes.along[member]] = k
 		} else if k.Held {
-			s.lacking = true
+			s.lacking, s.needsLists = true, s.needsLists || !all.of(k, member).lacksOnlyImports()
 		}
 	}
 	next.analyse()

@@ -126,7 +126,7 @@ func (f *follower) schedule(p part, wanted []wantedLinks, revision tuple.Revisio
 		return false
 	}
 	for _, t := range r.tracks {
-		t.reads++
+		t.reads, t.imports = t.reads+1, t.imports+int(bit(imported))
 	}
 	context.AfterFunc(r.ctx, f.keeper.config.Source.Pin(revision-1))
 	r.imported = imported
@@ -297,7 +297,7 @@ func (f *follower) endRead(p part, r *read, failure error) error {
 	switch {
 	case failure == nil:
 		for _, t := range r.tracks {
-			t.reads--
+			t.reads, t.imports = t.reads-1, t.imports-int(bit(r.imported))
 			if invariants.Enabled {
 				invariants.Assert(t.reads >= 0, "a track waits for %d reads", t.reads)
 			}

@@ -21,13 +21,16 @@ const (
 // gets every change of the log, and it is whole once the owners have supplied the rest.
 type track struct {
 	lane lane
-	// reads counts those that it waits for.
-	reads int
+	// reads counts those that it waits for, and imports those of them that are only of an import.
+	reads, imports int
 	// lost is set once a read has been given up. The track then gets no changes, and is never whole.
 	lost bool
 }
 
 func (t *track) isWhole() bool { return t != nil && t.reads == 0 && !t.lost }
+
+// lacksOnlyImports reports whether it is whole, or will be within seconds.
+func (t *track) lacksOnlyImports() bool { return t != nil && t.reads == t.imports && !t.lost }
 
 type trackName struct {
 	kind      string

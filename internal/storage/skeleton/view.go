@@ -104,11 +104,14 @@ func (g *graph) run(all Links, l lane) (run Links) {
 }
 
 // Spares returns, by list.Ref.Table, which lists the view has all of.
+//
+// Subjects' lists stay spared while an import of them is read. They would otherwise push resources' lists out of memory,
+// and those take far longer to come back than the import takes to read.
 func (v *View) Spares(p *plan.Plan) []bool {
 	spared := make([]bool, 2*len(p.Types))
 	for _, t := range p.Types {
 		spared[list.RefOf(list.Resource, t, ident.ID{}).Table] = v.graph != nil
-		spared[list.RefOf(list.Subject, t, ident.ID{}).Table] = v.subjects && !v.layout.subjects[t.Index].lacking
+		spared[list.RefOf(list.Subject, t, ident.ID{}).Table] = v.subjects && !v.layout.subjects[t.Index].needsLists
 	}
 	for _, k := range p.Kinds {
 		if k.Listed() && !v.Holds(k) {
