@@ -37,6 +37,8 @@ type ahead struct {
 	sizeBytes int
 	counts    [directions]int
 	expires   time.Time
+	// isLabelled is set once the labels allow for its nesting. Later relabellings then do too.
+	isLabelled bool
 }
 
 // ReadAhead reads the links of an import that is staged in some parts, so that its commit costs checks next to nothing.
@@ -97,7 +99,7 @@ func (f *follower) loadAhead(a *ahead) error {
 		}
 	}
 	a.links.sort(f.keeper.config.Pacer())
-	return nil
+	return f.labelAhead(a)
 }
 
 // addAhead may be called by several goroutines.
@@ -275,7 +277,6 @@ func (f *follower) editAhead(a *ahead, in directionSet, revision tuple.Revision)
 				links = 0
 				runtime.Gosched()
 			}
-			block[d] = stagedBlock{}
 		}
 	}
 	return nil

@@ -88,3 +88,19 @@ func (k *Keeper) ShedSubjects() {
 	defer f.mu.Unlock()
 	f.shedSubjects(errImports)
 }
+
+// Parts counts the connected parts that imports and floods have labelled.
+func (k *Keeper) Parts() int {
+	f := k.serving.Load()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.graph.parts
+}
+
+// IsRelabelling reports whether labels are being computed beside the log.
+func (k *Keeper) IsRelabelling() bool {
+	f := k.serving.Load()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.graph.sinceRelabel != nil
+}

@@ -193,6 +193,10 @@ func (l *loader) finish() error {
 		pace()
 	}
 	if l.nested > len(l.nestings) {
+		if err := f.relabelling.Acquire(l.read.ctx, 1); err != nil {
+			return err
+		}
+		defer f.relabelling.Release(1)
 		if err := f.relabel(pace, func() bool { return true }); err != nil {
 			return err
 		}

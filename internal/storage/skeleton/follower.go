@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/plan"
@@ -62,7 +64,7 @@ type follower struct {
 	// rewriting is held to replace a record, from before it is read. It is taken before mu.
 	rewriting sync.Mutex
 	// relabelling is held from the beginning of a relabelling to its end. It is taken before mu.
-	relabelling sync.Mutex
+	relabelling *semaphore.Weighted
 
 	mu      sync.Mutex // Guards the rest, and writing to the graph.
 	through *replica.Snapshot
@@ -116,7 +118,7 @@ type stamped struct {
 // newFollower returns one that begins at the head, and has no graph yet.
 func newFollower(ctx context.Context, k *Keeper, head *replica.Snapshot, omitted omissions) *follower {
 	f := &follower{keeper: k, began: time.Now(), wake: make(chan struct{}, 1), through: head, omitted: omitted, cut: map[string]bool{}}
-	f.cluttered = make(chan *replica.Snapshot, 1)
+	f.cluttered, f.relabelling = make(chan *replica.Snapshot, 1), semaphore.NewWeighted(1)
 	f.ctx, f.end = context.WithCancelCause(ctx)
 	for p := range parts {
 		f.wakeReader[p] = make(chan struct{}, 1)

@@ -43,8 +43,7 @@ func (all *overlays) count(subject Vertex) (links int) {
 		return 0
 	}
 	for i := range *all {
-		pairs, guarded := (*all)[i].links.of(subject, member)
-		links += len(pairs) + len(guarded)
+		links += (*all)[i].links.count(subject, member)
 	}
 	return links
 }

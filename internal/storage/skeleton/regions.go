@@ -18,7 +18,7 @@ const (
 // Any set of groups would give true labels, so a poor choice costs only time.
 func (r *relabeller) markRegions(parts int) {
 	groups := r.denseGroups(parts)
-	if r.scope != wholeGraph && len(groups) > promptGroups {
+	if r.isAwaited && len(groups) > promptGroups {
 		r.owesRegions = true
 		return
 	}

@@ -2,6 +2,7 @@ package skeleton
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/platform/hugepage"
@@ -23,6 +24,10 @@ type relabeller struct {
 	firstPart int
 	// owesRegions is set if it has not looked for those.
 	owesRegions bool
+	// isAwaited is set if checks wait for it.
+	isAwaited bool
+	// coming holds the links of imports that have been read ahead. It labels the graph as if they were in it.
+	coming []stagedLinks
 }
 
 // scope is the vertices that a relabeller labels.
@@ -47,9 +52,15 @@ type relabelled struct {
 const settled = math.MaxUint32
 
 // beginRelabel is the writer's.
-func (g *graph) beginRelabel(pace func()) *relabeller {
-	g.sinceRelabel = []nesting{}
-	return g.newRelabeller(pace)
+func (f *follower) beginRelabel(pace func()) *relabeller {
+	f.graph.sinceRelabel = []nesting{}
+	r := f.graph.newRelabeller(pace)
+	for _, a := range f.aheads {
+		if a.isLabelled {
+			r.coming = append(r.coming, a.links)
+		}
+	}
+	return r
 }
 
 func (g *graph) newRelabeller(pace func()) *relabeller {
@@ -73,11 +84,35 @@ func (r *relabeller) part(v Vertex) Vertex {
 	return v
 }
 
+// hasParents reports false for a vertex that has been numbered since it began.
+func (r *relabeller) hasParents(v Vertex) bool {
+	if int(v/blockSize) >= len(r.nodes) {
+		return false
+	}
+	_, at := r.entry(v, up)
+	return !at.isEmpty() || slices.ContainsFunc(r.coming, func(s stagedLinks) bool { return s.count(v, up) > 0 })
+}
+
+// eachEver is the graph's, with the links that are coming.
+func (r *relabeller) eachEver(s *scratch, v Vertex, d direction, visit func(Vertex)) {
+	r.graph.eachEver(s, v, d, visit)
+	for _, links := range r.coming {
+		pairs, guarded := links.of(v, d)
+		for _, pair := range pairs {
+			_, edge := splitPair(pair)
+			visit(r.target(edge))
+		}
+		for _, link := range guarded {
+			visit(r.target(link.Edge))
+		}
+	}
+}
+
 // compute only reads the graph.
 func (r *relabeller) compute() {
 	var c climb
 	for v := range Vertex(len(r.nodes) * blockSize) {
-		if _, at := r.entry(v, up); !at.isEmpty() && r.node(v).order == 0 {
+		if r.hasParents(v) && r.node(v).order == 0 {
 			r.settleAbove(&c, v)
 		}
 	}
@@ -97,7 +132,7 @@ func (r *relabeller) computeTouched(edges []nesting, firstPart int) (parts int, 
 	for len(c.children) > 0 && r.count <= r.limit {
 		v := c.children[len(c.children)-1]
 		c.children = c.children[:len(c.children)-1]
-		if _, at := r.entry(v, up); !at.isEmpty() && r.node(v).order == 0 {
+		if r.hasParents(v) && r.node(v).order == 0 {
 			r.settleAbove(&c, v)
 		}
 	}

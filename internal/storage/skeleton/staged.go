@@ -107,6 +107,11 @@ func (s stagedLinks) of(v Vertex, d direction) (pairs []uint64, guarded []Link) 
 	return block.plain[start : start+count], block.guarded[place]
 }
 
+func (s stagedLinks) count(v Vertex, d direction) int {
+	pairs, guarded := s.of(v, d)
+	return len(pairs) + len(guarded)
+}
+
 // sort sorts every block.
 func (s stagedLinks) sort(pace func()) {
 	for _, block := range s {

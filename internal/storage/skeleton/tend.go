@@ -96,7 +96,7 @@ func (f *follower) tend() error {
 			rest = urgentRelabelShare * relabelTime
 		}
 		if began := time.Now(); err == nil && began.Sub(relabelled) >= rest {
-			err = f.relabel(f.pacer(false), func() bool { return f.graph.isWorn() && len(f.reads[innerPart]) == 0 && !f.applying })
+			err = f.relabelIfWorn()
 			relabelled, relabelTime = began, time.Since(began)
 		}
 		if err != nil {
@@ -221,14 +221,23 @@ func (f *follower) sweep(p part, forExpiry bool, pace func()) error {
 	return err
 }
 
-// relabel computes new labels if they are due, which it asks as the writer.
+// relabelIfWorn does not wait for another relabelling to end, since edits would go unfolded meanwhile.
+func (f *follower) relabelIfWorn() error {
+	if !f.relabelling.TryAcquire(1) {
+		return nil
+	}
+	defer f.relabelling.Release(1)
+	return f.relabel(f.pacer(false), func() bool { return f.graph.isWorn() && f.mayRelabel() })
+}
+
+func (f *follower) mayRelabel() bool { return len(f.reads[innerPart]) == 0 && !f.applying }
+
+// relabel computes new labels if they are due, which it asks as the writer. The caller holds f.relabelling.
 func (f *follower) relabel(pace func(), isDue func() bool) error {
-	f.relabelling.Lock()
-	defer f.relabelling.Unlock()
 	var r *relabeller
 	err := f.locked(func() error {
 		if isDue() {
-			r = f.graph.beginRelabel(pace)
+			r = f.beginRelabel(pace)
 		}
 		return nil
 	})
@@ -258,8 +267,12 @@ func (f *follower) labelImport() error {
 	var firstPart int
 	err := f.locked(func() error {
 		edges, firstPart, g.imported, g.importing = g.imported, g.parts+1, nil, false
+		if len(edges) > sliceLinks && g.haveLabels(edges) {
+			edges = g.passLabelled(edges)
+		}
 		if len(edges) > sliceLinks {
 			r, g.sinceRelabel = g.newRelabeller(runtime.Gosched), nil
+			r.isAwaited = true
 		}
 		return nil
 	})
@@ -278,7 +291,7 @@ func (f *follower) labelImport() error {
 		if afresh && err == nil {
 			err = f.locked(func() error { r.installTouched(); return nil })
 		}
-		edges = slices.DeleteFunc(edges, func(e nesting) bool { return g.label(e.parent) != 0 && g.label(e.parent).mayHold(g.label(e.child)) })
+		edges = slices.DeleteFunc(edges, g.keepsRule)
 	}
 	if err == nil {
 		err = f.locked(func() error {
