@@ -103,6 +103,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Large imports](import.md)
 - [One commit for an import of any size](import-commit.md)
 - [Tables, JSON Lines, and input that was cut short](import-files.md)
+- [Reading an import's links before its commit](import-ahead.md)
 - [Finding an import's rows after its commit](import-rows.md)
 - [Dealing an import to many cells](import-tree.md)
 - [Which copies an import voids](import-voiding.md)

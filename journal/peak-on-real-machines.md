@@ -91,7 +91,7 @@ With 2.89 GB all 40 kept them. The next thing to do is to let that reading borro
 No check failed for the first 27 s, which held small imports and the change of schema. Then, as the import of 5 million was committed, every node's skeleton lacked subjects at once. For 20 s, 85 to 98% of checks failed, and failures ended only 70 s after they began.
 Most nodes had their subjects back half a minute before that, so there may be a second cause. Only eight small imports and one large one finished, of about 57 and two. All 40 nodes were still running afterwards.
 
-A cell on four local cores shows the same. A large import's subjects are left to a later read, so checks take rounds meanwhile. That overloads the cell, which slows the read. Sending an import's links before its commit is [still the next thing to build](skeleton-tracks.md).
+A cell on four local cores shows the same. A large import's subjects are left to a later read, so checks take rounds meanwhile. That overloads the cell, which slows the read. Nodes now [read an import's links before its commit](import-ahead.md). That entry has the second cause too.
 
 ## Faults at the peak
 

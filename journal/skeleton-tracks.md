@@ -100,7 +100,7 @@ Next to try: find why the lists are not back in memory after half a minute of st
 A gap in the log, since nothing is known then. And a graph that writes have taken past its budget even without subjects: three quarters of its bytes are objects, and
 numbers are not reused, so only a new graph gives them back.
 
-A check whose token is later than an import waits for the reading, or is refused if a thousand already do. Sending the links before the commit would end that, and is the next thing to build.
+A check whose token is later than an import waits for the reading, or is refused if a thousand already do. Sending the links before the commit would end that, and [has since been built](import-ahead.md).
 
 ## What the port changed
 
@@ -157,4 +157,4 @@ With two cores, 4 million tuples and 35,000 checks/s, 5,450 checks failed before
 **That did not cure it.** A later run of 80 s, which held a whole commit, failed 0.47% in one burst, and one at 20 million on a starved host 0.9%. In the first, labelling a part took 1.1 s, half of it for [regions](hubs.md#regions).
 A large import now leaves those to a relabelling in the background. One run of 70 s then failed none, and its worst second had a p99 of 123 ms. Another passed our time limit and gave no report.
 
-**A cell still fails checks.** Each part of a large import leaves it without subjects for seconds, and every check then takes a round. Making those links as edits, as for a small import, was worse in one run on three cores: subjects were missing for 10 s at a stretch.
+**A cell still failed checks, until imports were [read before their commits](import-ahead.md).** Each part of a large import left it without subjects for seconds, and every check then took a round. Making those links as edits, as for a small import, was worse in one run on three cores: subjects were missing for 10 s at a stretch.
