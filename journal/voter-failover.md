@@ -52,6 +52,30 @@ Writes failed in one more run after the change, whose logs were not kept. The ma
 The risk of a shorter wait is a needless election. There was none in those runs, starved ones included, nor with eight writes of 15.7 MiB at once on six cores.
 None of this has been run on separate machines, where the burst also has to fit the links.
 
+## The new leader's links are cold
+
+[On real machines](peak-on-real-machines.md), checks with fresh tokens waited up to a second in three regions after the leader was killed. We had guessed that the dead leader's last commits reached them late. That was wrong: the slow
+checks began 1.5 s after the kill, with the next leader's tokens. The logs showed that it was elected after 0.5 s, and that the two far voters answered no probe until 1.6 s later. Their nodes gave them up, dropped their feeds, and came back.
+
+A new leader appended all the writes of the pause in batches of a megabyte. Its connections had carried only pings, so we took TCP's slow start for the cause. Neither the simulated network nor `pemba local` had one, which is how we had missed it.
+The simulated network can now imitate it. The table is from there, with five regions, 2 MB/s of writes, and nodes that apply 5 MB/s. It shows a third of the real wait, and no node that leaves its voter.
+
+| The new leader appends | Writes go on after, s | The slowest write, s | The longest wait for an acknowledged write, ms: in the dead leader's region, and elsewhere |
+|---|---|---|---|
+| All at once, as it did | 1.16 | 1.5 | 360, 230 |
+| 64 KB, plus what it has committed | 0.86 | 1.4 | 115, 95 |
+| 128 KB, plus a quarter of that | 0.87 | 1.5 | 135, 25 |
+| Evenly, 64 KiB in a round trip, plus half of what it has appended | 0.86 | 1.9 | 80, 10 |
+| **The same, from 128 KiB** | 0.86 | 1.6 | 90, 0 |
+
+A window that opens with each commit sends its batches in lumps, which the nodes then trail. So we kept the even pace. It lasts 3 s, and does not apply within one region. The 90 ms that remain are the first records on the orphaned region's new feed, which is cold too.
+At first it broke `TestAnElectionRefusesNoWrite`, for two reasons. It measured its room by the requests' weight but grew by their packed size, so writes that pack well hardly gathered speed.
+And a node's door took the slow start for the log's new rate, shrank its queue, and called the late writes a flood. It now goes by the rate before the pause for those 3 s.
+
+Holding acknowledgements until every region had confirmed them was not built. It would add the far regions' whole delay to the pause in writes.
+
+The first guess does describe a fault, which the simulation showed by accident. If a dying leader's news of a commit reaches some voters and is lost for others, its tokens wait in those regions until the election ends, 0.7 to 1.5 s later. That is not mended.
+
 ## Not built
 
 - **One node of the region pulls the log and relays it.** At 1.7 MB/s a node the copies cost little, and a relay adds a hop and a

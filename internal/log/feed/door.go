@@ -77,6 +77,10 @@ type door struct {
 	plainBytes float64
 	// stalled is how much of the log's recent stalls still adds to the room.
 	stalled time.Duration
+	// A gap between records may have been an election, after which the log starts slowly. So until recoversAt, lateness shows
+	// no flood, and the room goes by bytesBeforeGap, which is what was delivered in the windowTime before it.
+	recoversAt     time.Time
+	bytesBeforeGap float64
 	// leastTrip is that of the node's probes, which take the same way as proposals but wait behind none.
 	leastTrip time.Duration
 }
@@ -124,7 +128,7 @@ func (d *door) refuses(q *keyQueue, now time.Time) bool {
 	waited := now.Sub(q.waiting[0].arrivedAt)
 	excused := d.stalled + min(now.Sub(d.agedAt), overdueTime)
 	refused := q.waitingBytes >= max(burstBytes, d.bytesIn(roomTime+excused)) || waited > overdueTime
-	standing := q.standing() || (refused && waited > standingTime+excused)
+	standing := (q.standing() && !d.recovering()) || (refused && waited > standingTime+excused)
 	if !standing && now.Sub(q.floodedAt) > floodMemory {
 		return refused
 	}
@@ -261,7 +265,10 @@ func (d *door) age(applied tuple.Revision, now time.Time) {
 		if elapsed > queueTime {
 			d.stalled = min(d.stalled+elapsed, overdueTime)
 		}
-		elapsed = min(elapsed, maxGapTime)
+		if elapsed > maxGapTime {
+			d.recoversAt, d.bytesBeforeGap = now.Add(voter.SlowStartTime), min(d.recentBytes, d.plainBytes)
+			elapsed = maxGapTime
+		}
 	}
 	decay := math.Exp(-float64(elapsed) / float64(d.windowTime()))
 	d.recentBytes *= decay
@@ -270,12 +277,18 @@ func (d *door) age(applied tuple.Revision, now time.Time) {
 	d.agedAt, d.agedRevision = now, applied
 }
 
+func (d *door) recovering() bool { return d.agedAt.Before(d.recoversAt) }
+
 // windowTime is how much work the log is given.
 func (d *door) windowTime() time.Duration { return d.leastTrip + queueTime }
 
 // bytesIn returns what is delivered in a period.
 func (d *door) bytesIn(period time.Duration) int {
-	return int(min(d.recentBytes, d.plainBytes) * float64(period) / float64(d.windowTime()))
+	delivered := min(d.recentBytes, d.plainBytes)
+	if d.recovering() {
+		delivered = max(delivered, d.bytesBeforeGap)
+	}
+	return int(delivered * float64(period) / float64(d.windowTime()))
 }
 
 func (d *door) fits(bytes int) bool {

@@ -35,6 +35,7 @@ type leading struct {
 	queues        [Lanes]queue
 	inFlightBytes int
 	overlaps      overlaps
+	slowStart     slowStart
 	// batchedAt is when the last batch was appended, and recordedAt when the last record was. Zero is never.
 	batchedAt, recordedAt time.Time
 	// stamps has one for each batch with records, from the last that is applied.
@@ -80,6 +81,7 @@ func (l *leading) heldBack() bool {
 func (c *core) takeOffice() {
 	if c.sequencer == nil && c.appliedTerm == c.term && c.leads() {
 		c.sequencer = sequence.NewSequencer(c.machine)
+		c.slowStart = newSlowStart(c.uptime(), c.reach())
 	}
 }
 
@@ -103,7 +105,11 @@ func (c *core) appendRequests() time.Duration {
 	if needless || paused || awaitsOnlyDisk || c.inFlightBytes > maxInFlightBytes {
 		return 0
 	}
-	if wait := c.batchGap() - time.Since(c.batchedAt); wait > 0 && readyBytes < maxMessageBytes {
+	roomBytes := c.slowStart.roomBytes(c.uptime())
+	if roomBytes == 0 && !idle {
+		return shortestCadence
+	}
+	if wait := c.batchGap() - time.Since(c.batchedAt); wait > 0 && min(readyBytes, roomBytes) < maxMessageBytes {
 		return wait
 	}
 	began := time.Now()
@@ -116,6 +122,7 @@ func (c *core) appendRequests() time.Duration {
 		c.stop(err) // The sequencer is now ahead of the log. The checks above leave Raft no reason to refuse.
 	}
 	c.inFlightBytes += len(batch)
+	c.slowStart.appended(c.uptime(), len(batch))
 	return 0
 }
 
@@ -165,8 +172,8 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []by
 
 // fillFrom resolves a lane's requests. Each lane that is ready gives at least one, so none starves.
 func (c *core) fillFrom(lane Lane) {
-	q, size := &c.queues[lane], 0
-	for size < maxMessageBytes && q.admits(lane, size) {
+	q, size, room := &c.queues[lane], 0, min(maxMessageBytes, c.slowStart.roomBytes(c.uptime()))
+	for size < room && q.admits(lane, size) {
 		if size > 0 && time.Since(c.batchedAt) >= maxFillTime {
 			break
 		}
@@ -176,6 +183,7 @@ func (c *core) fillFrom(lane Lane) {
 	}
 	if size > 0 {
 		q.creditBytes -= size
+		c.slowStart.weightBytes += size
 		q.backlog.add(backlogged{last: c.sequencer.Revision(), at: c.uptime(), bytes: size})
 	}
 }

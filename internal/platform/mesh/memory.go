@@ -19,10 +19,11 @@ type Memory struct {
 
 // link is one direction between two hosts.
 type link struct {
-	cut      bool
-	delay    time.Duration
-	obstacle Obstacle
-	pipes    map[*pipe]struct{}
+	imitatesTCP bool
+	cut         bool
+	delay       time.Duration
+	obstacle    Obstacle
+	pipes       map[*pipe]struct{}
 }
 
 // NewMemory returns a network with no hosts, cuts or delays.

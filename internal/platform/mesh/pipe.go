@@ -26,7 +26,8 @@ type pipe struct {
 	admittedBytes int
 	admittedAt    time.Time
 	// spare is the memory of a segment that has been read.
-	spare []byte
+	spare  []byte
+	window congestionWindow
 }
 
 // segment is bytes in flight or, with no data, the end of the pipe.
@@ -44,8 +45,18 @@ func newPipe(mu *sync.Mutex, l *link) *pipe {
 }
 
 func (p *pipe) push(data []byte) {
-	p.segments = append(p.segments, segment{data, data, time.Now().Add(p.link.trip())})
 	p.queuedBytes += len(data)
+	for more := true; more; more = len(data) > 0 {
+		sizeBytes, leaves := len(data), time.Now()
+		if p.link.imitatesTCP {
+			sizeBytes, leaves = p.window.send(sizeBytes, leaves, 2*p.link.delay)
+		}
+		part := data
+		if sizeBytes < len(data) {
+			part = data[:sizeBytes:sizeBytes]
+		}
+		p.segments, data = append(p.segments, segment{part, part, leaves.Add(p.link.trip())}), data[sizeBytes:]
+	}
 	p.changed.Broadcast()
 }
 
@@ -132,7 +143,7 @@ func (c *memoryConn) Write(data []byte) (int, error) {
 			return written, nil
 		case passed(p.writeDeadline):
 			return written, os.ErrDeadlineExceeded
-		case p.readerGone && !c.in.link.cut:
+		case p.readerGone && !c.in.link.cut && !c.in.resetIsOnItsWay():
 			return written, io.ErrClosedPipe
 		case p.queuedBytes < pipeBytes:
 			n := min(len(data)-written, pipeBytes)
