@@ -96,7 +96,7 @@ func New(c Config) (*Proxy, error) {
 	p.port = front.New(front.Config{
 		Identify: func(string) (string, bool) { return callers, true }, Describe: api.Classify, MethodOf: gateway.MethodOf, Budget: p.memory,
 		NewBatch: func() front.Batch { return new(router.Batch) }, MaxMessageBytes: api.MaxMessageBytes,
-		Refused: p.counts.refused, Other: p.passOther, HTTP: p.newWeb(), TLS: c.TLS, Reserve: c.Reserve,
+		Refused: p.counts.refused, Other: p.passOther, HTTP: p.newWeb(), TLS: c.TLS, Reserve: c.Reserve, Forwards: true,
 	})
 	healthpb.RegisterHealthServer(p.port, p.health)
 	for _, service := range api.Services() {

@@ -194,6 +194,13 @@ func (c *conn) beginSlice(isDismissed bool) (mayRead bool, batchCost cost) {
 	return c.readErr == nil, c.batchCost
 }
 
+// flushEarly sends what is pending as a slice begins.
+func (c *conn) flushEarly() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flush()
+}
+
 // beginRead prepares for the frames of one read.
 func (c *conn) beginRead(batch Batch, now time.Time, sizeBytes int, overdue bool) {
 	c.batch, c.readAt, c.inlined, c.overdue = batch, now, arrivals{}, overdue

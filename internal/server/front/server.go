@@ -70,6 +70,8 @@ type Config struct {
 	HTTP http.Handler
 	// Reserve, if set, is told how many processors the port needs.
 	Reserve Reserve
+	// Forwards says that inline handlers pass their calls on, so that no reply is ready in the slice that read its request.
+	Forwards bool
 }
 
 // Reserve keeps the process on one thread for as long as the port keeps up: see package reserve.

@@ -58,7 +58,13 @@ func (w *worker) read(c *conn, e events, overdue bool) (left events, _ arrivals)
 		w.add(portion{conn: c}, writeTime)
 		return 0, arrivals{}
 	}
-	data, fed, err := c.socket.take(w.raw, w.ticking && c.lastReadBytes < peekBytes && began.Sub(c.readAt) < 4*tick)
+	peek := w.ticking && c.lastReadBytes < peekBytes && began.Sub(c.readAt) < 4*tick
+	if c.server.config.Forwards {
+		// The replies that have come need not wait for this read, which adds none. They also carry its acknowledgement.
+		c.flushEarly()
+		peek = false
+	}
+	data, fed, err := c.socket.take(w.raw, peek)
 	c.beginRead(w.batch, began, len(data), overdue)
 	err = c.consume(w, data, err)
 	c.endRead(err)

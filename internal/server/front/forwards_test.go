@@ -1,0 +1,37 @@
+package front
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestAPortThatForwardsSendsItsRepliesBeforeItReadsMoreCalls(t *testing.T) {
+	simulateEachDriver(t, func(t *testing.T, d driver) {
+		const readTime = time.Second
+		server, calls := newEchoServer(), make(chan *Call, 3)
+		server.config.Forwards, server.loop.maxWorkers = true, 1
+		server.RegisterInline(echoMethod, func(call *Call, _ string) bool {
+			calls <- call
+			time.Sleep(readTime)
+			return true
+		})
+		connect := d.servePeers(t, server)
+		caller, other := connect(), connect()
+		ask := func(p *peer, stream uint32) {
+			p.open(stream, echoMethod)
+			p.say(stream, "", true)
+			synctest.Wait()
+		}
+		ask(caller, 1)
+		time.Sleep(2 * readTime)
+
+		ask(other, 1) // While the loop reads this, the caller gets both a reply to send and a call to read.
+		(<-calls).Reply(nil)
+		ask(caller, 3)
+		caller.expect(readTime*3/2, "grpc-status: 0")
+		time.Sleep(2 * readTime)
+		(<-calls).Reply(nil)
+		(<-calls).Reply(nil)
+	})
+}
