@@ -78,6 +78,11 @@ func (p *Proxy) metrics() http.Handler {
 	counter("sent_bytes_total", "Size of those messages.", &routed.Bytes)
 	counter("resent_checks_total", "Checks that left a node which refused them or went down.", &routed.Resent)
 	counter("hedged_checks_total", "Late checks that were sent to a second node too.", &routed.Hedged)
+	counter("trips_total", "Messages that nodes have acknowledged.", &routed.Trips)
+	registry.MustRegister(prometheus.NewCounterFunc(
+		prometheus.CounterOpts{Name: "pemba_proxy_trip_seconds_total", Help: "How long those took, on the network and in the nodes."},
+		func() float64 { return float64(routed.TripNanos.Load()) / float64(time.Second) },
+	))
 	gauge("keys", "Keys that have streams to the nodes.", func() float64 { return float64(p.keys.count()) })
 	gauge("knows_owners", "1 if the proxy can work out every resource's owner.", func() float64 {
 		if p.routing != nil && p.routing.KnowsOwners() {

@@ -50,9 +50,12 @@ type queue struct {
 
 func (q *queue) sent(now time.Time) { q.unread = append(q.unread, now) }
 
+// newlyRead returns how many of the unread messages the node's count takes in.
+func (q *queue) newlyRead(read uint16) int { return min(int(read-q.read), len(q.unread)) }
+
 // update takes the node's count of the messages that it has read.
 func (q *queue) update(read uint16, now time.Time, distance time.Duration) progress {
-	if count := min(int(read-q.read), len(q.unread)); count > 0 {
+	if count := q.newlyRead(read); count > 0 {
 		q.lastWait = now.Sub(q.unread[count-1]) - distance
 		q.unread = slices.Delete(q.unread, 0, count)
 	}

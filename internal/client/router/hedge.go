@@ -31,6 +31,11 @@ func (l *link) progress() progress {
 
 // noteRead takes the node's count of the messages that it has read. The caller holds l.mu.
 func (l *link) noteRead(read uint16, now time.Time) {
+	counts := &l.node.router.group.Counts
+	for _, sent := range l.queue.unread[:l.queue.newlyRead(read)] {
+		counts.Trips.Add(1)
+		counts.TripNanos.Add(uint64(max(now.Sub(sent), 0)))
+	}
 	p := l.queue.update(read, now, l.node.roundTrip())
 	// This node is getting an overloaded one's checks too, so its wait would be far too long by the time that it had been seen to grow.
 	if waitsLong := l.queue.last.Equal(now); waitsLong && p == behind && l.node.router.routes.Load().anyOverloaded() {

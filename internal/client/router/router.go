@@ -51,6 +51,8 @@ type Counts struct {
 	Resent atomic.Uint64
 	// Hedged counts the late checks that were sent to a second node too.
 	Hedged atomic.Uint64
+	// Trips counts the messages that nodes have acknowledged, and TripNanos adds up how long that took.
+	Trips, TripNanos atomic.Uint64
 }
 
 // NewGroup judges a config. It connects to nothing.
