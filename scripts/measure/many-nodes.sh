@@ -1,15 +1,15 @@
 #!/bin/bash
-# What grows with the number of nodes. For each argument it runs five regions of two cells so wide, with no delay between
-# regions, and measures an idle node, the log's delay and status. It then kills a tenth of the nodes, times their repair,
+# What grows with the number of nodes. For each argument it runs REGIONS (five) of two cells so wide, with no delay between them,
+# and measures an idle node, the log's delay, status and a pause of the first voter. It then kills a tenth of the nodes, times their repair,
 # which includes a dead_after of 10 s, and times their return with empty disks. It needs jq, and 80 MB for each node.
 # Give the voters VOTER_CORES of their own, or hundreds of starting nodes will starve them.
 #
 #   scripts/measure/many-nodes.sh 4 24 96
 : "${TUPLES:=50000}"
 source "$(dirname "$0")/common.sh"
-: "${SERVER_CORES:=0-$last_core}" "${GENERATOR_CORES:=$SERVER_CORES}" "${VOTER_CORES:=$SERVER_CORES}" "${IDLE:=10}"
+: "${SERVER_CORES:=0-$last_core}" "${GENERATOR_CORES:=$SERVER_CORES}" "${VOTER_CORES:=$SERVER_CORES}" "${IDLE:=10}" "${REGIONS:=5}"
 if [[ -z ${LOGDELAY:-} ]]; then LOGDELAY=$scratch/logdelay && go build -C "$(dirname "$0")/../.." -o "$LOGDELAY" ./tools/logdelay; fi
-root=$WORK regions=5
+root=$WORK regions=$REGIONS
 
 start() {
 	launch "node-$1.log" env GOMAXPROCS=1 taskset -c "$SERVER_CORES" "$PEMBA" node --config "$WORK/cluster.yaml" --name "node-$1"
@@ -31,6 +31,11 @@ timed() {
 	awk "BEGIN { printf \"$1 %.2f s; \", $EPOCHREALTIME - $began }"
 }
 
+# logged KIND TEXT counts the lines that have it, in the logs of all processes of a kind.
+logged() { cat "$WORK/$1"-*.log | grep -c "$2" || true; }
+
+churn() { echo "so far $(logged log 'asks for votes') campaigns, $(logged node 'another log voter') changes of voter, $(logged node 'refusing checks') lapses"; }
+
 # sample prints each node's CPU in ms, its wake-ups and its memory in MB.
 sample() {
 	for p in "${pids[@]}"; do echo "/proc/$p"/task/*/schedstat "/proc/$p/status"; done |
@@ -45,7 +50,7 @@ idle() {
 }
 
 for width in "$@"; do
-	WORK=$root/$width nodes=$((regions * 2 * width)) pids=()
+	WORK=$root/$width nodes=$((regions * 2 * width)) pids=() voters=()
 	mkdir "$WORK" && "$PEMBA" credentials "$WORK/credentials" >/dev/null
 	{
 		printf 'data: .\ncredentials: credentials\nmemory: 64MiB\ndead_after: 10s\nvoters:\n'
@@ -57,6 +62,7 @@ for width in "$@"; do
 	} >"$WORK/cluster.yaml"
 	for ((r = 0; r < regions; r++)); do
 		launch "log-$r.log" env GOMAXPROCS=2 taskset -c "$VOTER_CORES" "$PEMBA" voter --config "$WORK/cluster.yaml" --name "log-$r"
+		voters[r]=$pid
 	done
 	for ((n = 0; n < nodes; n++)); do start "$n"; done
 	region=$(seq -s, -f 127.0.0.1:%g "$PORT" $((PORT + 2 * width - 1)))
@@ -64,13 +70,17 @@ for width in "$@"; do
 	timed started await status
 	timed loaded bench load --endpoint "127.0.0.1:$PORT"
 	timed warm await status
-	# Checks open the links that a cluster in use has.
-	bench --endpoint "$region" --rate 2000 --duration 5s --warmup 0s --brief >>"$WORK/runs.txt"
+	# Checks open the links that a cluster in use has. Thousands of handshakes at once may make some of them late.
+	bench --endpoint "$region" --rate 2000 --duration 5s --warmup 0s --brief >>"$WORK/runs.txt" 2>&1 || echo -n "the first checks did not all pass; "
 	sleep 10
 	for _ in 1 2 3; do timed status status; done
 	echo
 	idle
 	echo "  log: $("$LOGDELAY" -endpoint "$region" -key "$PEMBA_KEY")"
+	kill -STOP "${voters[0]}" && sleep 3 && kill -CONT "${voters[0]}"
+	echo -n "  a voter paused for 3 s: "
+	timed sound await status
+	churn
 	# Nodes take turns between the cells, so these are a tenth of each.
 	mapfile -t tenth < <(seq 0 $((nodes - 1)) | awk '$1 % 20 == 9 || $1 % 20 == 18')
 	for n in "${tenth[@]}"; do kill -KILL "${pids[n]}" && wait "${pids[n]}" 2>/dev/null || true; done
@@ -80,7 +90,8 @@ for width in "$@"; do
 	for n in "${tenth[@]}"; do rm -r "$WORK/node-$n" && start "$n"; done
 	timed back await count active "$nodes"
 	bench --endpoint "$region" --rate 2000 --duration 2s --warmup 0s --brief >>"$WORK/runs.txt"
-	echo verified
+	echo -n "verified; "
+	churn
 	kill -KILL "${pids[@]}"
 	stop 2>/dev/null
 done

@@ -37,6 +37,8 @@ const retryPause = 50 * time.Millisecond
 type Config struct {
 	Endpoint *mesh.Endpoint
 	Region   string
+	// RegionNodes is how many nodes the region is taken to have until SetRelays is called.
+	RegionNodes int
 	// Voters are addresses to start from, nearest first. The rest are learned from any that answers.
 	Voters []string
 	// Listed, if set, returns the addresses that the config has now.
@@ -146,7 +148,7 @@ func (c *Client) insist(ctx context.Context, method string, req message.Request)
 		if message.Definite(err) {
 			return message.Reply{}, change.Restore(err)
 		}
-		if !pause.For(ctx, retryPause) {
+		if !pause.For(ctx, c.voters.crowd.retryPause()) {
 			return message.Reply{}, fmt.Errorf("%w, waiting for the log voter at %s", ctx.Err(), chosen.addr)
 		}
 	}

@@ -40,27 +40,43 @@ func (c *Client) probeNow(ctx context.Context) (tuple.Revision, error) {
 // keepProving sends the standing probes, which also tell which voters are worth using.
 // It never waits for one, so a probe that is lost or stuck delays nothing.
 func (c *Client) keepProving() {
-	for {
+	for sinceSearch := maxCrowding; ; sinceSearch++ {
 		c.raceDue.Store(true)
-		addrs, searching := c.voters.toProbe()
-		c.searching.Store(searching)
-		for _, addr := range addrs {
-			c.running.Go(func() { c.prove(addr) })
-			if searching {
-				c.running.Go(func() { c.ping(addr) })
-				c.running.Go(func() { c.askForMembers(addr) })
-			}
-		}
-		if next := c.voters.next(); !searching && next != "" && c.voters.chosenLags() { // So that it can take hedges.
-			c.running.Go(func() { c.ping(next) })
+		r, hasTurn := c.voters.toProbe(), sinceSearch >= c.voters.crowd.factor()
+		c.searching.Store(r.searching)
+		c.startCalls(r, hasTurn)
+		if r.troubled() && hasTurn {
+			sinceSearch = 0
 		}
 		interval := probeInterval
-		if c.proofs.Empty() && len(addrs) == 1 {
-			interval = retryPause // The only voter may be starting in this very process.
+		if c.proofs.Empty() && len(r.addrs) == 1 {
+			interval = min(c.voters.crowd.retryPause(), probeInterval) // The only voter may be starting in this very process.
 		}
 		if !pause.For(c.ctx, interval) {
 			return
 		}
+	}
+}
+
+// startCalls makes one round's calls. Between its turns to search (see crowd), a troubled node probes only the chosen voter.
+func (c *Client) startCalls(r round, hasTurn bool) {
+	if r.troubled() && !hasTurn {
+		r.addrs = []string{r.chosen}
+	}
+	asksAll := r.searching && hasTurn
+	for _, addr := range r.addrs {
+		c.running.Go(func() { c.prove(addr) })
+		if r.searching {
+			c.running.Go(func() { c.ping(addr) })
+		}
+		if asksAll {
+			c.running.Go(func() { c.askForMembers(addr) })
+		}
+	}
+	hedging := r.searching || c.voters.chosenLags()
+	mayPing := hasTurn || c.lanes[voter.Small].unanswered.Load() > 0
+	if next := c.voters.next(); hedging && mayPing && !asksAll && next != "" { // So that it can take hedges.
+		c.running.Go(func() { c.ping(next) })
 	}
 }
 
@@ -97,7 +113,7 @@ func (c *Client) prove(addr string) {
 
 // ping finds a voter to be subscribed to already when an election ends.
 func (c *Client) ping(addr string) {
-	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	ctx, cancel := context.WithTimeout(c.ctx, c.voters.pingTimeout(addr))
 	defer cancel()
 	asked := time.Now()
 	r, err := c.call(ctx, addr, message.PingMethod, message.Request{})

@@ -69,6 +69,7 @@ func newSubscriptions(c *Client) *subscriptions {
 func (c *Client) SetRelays(self string, region map[string]string) {
 	relays := relay.Upstreams(self, region)
 	c.subscriptions.relays.Store(&relays)
+	c.voters.crowd.place(len(region), len(relays) == 0)
 	offer(c.subscriptions.changed, struct{}{})
 }
 

@@ -42,12 +42,15 @@ type voters struct {
 	region string
 	logger *slog.Logger
 	// busy reports whether the node has many proposals under way.
-	busy func() bool
+	busy  func() bool
+	crowd crowd
 
 	mu     sync.Mutex    // guards the fields below
 	ranked []*voterState // nearest first; never empty
 	chosen choice
-	lags   lag.Judge
+	// movedAt is when the node last left one voter for another.
+	movedAt time.Time
+	lags    lag.Judge
 	// shunnedByRelay is what heedRelay last heard.
 	shunnedByRelay []string
 	// reconsidered is closed and replaced whenever the choice or the judgement of lags may have changed.
@@ -76,6 +79,7 @@ type choice struct {
 
 func newVoters(ctx context.Context, config Config, busy func() bool) *voters {
 	v := &voters{ctx: ctx, region: config.Region, logger: config.Logger, busy: busy, entrusted: map[string]choice{}, reconsidered: make(chan struct{})}
+	v.crowd.nodes.Store(int64(config.RegionNodes))
 	for _, addr := range config.Voters {
 		v.ranked = append(v.ranked, &voterState{addr: addr})
 	}
@@ -127,6 +131,7 @@ func (v *voters) choose() (rank int) {
 		if v.chosen.cancel != nil {
 			v.logger.Info("using another log voter", "from", v.chosen.addr, "to", addr)
 			v.chosen.cancel()
+			v.movedAt = now
 		}
 		v.chosen.addr = addr
 		v.chosen.ctx, v.chosen.cancel = context.WithCancel(v.ctx)
@@ -193,23 +198,34 @@ func (v *voters) replace(gone, reached string) {
 	v.note(gone, healthy, false)
 }
 
+// round names the voters that are worth a probe now.
+type round struct {
+	chosen string
+	addrs  []string
+	// searching is set if the chosen voter's answers are overdue, and comparing if it lags or has been found slow.
+	searching, comparing bool
+}
+
+func (r round) troubled() bool { return r.searching || r.comparing }
+
 // toProbe judges the voters, and returns the chosen one and those nearer or, if it lags or is not healthy, all of them. The search begins once its
 // answers are overdue, so that the next voter is connected by the time that it is given up.
-func (v *voters) toProbe() (addrs []string, searching bool) {
+func (v *voters) toProbe() (r round) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := time.Now()
 	v.lags.Step(now, v.addrs(), v.chosen.addr)
 	v.announce()
 	rank := v.choose()
-	searching = v.ranked[rank].standing(now.Add(patience/2)) != healthy
-	comparing := v.lags.Doubts(now, v.chosen.addr) || v.shuns(v.chosen.addr)
+	r.chosen = v.chosen.addr
+	r.searching = v.ranked[rank].standing(now.Add(patience/2)) != healthy
+	r.comparing = v.lags.Doubts(now, v.chosen.addr) || v.shuns(v.chosen.addr)
 	for i, s := range v.ranked {
-		if i <= rank || searching || comparing {
-			addrs = append(addrs, s.addr)
+		if i <= rank || r.troubled() {
+			r.addrs = append(r.addrs, s.addr)
 		}
 	}
-	return addrs, searching
+	return r
 }
 
 // note records whether a voter has just passed or failed the test for a standing.
@@ -223,10 +239,24 @@ func (v *voters) note(addr string, test standing, passed bool) {
 		}
 		s.until[test] = time.Time{}
 		if passed {
-			s.until[test] = now.Add(patience)
+			s.until[test] = now.Add(v.answerTimeout(addr, now))
 		}
 		v.choose()
 	}
+}
+
+// answerTimeout returns how long a voter may go without answering before it loses its standing.
+func (v *voters) answerTimeout(addr string, now time.Time) time.Duration {
+	if addr == v.chosen.addr && v.crowd.factor() > 1 && now.Sub(v.movedAt) < unsettledTime {
+		return unsettledTimeout
+	}
+	return patience
+}
+
+func (v *voters) pingTimeout(addr string) time.Duration {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.answerTimeout(addr, time.Now())
 }
 
 // notePing records how long a ping took to succeed or fail.

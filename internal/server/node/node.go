@@ -113,7 +113,8 @@ func (n *Node) assemble(c Config) error {
 	}
 	endpoint.SetName(c.Self.Name)
 	n.Feed = feed.Connect(feed.Config{
-		Endpoint: endpoint, Region: c.Self.Region, Voters: nearestFirst(c.Voters, c.Self.Region), Listed: c.ListedVoters, Logger: c.Logger,
+		Endpoint: endpoint, Region: c.Self.Region, RegionNodes: c.regionNodes(),
+		Voters: nearestFirst(c.Voters, c.Self.Region), Listed: c.ListedVoters, Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Feed.Close)
 	n.failWith(n.Feed.Done(), n.Feed.Err)
@@ -242,6 +243,16 @@ func (n *Node) serve(listener net.Listener, reserve front.Reserve) {
 func (n *Node) Drain(ctx context.Context) {
 	n.API.Drain()
 	n.server.Stop(ctx)
+}
+
+// regionNodes counts the initial nodes of this node's region.
+func (c Config) regionNodes() (count int) {
+	for _, m := range c.Initial {
+		if m.Region == c.Self.Region {
+			count++
+		}
+	}
+	return count
 }
 
 // nearestFirst returns the voters' addresses, starting with the one in the given region.
