@@ -128,7 +128,9 @@ func (d *door) refuses(q *keyQueue, now time.Time) bool {
 	waited := now.Sub(q.waiting[0].arrivedAt)
 	excused := d.stalled + min(now.Sub(d.agedAt), overdueTime)
 	refused := q.waitingBytes >= max(burstBytes, d.bytesIn(roomTime+excused)) || waited > overdueTime
-	standing := (q.standing() && !d.recovering()) || (refused && waited > standingTime+excused)
+	longRefused := refused && waited > standingTime+excused
+	unexplained := q.standing() && !d.recovering()
+	standing := unexplained || longRefused
 	if !standing && now.Sub(q.floodedAt) > floodMemory {
 		return refused
 	}
@@ -224,8 +226,11 @@ func (d *door) noteTrip(trip time.Duration) {
 // advance frees the window of what this node has applied, through a revision. Zero means that nothing should wait for that.
 func (d *door) advance(applied tuple.Revision, now time.Time) {
 	d.age(applied, now)
-	for len(d.unapplied) > 0 && (applied == 0 || d.unapplied[0].revision <= applied) {
+	for len(d.unapplied) > 0 {
 		first := d.unapplied[0]
+		if applied != 0 && first.revision > applied {
+			break
+		}
 		d.unapplied = d.unapplied[1:]
 		took := now.Sub(first.admittedAt)
 		d.countUnderWay(first.queue, -first.bytes)

@@ -215,9 +215,10 @@ func (l *lane) tend() {
 	l.mu.Lock()
 	defer l.unlock()
 	now := time.Now()
+	mustLeave := func(p *proposal) bool { return p.waitedTooLong(now) || l.door.sheds(p, now) }
 	l.sweep(now, func(p *proposal) {
 		waiting := p.admittedAt.IsZero()
-		refused := waiting && (p.waitedTooLong(now) || l.door.sheds(p, now))
+		refused := waiting && mustLeave(p)
 		if refused || !p.wanted(now) {
 			l.due.giveUp(p, now)
 		}

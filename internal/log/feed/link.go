@@ -105,7 +105,8 @@ func (l *lane) drain(ctx context.Context, f *flight, entrusted choice) {
 		if trusted {
 			trustedAt = time.Now()
 		}
-		gone := !trusted && (silence >= longest || time.Since(trustedAt) >= longest+recallGap)
+		waitedEnough := silence >= longest || time.Since(trustedAt) >= longest+recallGap
+		gone := !trusted && waitedEnough
 		if !owed || gone || !pause.For(ctx, reliefPoll) {
 			return
 		}

@@ -164,7 +164,8 @@ func (p *proposal) waitedTooLong(now time.Time) bool {
 		trip = max(trip, p.queue.lastTook*5/4)
 	}
 	noTimeForTrip := p.expiry.Sub(now) < min(p.expiry.Sub(p.arrivedAt)/2, trip)
-	return noTimeForTrip || (p.inFlood && now.Sub(p.arrivedAt) > floodWait)
+	stuckInFlood := p.inFlood && now.Sub(p.arrivedAt) > floodWait
+	return noTimeForTrip || stuckInFlood
 }
 
 // errGivenUp returns the error for a proposal that the lane ends without an answer.

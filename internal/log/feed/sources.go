@@ -45,8 +45,9 @@ func (ss *subscriptions) followVoters(ctx context.Context) {
 func (v *voters) subscribe(topOfTree bool) (addrs []string, reconsidered <-chan struct{}) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	onTrial := func(addr string) bool { return v.lags.Slow(addr) || addr == v.lags.Rival() }
 	for _, s := range v.ranked {
-		compared := topOfTree && (v.lags.Slow(s.addr) || s.addr == v.lags.Rival())
+		compared := topOfTree && onTrial(s.addr)
 		if compared || s.addr == v.chosen.addr {
 			addrs = append(addrs, s.addr)
 		}

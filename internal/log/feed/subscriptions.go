@@ -176,7 +176,8 @@ func (ss *subscriptions) keep(ctx context.Context, s *subscription) {
 		})
 		failedBefore := s.failed.Swap(true)
 		// One outdated frame only shows that an epoch began while it was on its way.
-		if lasting := failedBefore || !message.HasMark(err, message.OutdatedKey); lasting && !reported && ctx.Err() == nil {
+		lasting := failedBefore || !message.HasMark(err, message.OutdatedKey)
+		if lasting && !reported && ctx.Err() == nil {
 			ss.client.logger.Info("not receiving the log", "from", s.addr, "error", err)
 			reported = true
 		}

@@ -121,9 +121,10 @@ func (v *voters) choose() (rank int) {
 		if v.shuns(s.addr) {
 			standing = min(standing, slow)
 		}
-		preferred := i == current || (i < current && !v.shuns(s.addr))
+		nearer := i < current && !v.shuns(s.addr)
 		settled := standing > reachable && now.Sub(s.healthySince) >= v.ranked[current].loyaltyAgainst(s, now)+v.lags.Excused(now)
-		if standing > best && (!loyal || preferred || settled) {
+		eligible := !loyal || i == current || nearer || settled
+		if standing > best && eligible {
 			rank, best = i, standing
 		}
 	}

@@ -132,7 +132,8 @@ func (a Admin) Reseat(ctx context.Context, r Reseat) error {
 			return fmt.Errorf("the log that %s leads has never had a voter named %s, so do not retire that one. If %s was started with no voter of "+
 				"the old log in its list, it has founded another cluster: list both, and start it again with an empty disk", leader.Name, r.Remove, r.Add.Name)
 		}
-		if !leaving && (r.Add == nil || slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Add.Name && !p.Learner })) {
+		added := r.Add == nil || slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Add.Name && !p.Learner })
+		if added && !leaving {
 			return nil
 		}
 		obstacle := leader.ReseatObstacle

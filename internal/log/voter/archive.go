@@ -76,7 +76,8 @@ func (v *Voter) ArchivedKeys(after, through tuple.Revision) (keys []sequence.Key
 		reached = b.Last()
 		return reached < through
 	})
-	if reached < through && (err == nil || errors.Is(err, raft.ErrCompacted)) {
+	diskIsSound := err == nil || errors.Is(err, raft.ErrCompacted)
+	if reached < through && diskIsSound {
 		return nil, change.ErrTrimmed
 	}
 	return keys, err

@@ -29,7 +29,8 @@ func (b *backlog) add(next backlogged) {
 }
 
 func (b *backlog) drain(applied tuple.Revision, now time.Duration) {
-	for ; len(b.batches) > 0 && (b.batches[0].last <= applied || now-b.batches[0].at > backlogTime); b.batches = b.batches[1:] {
+	done := func(batch backlogged) bool { return batch.last <= applied || now-batch.at > backlogTime }
+	for ; len(b.batches) > 0 && done(b.batches[0]); b.batches = b.batches[1:] {
 		b.bytes -= b.batches[0].bytes
 	}
 }

@@ -164,5 +164,6 @@ func (c *core) mayNeed(id uint64, lackingHere bool, lacking func(*report) bool) 
 		return true
 	}
 	leaver := c.peers[id]
-	return copying && (leaver == nil || c.healthy(leaver))
+	leaverIsUp := leaver == nil || c.healthy(leaver)
+	return copying && leaverIsUp
 }

@@ -268,7 +268,8 @@ func (c *core) successor() (best *peer) {
 		return nil
 	}
 	for _, p := range c.soundVoters() {
-		if c.keepsUp(p.id) && !c.members.Replacing(p.id) && (best == nil || c.costOf(p) < c.costOf(best)) {
+		better := best == nil || c.costOf(p) < c.costOf(best)
+		if c.keepsUp(p.id) && !c.members.Replacing(p.id) && better {
 			best = p
 		}
 	}
@@ -283,7 +284,8 @@ func (c *core) yieldLeadership() {
 	if syncTime, _ := c.majoritysSyncTime(); syncTime > slowElectionSync {
 		margin = unreachableCost / 2
 	}
-	if yields := best != nil && (leaving || c.outshoneBy(best, margin)); !yields {
+	deserves := func(p *peer) bool { return leaving || c.outshoneBy(p, margin) }
+	if best == nil || !deserves(best) {
 		c.outshoneTicks = 0
 	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks {
 		c.config.Logger.Info("handing over the lead", "to", best.Name, "its write", best.report.Cost, "this voter's", c.cost())

@@ -164,7 +164,8 @@ func (v *Voter) findKey(ctx context.Context, named change.Idempotency, readAt tu
 	for v.keys.Incomplete() != 0 {
 		if source := v.keySource.Load(); source != nil {
 			a, err := v.askForKey(ctx, *source, keyQuestion{AsOf: readAt, Key: named})
-			if errors.Is(change.Restore(err), change.ErrKeyReused) || err == nil && !a.Incomplete {
+			answered := err == nil && !a.Incomplete
+			if errors.Is(change.Restore(err), change.ErrKeyReused) || answered {
 				return a.Receipt, change.Restore(err)
 			}
 		}
@@ -218,7 +219,8 @@ func (v *Voter) completeKeys() {
 
 // lacksKeys reports whether the index has yet to be copied, or to learn that it must be.
 func (c *core) lacksKeys() bool {
-	return c.machine.Format() >= format.Level3 && (c.keys.Reached() < c.machine.Revision || c.keys.Incomplete() != 0)
+	hasGap := c.keys.Reached() < c.machine.Revision || c.keys.Incomplete() != 0
+	return c.machine.Format() >= format.Level3 && hasGap
 }
 
 // copyKeys copies from the nearest voter that has them all. If there is none, as after most disks have been lost,

@@ -151,7 +151,8 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []by
 		s.Break()
 	}
 	// Below Level3 nothing records that an epoch is owed, so any leader may have inherited that debt.
-	if first && before != 0 && (c.machine.Format() < format.Level3 || c.life.OwesEpoch()) {
+	mayOweEpoch := c.machine.Format() < format.Level3 || c.life.OwesEpoch()
+	if first && before != 0 && mayOweEpoch {
 		s.BeginEpoch(newEpochID(), c.life.DoubtedRecords())
 	}
 	if first {

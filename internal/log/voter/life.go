@@ -191,7 +191,8 @@ func (c *core) admit(from *peer, m *raftpb.Message) error {
 		}
 		m.Snapshot.Metadata.ConfState = confState(s.Members, c.id)
 	}
-	if (m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgApp) && m.GetTerm() >= c.term {
+	fromLeader := m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgApp
+	if fromLeader && m.GetTerm() >= c.term {
 		c.silentTicks = 0
 	}
 	c.step(m)

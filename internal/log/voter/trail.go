@@ -86,12 +86,14 @@ func (v *Voter) awaitsTrail() bool {
 
 // lacksTrail reports whether this voter may yet copy some of the trail, or has yet to look.
 func (v *Voter) lacksTrail() bool {
-	return v.awaitsTrail() && (v.trail.settled.Load() != v.tail.resets.Load() || v.trail.copying.Load())
+	unfinished := v.trail.settled.Load() != v.tail.resets.Load() || v.trail.copying.Load()
+	return v.awaitsTrail() && unfinished
 }
 
 // copiesTrail reports whether this voter has been refilled and may yet copy some of the trail, or has begun to.
 func (v *Voter) copiesTrail() bool {
-	return v.awaitsTrail() && (v.trail.refilled.Load() > v.trail.settled.Load() || v.trail.copying.Load())
+	unfinished := v.trail.refilled.Load() > v.trail.settled.Load() || v.trail.copying.Load()
+	return v.awaitsTrail() && unfinished
 }
 
 func (v *Voter) completeTrail() {

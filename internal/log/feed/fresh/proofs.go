@@ -69,7 +69,8 @@ func (ps *Proofs) Accept(asked time.Time, revision tuple.Revision, timing voter.
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	// An earlier release's leader says nothing of time, and a later one says at least its lag.
-	if known := timing.Now != 0 || timing.Lag == 0; known && !asked.Before(ps.offsetAsked) {
+	known := timing.Now != 0 || timing.Lag == 0
+	if known && !asked.Before(ps.offsetAsked) {
 		ps.offsetAsked = asked
 		ps.noteOffset(timing)
 	}

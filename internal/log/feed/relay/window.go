@@ -84,7 +84,8 @@ func (w *Window) Add(b Batch) {
 	if w.near.Load() {
 		most = nearWindowBytes
 	}
-	for len(w.batches) > windowBatches || w.bytes > most && len(w.batches) > 1 {
+	tooLarge := func() bool { return w.bytes > most && len(w.batches) > 1 }
+	for len(w.batches) > windowBatches || tooLarge() {
 		w.bytes -= len(w.batches[0].Records)
 		w.batches[0], w.batches = Batch{}, w.batches[1:]
 	}

@@ -153,7 +153,8 @@ func (j *Judge) compare(v View, lateness time.Duration) *Trial {
 	sluggish := muchSlower(leader.delay.get(), alternative)
 	lateSomewhere := j.late || slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.Opinion == Objects })
 	unexplained := j.late && lateness > stepsInProof*alternative+noiseTime
-	suspected := unexplained || (sluggish && lateSomewhere)
+	explainsLateness := sluggish && lateSomewhere
+	suspected := unexplained || explainsLateness
 	sizeBytes := max(leader.intake.lastSecond(), j.trials.failedBytes(v.Now))
 	switch {
 	case !possible || !suspected:

@@ -164,7 +164,8 @@ func (x *Index) add(b *sequence.Batch, uptimeBefore time.Duration, after *sequen
 	if string(x.added.Epochs) != string(log.epochs) {
 		x.added.Epochs = []byte(log.epochs)
 	}
-	if len(x.unwritten) >= writeRows || x.unwrittenAge() >= writeAge || x.added.Missed != 0 && x.written.Missed == 0 {
+	newGap := x.added.Missed != 0 && x.written.Missed == 0
+	if len(x.unwritten) >= writeRows || x.unwrittenAge() >= writeAge || newGap {
 		pause.Wake(x.wake)
 	}
 	return len(x.unwritten)

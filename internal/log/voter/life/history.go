@@ -66,7 +66,8 @@ func (m *Machine) checkHistory() {
 func (e Applied) happen(m *Machine) {
 	sitting := m.view.Leader != 0 && e.Term == m.view.Term
 	m.warm = m.warm || sitting
-	if marksLoss := m.loss != nil && e.Break && e.Term > m.loss.term; sitting || marksLoss {
+	marksLoss := m.loss != nil && e.Break && e.Term > m.loss.term
+	if sitting || marksLoss {
 		m.loss = nil
 	}
 }

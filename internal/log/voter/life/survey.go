@@ -51,7 +51,8 @@ func (m *Machine) gather(r Roster) findings {
 		unaware := p.said.Cold && known.Index < m.roster.Index
 		// Voters that were configured with different lists must not found a group between them.
 		unfounded := known.Index == 0 && m.roster.Index == 0
-		otherGroup := (unaware || unfounded) && !known.sameNames(m.roster)
+		mustAgree := unaware || unfounded
+		otherGroup := mustAgree && !known.sameNames(m.roster)
 		witness := p.said.Report
 		if unaware {
 			witness.Standing = min(witness.Standing, recovery.Suspect)

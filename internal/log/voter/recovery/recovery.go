@@ -19,7 +19,10 @@ type Position struct{ Term, Index uint64 }
 
 // Before reports whether Raft considers p less up to date than q.
 func (p Position) Before(q Position) bool {
-	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+	if p.Term != q.Term {
+		return p.Term < q.Term
+	}
+	return p.Index < q.Index
 }
 
 // Founding is where every log starts.

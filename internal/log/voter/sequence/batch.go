@@ -177,7 +177,8 @@ func (b *Batch) appendKeys(data []byte) []byte {
 func DecodeBatch(data []byte) (*Batch, error) {
 	r := reader{rest: data}
 	version := r.take(1)[0]
-	if (version < batchVersion || version > level4Version) && !r.short {
+	unknown := version < batchVersion || version > level4Version
+	if unknown && !r.short {
 		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d to %d: upgrade it", version, batchVersion, level4Version)
 	}
 	flags := r.take(1)[0]
@@ -203,7 +204,8 @@ func DecodeBatch(data []byte) (*Batch, error) {
 	case level4Version:
 		b.Format = format.Level4
 	}
-	if r.short || version == keyedVersion && b.Uptime == 0 {
+	lacksUptime := version == keyedVersion && b.Uptime == 0
+	if r.short || lacksUptime {
 		return nil, fmt.Errorf("decode a log entry: %w", tuple.ErrCorrupt)
 	}
 	b.Records = r.rest

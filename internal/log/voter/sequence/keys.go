@@ -130,9 +130,11 @@ func (k *keys) resultAt(revision tuple.Revision) (int, bool) {
 // no leader may refuse a proposal for a key whose late copy the next leader would accept.
 func (k *keys) hasExpired(c *cohort, now *State) bool {
 	age := now.Uptime - c.ended
-	return age >= KeyAge ||
-		age >= minKeyAge && (now.Format() < format.Level2 || k.count-k.expired > cmp.Or(k.fewerKeys, usualKeys) ||
-			k.logBytes-c.logBytes > cmp.Or(k.fewerLogBytes, usualLogBytes))
+	tooMany := k.count-k.expired > cmp.Or(k.fewerKeys, usualKeys)
+	tooFarBack := k.logBytes-c.logBytes > cmp.Or(k.fewerLogBytes, usualLogBytes)
+	pressed := now.Format() < format.Level2 || tooMany || tooFarBack
+	expiresEarly := pressed && age >= minKeyAge
+	return age >= KeyAge || expiresEarly
 }
 
 // expire forgets what it can, and returns the revision of the oldest key that is left, or zero.

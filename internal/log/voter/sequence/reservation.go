@@ -82,7 +82,8 @@ func (r *reservation) claim(claims []claim) {
 
 func (r *reservation) covers(p *Prepared) bool {
 	if p.Kind == change.Import { // Its rows are not known here.
-		return r.importing || r.ticket != importTicket && len(r.exact)+len(r.wide) > 0
+		holdsRows := r.ticket != importTicket && len(r.exact)+len(r.wide) > 0
+		return r.importing || holdsRows
 	}
 	if r.reads.overruledBy(p) {
 		return true
@@ -144,8 +145,9 @@ func (rs *reservations) open(p *Prepared) *reservation {
 
 // admit adds the record of a proposal that conflicts with nothing, unless it must wait.
 func (s *Sequencer) admit(p waiting) {
+	blocks := func(r *reservation) bool { return r.covers(p.Prepared) || s.changesSchema(&p.Body) }
 	for _, r := range s.reserved.all {
-		if r.rank < p.rank && (r.covers(p.Prepared) || s.changesSchema(&p.Body)) {
+		if r.rank < p.rank && blocks(r) {
 			r.held, r.heldBytes = append(r.held, p.kept()), r.heldBytes+p.SizeBytes
 			if r.heldBytes > maxHeldBytes {
 				s.release(r.ticket)

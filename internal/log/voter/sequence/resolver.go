@@ -120,11 +120,15 @@ type inquiry struct {
 
 func (r *resolver) conflicts(p *Prepared) bool {
 	q := inquiry{readAt: p.ReadAt, claims: p.claims, creates: p.Creates, unlisted: p.Kind == change.Import && len(p.Creates) == 0}
-	if p.Kind == change.Tick || len(q.claims) == 0 && p.Kind != change.Import {
+	readsNothing := len(q.claims) == 0 && p.Kind != change.Import
+	if p.Kind == change.Tick || readsNothing {
 		return false
 	}
 	return q.readAt < r.floor || slices.ContainsFunc(r.spans, func(s *span) bool {
-		return s.last > q.readAt && (s.deletions.overrule(p) || s.conflicts(&q))
+		if s.last <= q.readAt {
+			return false
+		}
+		return s.deletions.overrule(p) || s.conflicts(&q)
 	})
 }
 

@@ -184,10 +184,12 @@ func (s *Sequencer) conflicts(p *Prepared) bool {
 	if p.Kind == change.Placement && p.Format() < s.state.Format() {
 		return true
 	}
-	if (p.Kind == change.Placement || p.Kind == change.Import) && s.state.PlacementRevision > p.ReadAt {
+	readsPlacement := p.Kind == change.Placement || p.Kind == change.Import
+	if readsPlacement && s.state.PlacementRevision > p.ReadAt {
 		return true
 	}
-	return p.ReadAt > s.state.Revision || p.Until != 0 && p.Until <= s.state.Time || s.resolver.conflicts(p)
+	expired := p.Until != 0 && p.Until <= s.state.Time
+	return p.ReadAt > s.state.Revision || expired || s.resolver.conflicts(p)
 }
 
 func (s *Sequencer) changesSchema(b *change.Body) bool {

@@ -74,7 +74,8 @@ func (w window) horizon(now tuple.Time) (through tuple.Revision) {
 	}
 	for _, g := range w[:len(w)-1] {
 		age := elapsed(g.ended, now)
-		if age < windowAge && (size <= usualSize || age < busyAge) && size <= maxSize {
+		worthItsRoom := size <= usualSize || age < busyAge
+		if age < windowAge && worthItsRoom && size <= maxSize {
 			break
 		}
 		through, size = g.last, size-g.size

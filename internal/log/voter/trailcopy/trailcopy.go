@@ -154,10 +154,11 @@ func (f *Folder) Prepend(p Page, records []byte) error {
 // Trim drops the newest page that is damaged, ends before a time or takes the total past maxBytes, and all before it.
 func (f *Folder) Trim(oldest tuple.Time, maxBytes uint64) error {
 	pages, suspect := f.Pages(), f.suspect.Load()
+	damaged := func(p Page) bool { return suspect && f.damaged(p) }
 	first := len(pages)
 	for ; first > 0; first-- {
 		p := pages[first-1]
-		if p.Time < oldest || p.SizeBytes > maxBytes || suspect && f.damaged(p) {
+		if p.Time < oldest || p.SizeBytes > maxBytes || damaged(p) {
 			break
 		}
 		maxBytes -= p.SizeBytes
