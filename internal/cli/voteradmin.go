@@ -74,7 +74,7 @@ func addVoter(ctx context.Context, admin voter.Admin, add voter.Member, replace 
 	if replace != "" && !slices.ContainsFunc(admin.Survey(ctx), listsOld) {
 		outcome += fmt.Sprintf(" The log had no voter named %s, so none has left now: check `pemba status` before you stop one.", replace)
 	}
-	return outcome, admin.Reseat(ctx, voter.Reseat{Add: &add, Remove: replace})
+	return outcome, admin.ChangeMembers(ctx, voter.MemberChange{Add: &add, Remove: replace})
 }
 
 func newVoterRemoveCommand() *cobra.Command {
@@ -84,7 +84,7 @@ func newVoterRemoveCommand() *cobra.Command {
 		Example: "  pemba voter remove west-log --config cluster.yaml",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, args []string) (string, error) {
-		return args[0] + " has left the log, and can be stopped.", admin.Reseat(ctx, voter.Reseat{Remove: args[0]})
+		return args[0] + " has left the log, and can be stopped.", admin.ChangeMembers(ctx, voter.MemberChange{Remove: args[0]})
 	})
 }
 

@@ -184,8 +184,8 @@ func diagnoseLog(r *Report) []string {
 	q, problems := r.quorum(), diagnoseSlowVoters(r)
 	var idle groups
 	for _, v := range r.voters() {
-		if v.reseatObstacle != "" {
-			problems = append(problems, fmt.Sprintf("A change of the voters is waiting: %s.", v.reseatObstacle))
+		if v.changeObstacle != "" {
+			problems = append(problems, fmt.Sprintf("A change of the voters is waiting: %s.", v.changeObstacle))
 		}
 		if v.wrongTime != "" {
 			problems = append(problems, fmt.Sprintf("If the schema lets relationships expire, checks are refused, as %s.", v.wrongTime))

@@ -259,7 +259,7 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 	a := g.fetch(ctx, members, timeout)
 	log = Log{Voters: map[string]*Voter{}, split: describeSplit(a.statuses), majorityAfter: a.majorityAfter}
 	var newest *voter.Status
-	var seatedAt uint64
+	var membershipIndex uint64
 	var demoted string
 	for i, m := range members {
 		// A node that has joined knows only addresses, until a voter answers.
@@ -274,8 +274,8 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 				v.describe(s, a.heardAt[i])
 				v.prompt = a.heardAt[i].Sub(a.askedAt) <= voterTimeout
 			}
-			if v.Reachable && s.SeatedAt > seatedAt {
-				seatedAt, demoted = s.SeatedAt, v.knownDemoted
+			if v.Reachable && s.MembershipIndex > membershipIndex {
+				membershipIndex, demoted = s.MembershipIndex, v.knownDemoted
 			}
 			if log.ahead == nil || s.Revision > log.ahead.Revision {
 				log.ahead = s
@@ -313,7 +313,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	}
 	v.Revision, v.Trimmed, v.progress = uint64(s.Revision), uint64(s.Trimmed), progress{s.Revision, s.Time, heardAt}
 	v.Program = Program{s.Version, s.Format}
-	v.reseatObstacle = s.ReseatObstacle
+	v.changeObstacle = s.ChangeObstacle
 	v.starting, v.testimony = s.Uptime > 0 && s.Uptime < voter.StartingTime, s.Testimony
 	v.wrongTime, v.awaiting = s.Offset.Problem(), s.Awaiting
 	v.displaced = s.Displaced

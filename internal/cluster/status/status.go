@@ -116,7 +116,7 @@ type Voter struct {
 	// stuckCopy is what it keeps failing to copy from the others.
 	stuckCopy string
 	// reseatObstacle is what it knows to hold up a change of the voters.
-	reseatObstacle string
+	changeObstacle string
 	// displaced says that its disk belongs at another address.
 	displaced bool
 	// wrongTime is what it knows to be wrong with the log's time.

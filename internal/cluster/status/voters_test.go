@@ -24,7 +24,7 @@ func TestNodesKnowTheVotersOnceAllTheFirstAreGone(t *testing.T) {
 		for _, old := range cluster.Voters {
 			fresh := cluster.ListVoter(old.Name+"2", old.Name+"2", old.Region, old)
 			fresh.Start()
-			must.Get(0, cluster.Admin().Reseat(t.Context(), voter.Reseat{Add: &fresh.Seat, Remove: old.Name}))
+			must.Get(0, cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &fresh.Seat, Remove: old.Name}))
 			old.Stop()
 			time.Sleep(5 * time.Second)
 		}
@@ -40,7 +40,7 @@ func TestRemovedVotersAreNotCountedInAnOutage(t *testing.T) {
 	simulate(t, testcluster.Options{Regions: 5}, func(t *testing.T, cluster *testcluster.Cluster) {
 		voters := slices.Clone(cluster.Voters)
 		for _, old := range voters[3:] {
-			must.Get(0, cluster.Admin().Reseat(t.Context(), voter.Reseat{Remove: old.Name}))
+			must.Get(0, cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Remove: old.Name}))
 			old.Stop()
 		}
 		time.Sleep(5 * time.Second)
@@ -84,7 +84,7 @@ func TestTwoLeadersShow(t *testing.T) {
 		for _, region := range []string{"us-west", "eu-west"} {
 			fresh := cluster.ListVoter(region+"-log", region+"-log", region, nil)
 			fresh.Start()
-			must.Get(0, cluster.Admin().Reseat(t.Context(), voter.Reseat{Add: &fresh.Seat}))
+			must.Get(0, cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &fresh.Seat}))
 		}
 		report(t, cluster.Nodes[0], "Nothing is wrong")
 		first.Stop()
@@ -113,7 +113,7 @@ func TestADeadReplacementInTheSameRegionIsNamed(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		if err := cluster.Admin().Reseat(ctx, voter.Reseat{Add: &fresh.Seat, Remove: old.Name}); err == nil {
+		if err := cluster.Admin().ChangeMembers(ctx, voter.MemberChange{Add: &fresh.Seat, Remove: old.Name}); err == nil {
 			t.Fatal("the swap ended")
 		}
 		fresh.Stop()
@@ -150,7 +150,7 @@ func TestAColdStartThatWaitsForANewVoterIsNotSaidToEndByItself(t *testing.T) {
 
 func TestRemovingAVoterWithNoNameFails(t *testing.T) {
 	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
-		if err := cluster.Admin().Reseat(t.Context(), voter.Reseat{}); err == nil {
+		if err := cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{}); err == nil {
 			t.Error("nobody was said to have left the log")
 		}
 	})

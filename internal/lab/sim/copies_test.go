@@ -100,7 +100,7 @@ func (w *world) useCopy(staging *testcluster.Cluster) {
 	w.wait(0, 4*time.Second)
 	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 	defer cancel()
-	if err := staging.Admin().Reseat(ctx, voter.Reseat{Add: &fresh.Seat, Remove: old.Seat.Name}); err != nil {
+	if err := staging.Admin().ChangeMembers(ctx, voter.MemberChange{Add: &fresh.Seat, Remove: old.Seat.Name}); err != nil {
 		w.Errorf("the copy's swap failed: %v", err)
 	}
 

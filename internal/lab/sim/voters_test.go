@@ -46,11 +46,11 @@ func (w *world) startVoter(p *testcluster.Process) {
 	w.log.follow(p)
 }
 
-func (w *world) reseat(r voter.Reseat) {
+func (w *world) reseat(r voter.MemberChange) {
 	w.Helper()
 	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 	defer cancel()
-	if err := w.Admin().Reseat(ctx, r); err != nil {
+	if err := w.Admin().ChangeMembers(ctx, r); err != nil {
 		w.Fatalf("the change of members %+v failed: %v", r, err)
 	}
 }
@@ -93,7 +93,9 @@ func (w *world) swapVoter() func() {
 	swapped, admin := make(chan error, 1), w.Admin()
 	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 	defer cancel()
-	go func() { swapped <- admin.Reseat(ctx, voter.Reseat{Add: &fresh.Seat, Remove: old.Seat.Name}) }()
+	go func() {
+		swapped <- admin.ChangeMembers(ctx, voter.MemberChange{Add: &fresh.Seat, Remove: old.Seat.Name})
+	}()
 	w.wait(0, 3*time.Second)
 	w.crash(restarts)()
 	if err := <-swapped; err != nil {
@@ -185,12 +187,12 @@ func (w *world) putBackLoneDisk() func() {
 	order := w.some(5, w.Voters)
 	lone, others := order[0], order[1:]
 	for _, p := range others {
-		w.reseat(voter.Reseat{Remove: p.Seat.Name})
+		w.reseat(voter.MemberChange{Remove: p.Seat.Name})
 	}
 	time.Sleep(time.Second)
 	disk := lone.CopyDisk()
 	for _, p := range others {
-		w.reseat(voter.Reseat{Add: &p.Seat})
+		w.reseat(voter.MemberChange{Add: &p.Seat})
 	}
 	w.settle()
 	w.crash(lone)

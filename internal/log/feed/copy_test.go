@@ -51,7 +51,7 @@ func TestANodeDoesNotWriteToACopyOfItsLog(t *testing.T) {
 		defer cancel()
 		_, err := admin.Move(ctx)
 		c.must(err)
-		c.must(admin.Reseat(ctx, voter.Reseat{Add: &fresh, Remove: swapped.Name}))
+		c.must(admin.ChangeMembers(ctx, voter.MemberChange{Add: &fresh, Remove: swapped.Name}))
 		time.Sleep(20 * time.Second)
 
 		if _, err := n.Propose(ctx, n.proposal(0)); err == nil {

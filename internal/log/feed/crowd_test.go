@@ -121,9 +121,9 @@ func TestANodeOfALargeRegionThatHasJustMovedBearsALongerSilence(t *testing.T) {
 				t.Errorf("the node left %s after %v, want %v", from, took, silence)
 			}
 		}
-		expectMoveAfter(patience, "b")
+		expectMoveAfter(answerTimeout, "b")
 		expectMoveAfter(unsettledTimeout, "c")
 		time.Sleep(unsettledTime)
-		expectMoveAfter(patience, "d")
+		expectMoveAfter(answerTimeout, "d")
 	})
 }

@@ -66,7 +66,7 @@ func (v *voters) second() string {
 	defer v.mu.Unlock()
 	now := time.Now()
 	for _, s := range v.ranked {
-		answeredLately := s.standing(now.Add(patience-stalledPingTime)) != silent
+		answeredLately := s.standing(now.Add(answerTimeout-stalledPingTime)) != silent
 		if s.addr != v.chosen.addr && answeredLately && !s.stalls(now) {
 			return s.addr
 		}

@@ -64,7 +64,7 @@ func TestAnOutdatedListSendsNoNodeBackToAVoterThatHasLeft(t *testing.T) {
 		for i, left := range line[:2] {
 			both := membersIn(left, line[i+1])
 			c.addVoter(both[1].Name, both)
-			c.must(voter.Admin{Endpoint: n.endpoint, Addrs: []string{left, both[1].Addr}}.Reseat(c.Context(), voter.Reseat{Add: &both[1], Remove: left}))
+			c.must(voter.Admin{Endpoint: n.endpoint, Addrs: []string{left, both[1].Addr}}.ChangeMembers(c.Context(), voter.MemberChange{Add: &both[1], Remove: left}))
 			time.Sleep(5 * time.Second)
 			c.kill[left]()
 			stray := c.listen(left, left)

@@ -12,7 +12,7 @@ import (
 func (c *Client) knownMembers() message.MembersRequest {
 	c.voters.mu.Lock()
 	defer c.voters.mu.Unlock()
-	return message.MembersRequest{Cluster: c.following.current.Load().cluster, SeatedAt: c.voters.seatedAt}
+	return message.MembersRequest{Cluster: c.following.current.Load().cluster, MembershipIndex: c.voters.membershipIndex}
 }
 
 // askForMembers probes those of the voters that one names which this node does not know.

@@ -18,10 +18,10 @@ func TestOnlyALaterChangeOfTheAskersOwnVotersIsTold(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		asker := c.nodes[0]
 		own := asker.knownMembers()
-		if own.SeatedAt == 0 {
+		if own.MembershipIndex == 0 {
 			c.Fatal("the node does not know how recent its voters are")
 		}
-		for _, req := range []message.MembersRequest{own, {Cluster: own.Cluster, SeatedAt: own.SeatedAt + 1}, {Cluster: [8]byte{1}}, {}} {
+		for _, req := range []message.MembersRequest{own, {Cluster: own.Cluster, MembershipIndex: own.MembershipIndex + 1}, {Cluster: [8]byte{1}}, {}} {
 			named, err := mesh.Call[message.MembersRequest, []string](c.Context(), asker.endpoint, "us-east", message.MembersMethod, req)
 			if err != nil || len(named) != 0 {
 				c.Errorf("%+v is answered with %v, %v", req, named, err)

@@ -96,7 +96,7 @@ func (c *Client) prove(addr string) {
 			c.subscriptions.expect(r.Revision)
 		}
 		c.following.reassure()
-		c.voters.learn(addr, r.Voters, r.SeatedAt())
+		c.voters.learn(addr, r.Voters, r.MembershipIndex())
 	}
 	c.voters.measure(func(lags *lag.Judge, now time.Time) {
 		if err != nil {
@@ -106,7 +106,7 @@ func (c *Client) prove(addr string) {
 		lags.Excuse(now, time.Duration(r.Number()))
 		lags.Answered(now, addr, asked, r.Revision)
 	})
-	if err == nil || time.Since(asked) <= patience { // A later failure does not say how the voter is now.
+	if err == nil || time.Since(asked) <= answerTimeout { // A later failure does not say how the voter is now.
 		c.voters.note(addr, healthy, err == nil)
 	}
 }

@@ -34,7 +34,7 @@ func (c *Client) heedRelay() {
 // askRelays returns the answer of the first relay that gives one. Earlier releases refuse the call.
 func (c *Client) askRelays(relays []string) []string {
 	for _, addr := range relays {
-		ctx, cancel := context.WithTimeout(c.ctx, patience)
+		ctx, cancel := context.WithTimeout(c.ctx, answerTimeout)
 		shunned, err := mesh.Call[struct{}, []string](ctx, c.endpoint, addr, message.ShunnedMethod, struct{}{})
 		cancel()
 		if err == nil {

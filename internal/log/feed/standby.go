@@ -62,7 +62,7 @@ func (s *standby) open(c *Client, addr, service string) {
 // keepStandby keeps one for records while a voter feeds this node directly, so a voter has few in a cluster of any size.
 func (c *Client) keepStandby() {
 	defer c.standby.set("", nil)
-	for pause.For(c.ctx, patience) {
+	for pause.For(c.ctx, answerTimeout) {
 		if next := c.voters.next(); next == "" || len(*c.subscriptions.relays.Load()) > 0 {
 			c.standby.set("", nil)
 		} else {

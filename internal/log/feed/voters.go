@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// patience is how long a voter's answer counts for.
-	patience = time.Second
+	// answerTimeout is how long a voter's answer counts for.
+	answerTimeout = time.Second
 	// loyalty is how long a reachable voter is kept after a farther one has become healthy. As an election
 	// ends, the new leader is healthy a round trip before its followers are.
 	loyalty = 500 * time.Millisecond
@@ -55,8 +55,8 @@ type voters struct {
 	shunnedByRelay []string
 	// reconsidered is closed and replaced whenever the choice or the judgement of lags may have changed.
 	reconsidered chan struct{}
-	// seatedAt is the voter.Status.SeatedAt of those in ranked, or zero if no voter has said.
-	seatedAt uint64
+	// membershipIndex is the voter.Status.MembershipIndex of those in ranked, or zero if no voter has said.
+	membershipIndex uint64
 	// entrusted holds the voters that may have proposals of this node, by address. Each context ends at their recall.
 	entrusted  map[string]choice
 	recalledAt time.Time
@@ -83,7 +83,7 @@ func newVoters(ctx context.Context, config Config, busy func() bool) *voters {
 	for _, addr := range config.Voters {
 		v.ranked = append(v.ranked, &voterState{addr: addr})
 	}
-	v.ranked[0].until[healthy] = time.Now().Add(patience) // So that a healthy cluster never calls the others.
+	v.ranked[0].until[healthy] = time.Now().Add(answerTimeout) // So that a healthy cluster never calls the others.
 	v.choose()
 	return v
 }
@@ -219,7 +219,7 @@ func (v *voters) toProbe() (r round) {
 	v.announce()
 	rank := v.choose()
 	r.chosen = v.chosen.addr
-	r.searching = v.ranked[rank].standing(now.Add(patience/2)) != healthy
+	r.searching = v.ranked[rank].standing(now.Add(answerTimeout/2)) != healthy
 	r.comparing = v.lags.Doubts(now, v.chosen.addr) || v.shuns(v.chosen.addr)
 	for i, s := range v.ranked {
 		if i <= rank || r.troubled() {
@@ -240,24 +240,24 @@ func (v *voters) note(addr string, test standing, passed bool) {
 		}
 		s.until[test] = time.Time{}
 		if passed {
-			s.until[test] = now.Add(v.answerTimeout(addr, now))
+			s.until[test] = now.Add(v.timeoutOf(addr, now))
 		}
 		v.choose()
 	}
 }
 
-// answerTimeout returns how long a voter may go without answering before it loses its standing.
-func (v *voters) answerTimeout(addr string, now time.Time) time.Duration {
+// timeoutOf returns how long a voter may go without answering before it loses its standing.
+func (v *voters) timeoutOf(addr string, now time.Time) time.Duration {
 	if addr == v.chosen.addr && v.crowd.factor() > 1 && now.Sub(v.movedAt) < unsettledTime {
 		return unsettledTimeout
 	}
-	return patience
+	return answerTimeout
 }
 
 func (v *voters) pingTimeout(addr string) time.Duration {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.answerTimeout(addr, time.Now())
+	return v.timeoutOf(addr, time.Now())
 }
 
 // notePing records how long a ping took to succeed or fail.
@@ -278,7 +278,7 @@ func (v *voters) measure(tell func(lags *lag.Judge, now time.Time)) {
 
 // learn takes the log's membership from a voter that has just confirmed the commit index. The order is
 // taken only from this region's voter, which measures the distances that matter here, and not while it is slow.
-func (v *voters) learn(via string, members []message.Address, seatedAt uint64) {
+func (v *voters) learn(via string, members []message.Address, membershipIndex uint64) {
 	if len(members) == 0 {
 		return
 	}
@@ -305,7 +305,7 @@ func (v *voters) learn(via string, members []message.Address, seatedAt uint64) {
 			ranked[i] = v.ranked[known]
 		}
 	}
-	v.ranked, v.seatedAt = ranked, seatedAt
+	v.ranked, v.membershipIndex = ranked, membershipIndex
 	v.choose()
 }
 

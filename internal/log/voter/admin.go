@@ -21,18 +21,18 @@ import (
 
 // The calls that an operator's commands make on a voter.
 const (
-	statusMethod   = "voter.status"
-	reseatMethod   = "voter.reseat"
-	overrideMethod = "voter.override"
-	rollbackMethod = "voter.rollback"
-	clockMethod    = "voter.acceptClock"
-	skipCopyMethod = "voter.skipCopy"
+	statusMethod        = "voter.status"
+	changeMembersMethod = "voter.reseat"
+	overrideMethod      = "voter.override"
+	rollbackMethod      = "voter.rollback"
+	clockMethod         = "voter.acceptClock"
+	skipCopyMethod      = "voter.skipCopy"
 )
 
 const (
-	adminTimeout  = 2 * time.Second
-	adminPause    = 250 * time.Millisecond
-	adminPatience = 15 * time.Second
+	adminTimeout = 2 * time.Second
+	adminPause   = 250 * time.Millisecond
+	adminWait    = 15 * time.Second
 )
 
 // FetchStatus returns the Status of the voter at a mesh address.
@@ -52,8 +52,8 @@ func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 	mesh.Handle(e, rollbackMethod, v.noteRollback)
 	mesh.Handle(e, skipCopyMethod, func(context.Context, struct{}) (string, error) { return v.skipCopy() })
 	mesh.Handle(e, clockMethod, func(ctx context.Context, _ struct{}) (Offset, error) { return v.AcceptClock(ctx) })
-	mesh.Handle(e, reseatMethod, func(ctx context.Context, r Reseat) (struct{}, error) {
-		return run(ctx, func(c *core) error { return c.reseat(r) })
+	mesh.Handle(e, changeMembersMethod, func(ctx context.Context, r MemberChange) (struct{}, error) {
+		return run(ctx, func(c *core) error { return c.changeMembers(r) })
 	})
 	mesh.Handle(e, overrideMethod, func(ctx context.Context, acceptLoss bool) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.ask(life.Override{AcceptLoss: acceptLoss}) })
@@ -95,10 +95,10 @@ func (a Admin) Survey(ctx context.Context) (found []Status) {
 	return found
 }
 
-// Reseat changes the members, and waits until that is complete. The log carries on with a change that it has
+// ChangeMembers changes the members, and waits until that is complete. The log carries on with a change that it has
 // begun even if this call ends.
-func (a Admin) Reseat(ctx context.Context, r Reseat) error {
-	if r == (Reseat{}) {
+func (a Admin) ChangeMembers(ctx context.Context, r MemberChange) error {
+	if r == (MemberChange{}) {
 		return errors.New("name the voter to remove")
 	}
 	if r.Add != nil {
@@ -128,7 +128,7 @@ func (a Admin) Reseat(ctx context.Context, r Reseat) error {
 		switch absent := first && !leaving && r.Remove != ""; {
 		case absent && r.Add == nil:
 			return fmt.Errorf("there is no voter named %s", r.Remove)
-		case absent && !leader.Reseated:
+		case absent && !leader.MembersChanged:
 			return fmt.Errorf("the log that %s leads has never had a voter named %s, so do not retire that one. If %s was started with no voter of "+
 				"the old log in its list, it has founded another cluster: list both, and start it again with an empty disk", leader.Name, r.Remove, r.Add.Name)
 		}
@@ -136,8 +136,8 @@ func (a Admin) Reseat(ctx context.Context, r Reseat) error {
 		if added && !leaving {
 			return nil
 		}
-		obstacle := leader.ReseatObstacle
-		switch _, err := adminCall[struct{}](ctx, a, leader.Addr, reseatMethod, r); {
+		obstacle := leader.ChangeObstacle
+		switch _, err := adminCall[struct{}](ctx, a, leader.Addr, changeMembersMethod, r); {
 		case refused(err):
 			return fail(err)
 		case err != nil && fault.From(err).Code == codes.Aborted:
@@ -241,7 +241,7 @@ func (a Admin) awaitTerm(ctx context.Context, leader Status) {
 		member := slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == s.Name })
 		return member && s.BatchTerm < leader.Testimony.Term
 	}
-	for began := time.Now(); time.Since(began) < adminPatience && slices.ContainsFunc(a.Survey(ctx), behind); {
+	for began := time.Now(); time.Since(began) < adminWait && slices.ContainsFunc(a.Survey(ctx), behind); {
 		time.Sleep(adminPause)
 	}
 }
@@ -271,7 +271,7 @@ func (a Admin) awaitLeader(ctx context.Context) (Status, error) {
 		if len(voters) == 0 && ctx.Err() == nil {
 			return Status{}, a.errNoVoter()
 		}
-		if len(voters) > 0 && time.Since(began) > adminPatience {
+		if len(voters) > 0 && time.Since(began) > adminWait {
 			return Status{}, fmt.Errorf("the log has no leader that answers: %s", voters[0].Problem)
 		}
 	}

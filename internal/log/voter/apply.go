@@ -16,12 +16,12 @@ import (
 type applied struct {
 	machine *sequence.Machine
 	// members is the group as of appliedIndex, which is what Raft goes by.
-	members                   roster
+	members                   membership
 	appliedIndex, appliedTerm uint64
 	// batchTerm is the term of the last batch. A leader's first batch brings the log's time up to date.
 	batchTerm uint64
 	// unapplied holds the changes of members in the log on disk, from about the last that was applied.
-	unapplied []roster
+	unapplied []membership
 	// markedIndex is the last entry for which a mark has been written.
 	markedIndex uint64
 }
@@ -31,7 +31,7 @@ type snapshot struct {
 	// Version is the cluster's format, so that a voter which is too old for it cannot start from here.
 	Version format.Level
 	State   sequence.State
-	Members roster
+	Members membership
 }
 
 func decodeSnapshot(data []byte) (*snapshot, error) {
@@ -120,7 +120,7 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 
 // applyMembers applies a change of members. Its entry holds the whole new list.
 func (c *core) applyMembers(e *raftpb.Entry) error {
-	next, err := decodeRoster(e)
+	next, err := decodeMembership(e)
 	if err != nil {
 		return err
 	}

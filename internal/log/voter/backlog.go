@@ -46,13 +46,13 @@ func (c *core) followedHere() tuple.Revision {
 	return c.machine.Revision
 }
 
-// hauling reports whether a large record is on its way to the nodes, as the leader has just said.
-func (c *core) hauling() bool {
+// sendingLarge reports whether a large record is on its way to the nodes, as the leader has just said.
+func (c *core) sendingLarge() bool {
 	if c.leader == c.id {
 		return c.queues[Large].backlog.bytes > 0
 	}
 	p := c.peers[c.leader]
-	return p != nil && p.report != nil && p.report.Hauling && c.uptime()-c.reportedAt(p) < forgetTicks*tickInterval
+	return p != nil && p.report != nil && p.report.SendingLarge && c.uptime()-c.reportedAt(p) < forgetTicks*tickInterval
 }
 
 func (c *core) drainBacklogs() {

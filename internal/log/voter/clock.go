@@ -77,7 +77,7 @@ func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
 	}
 	now = median
 	// Until it is warm, a voter cannot tell a step from the time for which it was down.
-	if steady := c.steadyTime(); c.life.Warm() && c.life.Roster().Voters() == 1 && median-max(steady, c.machine.Time) > micros(maxStep) {
+	if steady := c.steadyTime(); c.life.Warm() && c.life.Membership().Voters() == 1 && median-max(steady, c.machine.Time) > micros(maxStep) {
 		now = steady
 	}
 	return now, Offset(max(now, c.machine.Time) - median), true
@@ -127,7 +127,7 @@ func (c *core) middleClocks() (lower, upper tuple.Time, known bool) {
 			clocks = append(clocks, clock)
 		}
 	}
-	if len(clocks) < c.life.Roster().Quorum() {
+	if len(clocks) < c.life.Membership().Quorum() {
 		return 0, 0, false
 	}
 	slices.Sort(clocks)
@@ -180,7 +180,7 @@ func (c *core) clockOf(p *peer, own tuple.Time) (tuple.Time, bool) {
 
 // giveLogTime notes the time of a batch that is being made.
 func (c *core) giveLogTime(now tuple.Time) {
-	if standsStill := now < c.machine.Time; standsStill && c.life.Warm() && c.life.Roster().Voters() == 1 {
+	if standsStill := now < c.machine.Time; standsStill && c.life.Warm() && c.life.Membership().Voters() == 1 {
 		now = max(now, c.steadyTime()) // The clock has been set back, and to undo that is no step ahead.
 	}
 	if steady := c.steadyTime(); c.life.Warm() && now-steady > micros(maxOffset) {

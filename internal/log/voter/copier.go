@@ -148,7 +148,7 @@ func (c *core) mayNeedTrailOf(id uint64) bool {
 // One that has only just gone silent is not known to have: it may come back empty, and a removal would commit then.
 func (c *core) mayNeed(id uint64, lackingHere bool, lacking func(*report) bool) bool {
 	var kept, copying bool
-	for _, s := range c.members.Seats {
+	for _, s := range c.members.List {
 		switch p := c.peers[s.ID()]; {
 		case s.ID() == id:
 		case p == nil:

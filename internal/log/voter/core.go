@@ -49,7 +49,7 @@ type core struct {
 	neededForKeysAt int
 
 	applied
-	seating
+	memberships
 	peering
 	noting
 	proposing

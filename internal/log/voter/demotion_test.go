@@ -120,7 +120,7 @@ func TestAnyVoterCanBeSwappedWhileOneIsDemoted(t *testing.T) {
 				g.start(fresh)
 				done := make(chan error, 1)
 				admin, ctx := g.admin(), g.within(time.Minute)
-				go func() { done <- admin.Reseat(ctx, Reseat{Add: &fresh.member, Remove: old.member.Name}) }()
+				go func() { done <- admin.ChangeMembers(ctx, MemberChange{Add: &fresh.member, Remove: old.member.Name}) }()
 				for ; len(done) == 0; time.Sleep(5 * time.Millisecond) {
 					peers := judge.Status().Peers
 					bothVote := len(peers) > voters && old != dead[0] && !slices.ContainsFunc(peers, func(p Peer) bool { return p.Learner })
@@ -144,7 +144,7 @@ func TestNobodyIsDemoted(t *testing.T) {
 			withGroup(t, c.voters, func(g *group) {
 				g.raiseFormat(c.level)
 				g.kill(g.hosts[1])
-				if time.Sleep(2 * life.DemotionTime); g.hosts[0].Status().Reseated {
+				if time.Sleep(2 * life.DemotionTime); g.hosts[0].Status().MembersChanged {
 					g.Errorf("the members have changed to %+v", g.hosts[0].Status().Peers)
 				}
 			})

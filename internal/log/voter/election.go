@@ -76,7 +76,7 @@ func (c *core) excusesSilence() bool {
 	if p == nil || p.report == nil || p.doubted {
 		return false
 	}
-	return p.report.Hauling || c.fitness.Overloaded()
+	return p.report.SendingLarge || c.fitness.Overloaded()
 }
 
 func (c *core) pingVoters() {
@@ -122,7 +122,7 @@ func (c *core) electionIsLost() bool {
 }
 
 // doubt shortens the wait for a leader whose stream has ended, as it does at once when its process is killed.
-// If the leader lives, the next heartbeat undoes this, and one doubter cannot unseat it.
+// If the leader lives, the next heartbeat undoes this, and one doubter cannot depose it.
 func (c *core) doubt(p *peer) {
 	if p.doubted = true; p.id == c.leader {
 		c.silentTicks = max(c.silentTicks, vacantTicks)
@@ -145,7 +145,7 @@ func (c *core) campaign() {
 // heeds is shown each message before Raft is, and reports whether Raft should have it. A failed election costs over
 // a second, so it heads off the two ways in which one fails when the old leader or the line is in doubt.
 func (c *core) heeds(from *peer, m *raftpb.Message) bool {
-	if c.raft == nil || !c.life.Roster().Votes(m.GetFrom()) || m.GetTerm() <= c.term {
+	if c.raft == nil || !c.life.Membership().Votes(m.GetFrom()) || m.GetTerm() <= c.term {
 		return true
 	}
 	switch m.GetType() {
@@ -185,7 +185,7 @@ func (v *Voter) Resign(ctx context.Context) {
 		c.resigned = true
 		if best := c.successor(); best != nil {
 			successor.Store(best)
-			c.heir = best.id
+			c.transferee = best.id
 		}
 		w.answer(0, nil)
 	})
@@ -215,11 +215,11 @@ func (c *core) cost() time.Duration {
 		trips = append(trips, p.distance.get())
 	}
 	slices.Sort(trips)
-	missing := max(c.life.Roster().Voters()-len(trips), 0)
+	missing := max(c.life.Membership().Voters()-len(trips), 0)
 	if c.resigned || c.outrun() || c.syncTime() > slowDiskTime || c.fitness.OnProbation() {
-		missing = c.life.Roster().Voters()
+		missing = c.life.Membership().Voters()
 	}
-	cost := trips[len(trips)-1] + trips[min(c.life.Roster().Quorum(), len(trips))-1] + time.Duration(missing)*unreachableCost
+	cost := trips[len(trips)-1] + trips[min(c.life.Membership().Quorum(), len(trips))-1] + time.Duration(missing)*unreachableCost
 	return cost.Round(yieldMargin / 2)
 }
 
@@ -245,7 +245,7 @@ func (c *core) unelectable(last recovery.Position) bool {
 			count(p.id, p.report.Last)
 		}
 	}
-	return followers > 0 && c.life.Roster().Voters()-followers-1 < c.life.Roster().Quorum()
+	return followers > 0 && c.life.Membership().Voters()-followers-1 < c.life.Membership().Quorum()
 }
 
 // inTouch reports whether a healthy voter has been heard from as lately as a leader must be.
@@ -259,7 +259,7 @@ func (c *core) hearsMajority() bool {
 		activeAt, _ := c.life.Heard(p.id)
 		return c.uptime()-activeAt < campaignTicks*tickInterval
 	})
-	return 1+len(heard) >= c.life.Roster().Quorum()
+	return 1+len(heard) >= c.life.Membership().Quorum()
 }
 
 // successor returns the best voter that this one could hand over to, or nil if there is none or it does not lead.
@@ -289,7 +289,7 @@ func (c *core) yieldLeadership() {
 		c.outshoneTicks = 0
 	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks {
 		c.config.Logger.Info("handing over the lead", "to", best.Name, "its write", best.report.Cost, "this voter's", c.cost())
-		c.outshoneTicks, c.heir = 0, best.id
+		c.outshoneTicks, c.transferee = 0, best.id
 	}
 }
 
@@ -301,12 +301,12 @@ func (c *core) outshoneBy(p *peer, margin time.Duration) bool {
 	return c.costOf(p)+margin <= c.cost()
 }
 
-// handOver passes the lead to the heir once every batch is committed and the followers have been told. News
+// handOver passes the lead to the transferee once every batch is committed and the followers have been told. News
 // of a commit that reached them in the next term would be ignored, and its tokens unusable until the election ended.
 func (c *core) handOver() {
-	if c.heir != raft.None && c.inFlightBytes == 0 {
-		c.raft.TransferLeader(c.heir)
-		c.heir, c.handedOver = raft.None, true
+	if c.transferee != raft.None && c.inFlightBytes == 0 {
+		c.raft.TransferLeader(c.transferee)
+		c.transferee, c.handedOver = raft.None, true
 	}
 }
 

@@ -111,7 +111,7 @@ func TestAnEmptyVoterCondemnsNoDiskByAnotherClustersWord(t *testing.T) {
 func TestAnEmptyVoterPassesOnNoMembersOfAnotherCluster(t *testing.T) {
 	withGroup(t, 5, func(g *group) {
 		sound, emptied, revision := g.refillBesideAStray(func() {
-			g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Remove: g.hosts[0].member.Name}))
+			g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Remove: g.hosts[0].member.Name}))
 		})
 		time.Sleep(10 * time.Second)
 		for _, h := range slices.Concat(sound, []*host{emptied}) {
@@ -127,7 +127,7 @@ func TestAnEmptyVoterRefillsBesideAVoterOfAPastCluster(t *testing.T) {
 		stray := g.addHost("stray", members[2].Region)
 		g.members[2] = stray.member
 		g.start(stray)
-		g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &stray.member, Remove: members[2].Name}))
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &stray.member, Remove: members[2].Name}))
 		time.Sleep(time.Minute)
 		g.kill(g.hosts...)
 		g.start(stray)
@@ -144,10 +144,10 @@ func TestAnEmptyVoterRefillsBesideAVoterOfAPastCluster(t *testing.T) {
 		wipe(emptied)
 		heal = g.cut([]*host{emptied}, []*host{hosts[0], hosts[2]})
 		g.start(emptied)
-		g.eventually("the stray is believed", func() bool { return emptied.Status().Reseated })
+		g.eventually("the stray is believed", func() bool { return emptied.Status().MembersChanged })
 		heal()
 		for _, h := range hosts {
-			if g.mustHold(h, revision, "kept"); h.Status().Reseated {
+			if g.mustHold(h, revision, "kept"); h.Status().MembersChanged {
 				g.Errorf("%s has the members of the past cluster", h.member.Name)
 			}
 		}
@@ -163,7 +163,7 @@ func TestALogThatIsFoundedForgetsTheMembersOfAPastOne(t *testing.T) {
 		g.kill(hosts[1:]...)
 		wipe(hosts[1:]...)
 		g.start(hosts[1:]...)
-		g.eventually("the members are learned", func() bool { return hosts[1].Status().Reseated && hosts[2].Status().Reseated })
+		g.eventually("the members are learned", func() bool { return hosts[1].Status().MembersChanged && hosts[2].Status().MembersChanged })
 		g.kill(hosts[0])
 		wipe(hosts[0])
 		g.start(hosts[0])
@@ -172,7 +172,7 @@ func TestALogThatIsFoundedForgetsTheMembersOfAPastOne(t *testing.T) {
 		removed, fresh := hosts[1], g.addHost("fresh", hosts[1].member.Region)
 		g.members[1] = fresh.member
 		g.start(fresh)
-		g.must(g.admin().Reseat(g.within(20*time.Second), Reseat{Add: &fresh.member, Remove: removed.member.Name}))
+		g.must(g.admin().ChangeMembers(g.within(20*time.Second), MemberChange{Add: &fresh.member, Remove: removed.member.Name}))
 		time.Sleep(time.Second)
 		for _, h := range []*host{hosts[0], hosts[2], fresh} {
 			if slices.ContainsFunc(h.Status().Peers, func(p Peer) bool { return p.Name == removed.member.Name }) {
@@ -212,7 +212,7 @@ func (g *group) rollBackPastASwap(beforeTheSwap func(), afterTheRollback ...func
 	successor = g.addHost("successor", members[2].Region)
 	g.members[2] = successor.member
 	g.start(successor)
-	g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &successor.member, Remove: members[2].Name}))
+	g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &successor.member, Remove: members[2].Name}))
 	time.Sleep(time.Second)
 	g.kill(g.hosts...)
 
@@ -241,7 +241,7 @@ func TestAVoterOfADiscardedHistoryGivesTheLogNoMembers(t *testing.T) {
 		g.start(hosts[0])
 		revision := g.write(hosts[1], "later")
 		for _, h := range hosts {
-			if g.mustHold(h, revision, "later"); h.Status().Reseated {
+			if g.mustHold(h, revision, "later"); h.Status().MembersChanged {
 				g.Errorf("%s has the members of the discarded history", h.member.Name)
 			}
 		}

@@ -21,7 +21,7 @@ func (c *core) checkFormat(level format.Level) error {
 
 // olderThan names a voter that does not read a level, or returns "".
 func (c *core) olderThan(level format.Level, countUnheard bool) string {
-	for _, s := range c.life.Roster().Seats {
+	for _, s := range c.life.Membership().List {
 		older := c.config.Format.Reads() < level
 		if p := c.peers[s.ID()]; p != nil && p.report != nil {
 			older = p.report.Format < level

@@ -17,13 +17,13 @@ func (c *core) storedMembers(p *peer) bool {
 		return false
 	}
 	holds := p.report.Last.Term == c.term && p.report.Last.Index >= c.members.Index
-	return holds && !slices.ContainsFunc(p.report.Unapplied, func(r roster) bool { return r.Index <= c.members.Index })
+	return holds && !slices.ContainsFunc(p.report.Unapplied, func(r membership) bool { return r.Index <= c.members.Index })
 }
 
 // votersFailing lists the names of the other voters for which a test fails, or returns "".
 func (c *core) votersFailing(test func(*peer) bool) string {
 	var names []string
-	for _, s := range c.members.Seats {
+	for _, s := range c.members.List {
 		if s.Learner || s.ID() == c.id {
 			continue
 		}

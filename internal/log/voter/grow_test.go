@@ -28,11 +28,11 @@ func (g *group) growUnchecked(to int) {
 	g.Helper()
 	for len(g.hosts) < to {
 		h := g.startNewcomer()
-		for _, wanted := range []seat{{Member: h.member, Learner: true}, {Member: h.member}} {
+		for _, wanted := range []memberState{{Member: h.member, Learner: true}, {Member: h.member}} {
 			propose := func(c *core) {
-				if c.sequencer != nil && c.leads() && !slices.Contains(c.members.Seats, wanted) {
-					others := slices.DeleteFunc(slices.Clone(c.members.Seats), func(s seat) bool { return s.Name == wanted.Name })
-					c.proposeSeats(append(others, wanted))
+				if c.sequencer != nil && c.leads() && !slices.Contains(c.members.List, wanted) {
+					others := slices.DeleteFunc(slices.Clone(c.members.List), func(s memberState) bool { return s.Name == wanted.Name })
+					c.proposeMembers(append(others, wanted))
 				}
 			}
 			g.eventually(h.member.Name+" is seated", func() bool {
@@ -60,13 +60,13 @@ func TestOldDisksWithOldConfigsFindNoVoterThatMissedTheGrowth(t *testing.T) {
 		g.kill(first[2])
 		time.Sleep(5 * time.Second)
 		for range 2 {
-			add := Reseat{Add: &g.startNewcomer().member}
-			err := g.admin().Reseat(g.within(time.Minute), add)
+			add := MemberChange{Add: &g.startNewcomer().member}
+			err := g.admin().ChangeMembers(g.within(time.Minute), add)
 			if refused(err) && strings.Contains(err.Error(), first[2].member.Name) {
 				g.start(first[2])
 				g.awaitServing(first[2])
 				time.Sleep(time.Second)
-				err = g.admin().Reseat(g.within(time.Minute), add)
+				err = g.admin().ChangeMembers(g.within(time.Minute), add)
 			}
 			g.must(err)
 		}
@@ -102,7 +102,7 @@ func TestANewcomerVotesOnlyOnceEveryVoterHasStoredItsName(t *testing.T) {
 		fresh := g.startNewcomer()
 		time.Sleep(6 * time.Second)
 		hung.Store(true)
-		if err := g.admin().Reseat(g.within(time.Minute), Reseat{Add: &fresh.member}); err == nil || refused(err) {
+		if err := g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member}); err == nil || refused(err) {
 			g.Fatalf("while a voter's disk hung, the growth did not wait: %v", err)
 		}
 		mend()
@@ -113,8 +113,8 @@ func TestANewcomerVotesOnlyOnceEveryVoterHasStoredItsName(t *testing.T) {
 func TestARemovedVoterCanVoteAgain(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		former := g.hosts[2]
-		g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Remove: former.member.Name}))
-		g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &former.member}))
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Remove: former.member.Name}))
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &former.member}))
 		time.Sleep(time.Second)
 		g.kill(g.hosts[1])
 		g.write(former, "two-of-three")

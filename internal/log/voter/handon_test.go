@@ -38,9 +38,9 @@ func failingUntil(mendedAt time.Time) func(vfs.FS) vfs.FS {
 }
 
 // mustWait fails unless a change of members is still waiting after 40 s.
-func (g *group) mustWait(r Reseat) {
+func (g *group) mustWait(r MemberChange) {
 	g.Helper()
-	if err := g.admin().Reseat(g.within(40*time.Second), r); !errors.Is(err, context.DeadlineExceeded) {
+	if err := g.admin().ChangeMembers(g.within(40*time.Second), r); !errors.Is(err, context.DeadlineExceeded) {
 		g.Fatalf("the change of members did not wait: %v", err)
 	}
 }
@@ -53,11 +53,11 @@ func TestASwapWaitsForANewVoterThatIsShortOfSpace(t *testing.T) {
 		fresh.wrap = func(fs vfs.FS) vfs.FS { return gauged{slowTrail(fs), &freeBytes} }
 		fresh.history, o.members = trailHistory, append(o.members, fresh.member)
 		o.start(fresh)
-		swap := Reseat{Add: &fresh.member, Remove: old.member.Name}
+		swap := MemberChange{Add: &fresh.member, Remove: old.member.Name}
 		time.AfterFunc(5*time.Second, func() { freeBytes.Store(200 << 20) })
 		o.mustWait(swap)
 		freeBytes.Store(50 << 30)
-		o.must(o.admin().Reseat(o.within(2*time.Minute), swap))
+		o.must(o.admin().ChangeMembers(o.within(2*time.Minute), swap))
 		o.kill(old)
 		o.mustHaveTrail(fresh)
 	})
@@ -83,9 +83,9 @@ func TestTheOnlyVoterWithTheTrailDoesNotLeaveWhileItIsDown(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		o.kill(holder)
-		o.mustWait(Reseat{Remove: holder.member.Name})
+		o.mustWait(MemberChange{Remove: holder.member.Name})
 		o.start(holder)
-		o.must(o.admin().Reseat(o.within(time.Minute), Reseat{Remove: holder.member.Name}))
+		o.must(o.admin().ChangeMembers(o.within(time.Minute), MemberChange{Remove: holder.member.Name}))
 		o.kill(holder)
 		o.mustHaveTrail(o.hosts[1])
 	})
@@ -145,7 +145,7 @@ func TestTheOperatorCanGiveUpKeys(t *testing.T) {
 			g.must(err)
 			g.eventually("it is ready", func() bool { return h.Status().Ready() && h.Status().StuckCopy == "" })
 		}
-		g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Remove: g.hosts[2].member.Name}))
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Remove: g.hosts[2].member.Name}))
 	})
 }
 
@@ -155,9 +155,9 @@ func TestTheOperatorCanGiveUpTheTrail(t *testing.T) {
 		fresh.history, fresh.wrap, o.members = trailHistory, failingUntil(time.Now().Add(time.Hour)), append(o.members, fresh.member)
 		o.start(fresh)
 		var obstacle string
-		admin, swap := o.admin(), Reseat{Add: &fresh.member, Remove: old.member.Name}
+		admin, swap := o.admin(), MemberChange{Add: &fresh.member, Remove: old.member.Name}
 		admin.Waiting = func(said string) { obstacle = said }
-		if err := admin.Reseat(o.within(time.Minute), swap); err == nil || !strings.Contains(obstacle, "audit trail") {
+		if err := admin.ChangeMembers(o.within(time.Minute), swap); err == nil || !strings.Contains(obstacle, "audit trail") {
 			o.Fatalf("the swap gave %v, and waited as %q", err, obstacle)
 		}
 		for _, name := range []string{old.member.Name, "misspelt"} {
@@ -166,7 +166,7 @@ func TestTheOperatorCanGiveUpTheTrail(t *testing.T) {
 			}
 		}
 		o.skipCopy(fresh, "audit trail")
-		o.must(admin.Reseat(o.within(time.Minute), swap))
+		o.must(admin.ChangeMembers(o.within(time.Minute), swap))
 		o.eventually("it is ready", func() bool { return fresh.Status().Ready() && fresh.Status().StuckCopy == "" })
 	})
 }

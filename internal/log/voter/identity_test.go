@@ -271,13 +271,13 @@ func TestAVoterThatWaitsForOthersHoldsBackThoseThatItWouldVouchFor(t *testing.T)
 	})
 }
 
-// The first report of an empty voter has its config's roster, by which it waits for nobody.
+// The first report of an empty voter has its config's membership, by which it waits for nobody.
 func TestAVoterThatKnowsOnlyALongerListIsNoWitness(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
 		for listed, want := range map[int]int{3: 2, 4: 1} {
 			members := append(slices.Clone(g.members), Member{Name: "added"})[:listed]
 			present, err := g.hosts[0].await(g.Context(), func(c *core, w waiter) {
-				said := life.Testimony{Roster: life.RosterOf(members), Cold: true, Report: recovery.Report{Standing: recovery.Sound}}
+				said := life.Testimony{Membership: life.MembershipOf(members), Cold: true, Report: recovery.Report{Standing: recovery.Sound}}
 				c.tell(life.Answered{From: g.hosts[1].member.ID(), Testimony: said})
 				if c.life.Survey().Witnesses(recovery.Sound) > 1 {
 					g.Error("a voter that has not heard of the roster counts as sound")
@@ -367,7 +367,7 @@ func TestAColdStartDoesNotWaitForARemovedVoterThatOnlyAnOldRosterNames(t *testin
 		fresh := g.addHost("fresh", removed.member.Region)
 		g.members[2] = fresh.member
 		g.start(fresh)
-		g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &fresh.member, Remove: removed.member.Name}))
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member, Remove: removed.member.Name}))
 		revision := g.write(g.hosts[0], "kept")
 		time.Sleep(time.Second)
 		g.kill(g.hosts...)
@@ -468,7 +468,7 @@ func (g *group) grow(to int) {
 	g.Helper()
 	for len(g.hosts) < to {
 		h := g.startNewcomer()
-		g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &h.member}))
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &h.member}))
 	}
 }
 
@@ -568,15 +568,15 @@ func TestReplacingALoneVoter(t *testing.T) {
 		old := g.hosts[0]
 		revision := g.write(old, "kept")
 		fresh := g.addHost("fresh", netem.Regions()[1])
-		swap := Reseat{Add: &fresh.member, Remove: old.member.Name}
+		swap := MemberChange{Add: &fresh.member, Remove: old.member.Name}
 		g.members = []Member{fresh.member}
 		g.start(fresh)
 		time.Sleep(time.Second)
-		if err := g.admin().Reseat(g.within(time.Minute), swap); err == nil {
+		if err := g.admin().ChangeMembers(g.within(time.Minute), swap); err == nil {
 			g.Fatal("a voter that founded a log of its own was said to have replaced the old one")
 		}
 		g.members = []Member{fresh.member, old.member}
-		if err := g.admin().Reseat(g.within(time.Minute), swap); err == nil || !strings.Contains(err.Error(), "different clusters") {
+		if err := g.admin().ChangeMembers(g.within(time.Minute), swap); err == nil || !strings.Contains(err.Error(), "different clusters") {
 			g.Fatalf("a swap between two clusters gave %v", err)
 		}
 
@@ -584,7 +584,7 @@ func TestReplacingALoneVoter(t *testing.T) {
 		wipe(fresh)
 		g.start(fresh)
 		for range 2 {
-			g.must(g.admin().Reseat(g.within(time.Minute), swap))
+			g.must(g.admin().ChangeMembers(g.within(time.Minute), swap))
 		}
 		g.kill(old, fresh)
 		g.members = g.members[:1]
@@ -616,7 +616,7 @@ func TestLogGoesOnIfNobodyHearsThatTheLeadersRemovalIsCommitted(t *testing.T) {
 					return nil
 				})
 			}
-			inLeader(func(c *core) error { return c.reseat(Reseat{Remove: leader.member.Name}) })
+			inLeader(func(c *core) error { return c.changeMembers(MemberChange{Remove: leader.member.Name}) })
 			time.Sleep(time.Millisecond)
 			carryEntries(false)
 			_, _ = leader.Propose(g.within(2*shortestCadence), touch(leader, "unsent")) // It makes the leader's log the longest.

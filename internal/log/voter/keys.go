@@ -195,7 +195,7 @@ func (c *core) tickKeys() {
 			}
 		}
 	}
-	if keepers == 0 || keepers < c.life.Roster().Quorum() {
+	if keepers == 0 || keepers < c.life.Membership().Quorum() {
 		c.neededForKeysAt = c.ticks
 	}
 	c.leavesKeys.Store(c.ticks-c.neededForKeysAt > leaveKeysTicks)

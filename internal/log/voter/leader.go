@@ -48,8 +48,8 @@ type leading struct {
 	prepared sequence.Prepared
 	// outshoneTicks counts the ticks for which another voter would have made a better leader.
 	outshoneTicks int
-	// heir, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
-	heir uint64
+	// transferee, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
+	transferee uint64
 	// handedOver is set once it has tried to.
 	handedOver bool
 	// deaf is set while no majority is heard. The leader then sends no heartbeats or batches, in case the others
@@ -100,8 +100,8 @@ func (c *core) appendRequests() time.Duration {
 	c.grantCredit()
 	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval || c.recordedAt.Before(c.jumpedAt), c.readyBytes()
 	needless := readyBytes == 0 && !idle
-	paused := c.heir != raft.None || c.deaf || c.members.PausesWritesFor(c.proposed)
-	awaitsOnlyDisk := len(c.members.Seats) == 1 && c.diskBusy
+	paused := c.transferee != raft.None || c.deaf || c.members.PausesWritesFor(c.proposed)
+	awaitsOnlyDisk := len(c.members.List) == 1 && c.diskBusy
 	if needless || paused || awaitsOnlyDisk || c.inFlightBytes > maxInFlightBytes {
 		return 0
 	}
@@ -129,7 +129,7 @@ func (c *core) appendRequests() time.Duration {
 // batchGap is the least time from the last batch to the next.
 func (c *core) batchGap() time.Duration {
 	switch {
-	case len(c.members.Seats) > 1:
+	case len(c.members.List) > 1:
 		return c.haste().Shorten(c.cadence.get())
 	case c.limit == NoLimit:
 		return 0

@@ -55,10 +55,10 @@ func (c *core) ask(e life.Event) (refusal error) {
 			c.raft = nil
 		case life.Serve:
 			c.serve()
-		case life.CommitRoster:
-			c.commitRoster(c.life.Roster())
+		case life.CommitMembership:
+			c.commitMembership(c.life.Membership())
 		case life.Propose:
-			c.proposeSeats(a.Seats)
+			c.proposeMembers(a.List)
 		case life.Refuse:
 			refusal = a.Err
 		case life.Stop:
@@ -75,8 +75,8 @@ func (c *core) tell(e life.Event) { _ = c.ask(e) }
 
 func (c *core) tickLife() {
 	tick := life.Tick{DiskBusy: c.diskBusy, Idle: c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()}
-	tick.MayDemote = c.sequencer != nil && c.leads() && !c.reseating() && c.machine.Format() >= format.Level4
-	for _, s := range c.members.Seats {
+	tick.MayDemote = c.sequencer != nil && c.leads() && !c.changingMembers() && c.machine.Format() >= format.Level4
+	for _, s := range c.members.List {
 		if tick.MayDemote && s.Demoted && c.keepsUp(s.ID()) {
 			tick.DemotedKeepsUp = true
 		}
@@ -89,13 +89,13 @@ func (c *core) tickLife() {
 
 func (c *core) serve() {
 	c.config.Logger.Info("the voter has recovered", "term", c.term, "revision", c.machine.Revision)
-	if c.life.Roster().Voters() == 1 {
+	if c.life.Membership().Voters() == 1 {
 		c.campaign()
 	}
 	c.publishStatus()
 }
 
-func (c *core) commitRoster(r roster) {
+func (c *core) commitMembership(r membership) {
 	status := c.raft.BasicStatus()
 	if term, err := c.log.Term(r.Index); err == nil && term == r.Term && status.GetCommit() < r.Index {
 		c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), To: new(c.id), Term: new(status.GetTerm()), Commit: new(r.Index)})
@@ -117,7 +117,7 @@ func (c *core) rejoin(term uint64, founding bool) {
 	}
 	if founding {
 		first := raftlog.Mark{Index: recovery.Founding.Index, Term: recovery.Founding.Term}
-		c.restore(first, &snapshot{Members: roster{Index: first.Index, Seats: c.life.Roster().Seats}})
+		c.restore(first, &snapshot{Members: membership{Index: first.Index, List: c.life.Membership().List}})
 		w.Replace, w.Mark, w.HardState.Commit = true, c.mark(), &first.Index
 	}
 	err := c.log.Commit(w)
@@ -157,7 +157,7 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 
 // refusal turns a caller away while this voter cannot serve, so that it tries another.
 func (c *core) refusal() error {
-	if c.life.Roster().Has(c.id) && c.life.Sound() {
+	if c.life.Membership().Has(c.id) && c.life.Sound() {
 		return nil
 	}
 	return fault.Unavailable("%s", c.life.Problem())
@@ -203,8 +203,8 @@ func (c *core) admit(from *peer, m *raftpb.Message) error {
 func (c *core) discount(id uint64) {
 	c.peers[id].epoch++
 	c.peers[id].report, c.peers[id].restarted = nil, true
-	s, seated := c.counted.Seat(id)
-	if c.raft == nil || !seated {
+	s, isMember := c.counted.Find(id)
+	if c.raft == nil || !isMember {
 		return
 	}
 	switch status := c.raft.BasicStatus(); status.RaftState {
@@ -212,11 +212,11 @@ func (c *core) discount(id uint64) {
 		// Raft cannot drop one vote, but a message from a later term ends the candidacy.
 		c.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &id, To: new(c.id), Term: new(status.GetTerm() + 1)})
 	case raft.StateLeader:
-		// Raft never lowers what it believes a follower holds, so the follower is unseated and seated again, on this
+		// Raft never lowers what it believes a follower holds, so the follower is removed and added again, on this
 		// voter only. A phantom that acknowledges nothing keeps the quorum from shrinking in between.
 		c.changeRaft(raftpb.ConfChangeAddNode, life.PhantomID)
 		c.changeRaft(raftpb.ConfChangeRemoveNode, id)
-		c.seatInRaft(s)
+		c.addToRaft(s)
 		c.changeRaft(raftpb.ConfChangeRemoveNode, life.PhantomID)
 	}
 }

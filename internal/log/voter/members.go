@@ -15,27 +15,27 @@ import (
 type Member = life.Member
 
 type (
-	roster = life.Roster
-	seat   = life.Seat
+	membership  = life.Membership
+	memberState = life.MemberState
 )
 
-// seating holds the rosters that decide what Raft is told of the members.
-type seating struct {
+// memberships holds the memberships that decide what Raft is told of the members.
+type memberships struct {
 	// committed is the members, or else those of a snapshot that is on its way to the disk.
-	committed roster
-	// proposed is the last roster in the log, on disk or not, unless that was applied before this run.
-	proposed roster
+	committed membership
+	// proposed is the last membership in the log, on disk or not, unless that was applied before this run.
+	proposed membership
 	// counted is the one that Raft has.
-	counted roster
+	counted membership
 }
 
-func decodeRoster(e *raftpb.Entry) (roster, error) {
+func decodeMembership(e *raftpb.Entry) (membership, error) {
 	var confChange raftpb.ConfChange
 	if err := proto.Unmarshal(e.GetData(), &confChange); err != nil {
-		return roster{}, err
+		return membership{}, err
 	}
-	r := roster{Index: e.GetIndex(), Term: e.GetTerm()}
-	return r, decode(confChange.GetContext(), &r.Seats)
+	r := membership{Index: e.GetIndex(), Term: e.GetTerm()}
+	return r, decode(confChange.GetContext(), &r.List)
 }
 
 // loadUnapplied finds the changes of members on the disk that are past the commit index.
@@ -57,20 +57,20 @@ func (c *core) loadUnapplied() error {
 
 // noteUnapplied follows a write that has reached the disk.
 func (c *core) noteUnapplied(w raftlog.Write) error {
-	c.unapplied = slices.DeleteFunc(c.unapplied, func(r roster) bool {
+	c.unapplied = slices.DeleteFunc(c.unapplied, func(r membership) bool {
 		// A restart applies it only if its commit has been synced.
 		applied := r.Index <= c.members.Index && w.Sync && r.Index <= c.log.HardState().GetCommit()
 		return applied || overwrites(w, r)
 	})
-	held, err := rostersIn(w.Entries)
+	held, err := membershipsIn(w.Entries)
 	c.unapplied = append(c.unapplied, held...)
 	return err
 }
 
-func rostersIn(entries []*raftpb.Entry) (all []roster, _ error) {
+func membershipsIn(entries []*raftpb.Entry) (all []membership, _ error) {
 	for _, e := range entries {
 		if e.GetType() == raftpb.EntryConfChange {
-			r, err := decodeRoster(e)
+			r, err := decodeMembership(e)
 			if err != nil {
 				return nil, err
 			}
@@ -82,12 +82,12 @@ func rostersIn(entries []*raftpb.Entry) (all []roster, _ error) {
 
 // noteProposed follows a write that is on its way to the disk.
 func (c *core) noteProposed(w raftlog.Write) error {
-	held, err := rostersIn(w.Entries)
+	held, err := membershipsIn(w.Entries)
 	switch {
 	case len(held) > 0:
 		c.proposed = held[len(held)-1]
 	case overwrites(w, c.proposed):
-		c.proposed = roster{}
+		c.proposed = membership{}
 	default:
 		return err
 	}
@@ -97,23 +97,23 @@ func (c *core) noteProposed(w raftlog.Write) error {
 	return err
 }
 
-func overwrites(w raftlog.Write, r roster) bool {
+func overwrites(w raftlog.Write, r membership) bool {
 	reaches := len(w.Entries) > 0 && r.Index >= w.Entries[0].GetIndex()
 	return w.Replace || reaches
 }
 
 // confState returns the group as Raft sees it on one voter. Raft takes no snapshot in which it does not
 // appear, so a voter that has not yet joined, or has left, sees itself as a learner.
-func confState(r roster, self uint64) *raftpb.ConfState {
+func confState(r membership, self uint64) *raftpb.ConfState {
 	state := &raftpb.ConfState{}
-	for _, s := range r.Seats {
+	for _, s := range r.List {
 		if !s.Voting() {
 			state.Learners = append(state.Learners, s.ID())
 		} else {
 			state.Voters = append(state.Voters, s.ID())
 		}
 	}
-	if !r.Has(self) && len(r.Seats) > 0 {
+	if !r.Has(self) && len(r.List) > 0 {
 		state.Learners = append(state.Learners, self)
 	}
 	return raftpb.EnsureConfState(state)
@@ -123,10 +123,10 @@ func confState(r roster, self uint64) *raftpb.ConfState {
 func (c *core) reconfigure() {
 	previous, next := c.counted, c.committed.Deciding(c.proposed, c.id)
 	c.counted = next
-	for _, s := range next.Seats {
-		c.seatInRaft(s)
+	for _, s := range next.List {
+		c.addToRaft(s)
 	}
-	for _, s := range previous.Seats {
+	for _, s := range previous.List {
 		if next.Has(s.ID()) {
 			continue
 		}
@@ -138,7 +138,7 @@ func (c *core) reconfigure() {
 	}
 }
 
-func (c *core) seatInRaft(s seat) {
+func (c *core) addToRaft(s memberState) {
 	if !s.Voting() {
 		c.changeRaft(raftpb.ConfChangeAddLearnerNode, s.ID())
 	} else {

@@ -46,7 +46,7 @@ func TestARemovalLeavesNoWriteOnOneDisk(t *testing.T) {
 				}
 				heal := g.cut([]*host{leader}, []*host{behind})
 				revision := g.write(leader, "kept")
-				g.inCore(leader, func(c *core) { c.unseat(leaver.member.Name) })
+				g.inCore(leader, func(c *core) { c.removeMember(leaver.member.Name) })
 				time.Sleep(600 * time.Millisecond)
 				g.kill(holder, leaver)
 				time.Sleep(5 * time.Second)
@@ -73,10 +73,10 @@ func TestAVoterThatDoesNotKnowOfItsVoteCommitsNothing(t *testing.T) {
 		far, fresh := others[0], g.startNewcomer()
 		emptied := g.addTwin(leader)
 		g.network.Delay(far.machine(), leader.machine(), 400*time.Millisecond)
-		g.inCore(leader, func(c *core) { _ = c.reseat(Reseat{Add: &fresh.member}) })
+		g.inCore(leader, func(c *core) { _ = c.changeMembers(MemberChange{Add: &fresh.member}) })
 		g.eventually("the far voter holds the promotion", func() (holds bool) {
 			g.inCore(far, func(c *core) {
-				holds = slices.ContainsFunc(c.unapplied, func(r roster) bool { return r.Voters() == 3 })
+				holds = slices.ContainsFunc(c.unapplied, func(r membership) bool { return r.Voters() == 3 })
 			})
 			return holds
 		})

@@ -47,22 +47,22 @@ func (a Admin) Move(ctx context.Context) (moved []string, err error) {
 
 // commitAddresses has the leader propose the same members again, if any is no longer where the log says.
 func (c *core) commitAddresses() {
-	if c.ticks%pingTicks == 0 && !slices.Equal(c.readdressed(c.members.Seats), c.members.Seats) {
-		c.proposeSeats(c.members.Seats)
+	if c.ticks%pingTicks == 0 && !slices.Equal(c.readdressed(c.members.List), c.members.List) {
+		c.proposeMembers(c.members.List)
 	}
 }
 
-// readdressed returns seats with the address of each member that follows this leader, and with none that a move has left.
-func (c *core) readdressed(seats []seat) []seat {
-	seats = slices.Clone(seats)
-	for i, s := range seats {
+// readdressed returns members with the address of each member that follows this leader, and with none that a move has left.
+func (c *core) readdressed(members []memberState) []memberState {
+	members = slices.Clone(members)
+	for i, s := range members {
 		switch p := c.peers[s.ID()]; {
 		case s.ID() == c.id:
-			seats[i].Addr = c.self.Addr
+			members[i].Addr = c.self.Addr
 		case p == nil:
 		case c.healthy(p) && !p.report.Cold, c.life.Note().Binding.HasLeft(s.Addr):
-			seats[i].Addr = p.Addr
+			members[i].Addr = p.Addr
 		}
 	}
-	return seats
+	return members
 }

@@ -87,7 +87,7 @@ func TestASwapInACopyOfTheClusterStopsNoRealVoter(t *testing.T) {
 		fresh := g.addHost("fresh", copies[2].member.Region)
 		g.members[2] = fresh.member
 		g.start(fresh)
-		g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &fresh.member, Remove: copies[2].member.Name}))
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member, Remove: copies[2].member.Name}))
 		time.Sleep(30 * time.Second)
 		for _, h := range originals {
 			if h.Err() != nil {
@@ -155,7 +155,7 @@ func TestACopyNeverCallsAnAddressFromItsLog(t *testing.T) {
 			if g.must(err); !early {
 				g.start(fresh)
 			}
-			g.must(g.admin().Reseat(g.within(time.Minute), Reseat{Add: &fresh.member, Remove: originals[2].member.Name}))
+			g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member, Remove: originals[2].member.Name}))
 			g.mustHold(fresh, revision, "kept")
 		})
 	}

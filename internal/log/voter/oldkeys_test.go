@@ -122,7 +122,7 @@ func TestAVoterLeavesOnlyOnceItsKeysHaveBeenCopied(t *testing.T) {
 		fresh.wrap = slowKeys
 		g.members = append(g.members, fresh.member)
 		g.start(fresh)
-		g.must(g.admin().Reseat(g.within(5*time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name}))
+		g.must(g.admin().ChangeMembers(g.within(5*time.Minute), MemberChange{Add: &fresh.member, Remove: old.member.Name}))
 		g.kill(old)
 		if fresh.keys.Incomplete() != 0 {
 			g.Error("the old voter left before its keys were copied")
@@ -155,7 +155,7 @@ func TestTheOnlyVoterWithTheKeysDoesNotLeaveWhileItIsSilent(t *testing.T) {
 		g.eventually("the copy begins", func() bool { return emptied.keys.Incomplete() != 0 })
 		g.mustStay(emptied, whole, func(c *core) { c.peers[whole.member.ID()].report = nil })
 		time.Sleep(time.Second) // Until they have heard from each other again.
-		g.must(g.admin().Reseat(g.within(5*time.Minute), Reseat{Remove: whole.member.Name}))
+		g.must(g.admin().ChangeMembers(g.within(5*time.Minute), MemberChange{Remove: whole.member.Name}))
 		g.kill(whole)
 		wantKept(emptied)
 	})
@@ -181,7 +181,7 @@ func TestNewVotersCannotOutvoteTheOnlyOneWithTheKeys(t *testing.T) {
 			fresh.wrap = slowKeys
 			g.members = append(g.members, fresh.member)
 			g.start(fresh)
-			g.must(g.admin().Reseat(g.within(5*time.Minute), Reseat{Add: &fresh.member}))
+			g.must(g.admin().ChangeMembers(g.within(5*time.Minute), MemberChange{Add: &fresh.member}))
 			if fresh.keys.Incomplete() != 0 {
 				g.Errorf("%s votes before it has the keys", region)
 			}
@@ -216,7 +216,7 @@ func TestALearnerIsNotReady(t *testing.T) {
 		g.start(fresh)
 		var adding sync.WaitGroup
 		adding.Go(func() {
-			if err := g.admin().Reseat(g.within(time.Minute), Reseat{Add: &fresh.member}); err != nil {
+			if err := g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member}); err != nil {
 				g.Error(err)
 			}
 		})

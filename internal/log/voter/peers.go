@@ -99,7 +99,7 @@ func (c *core) healthyVoters() []*peer { return c.otherVoters(c.healthy) }
 func (c *core) soundVoters() []*peer { return c.otherVoters(c.sound) }
 
 func (c *core) otherVoters(test func(*peer) bool) (voters []*peer) {
-	for _, s := range c.life.Roster().Seats {
+	for _, s := range c.life.Membership().List {
 		if p := c.peers[s.ID()]; p != nil && s.Voting() && test(p) {
 			voters = append(voters, p)
 		}
@@ -160,7 +160,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 	c.envelopeFor(p, p.control, 0).Report = &report{
 		Ping: asked, Testimony: c.life.Testify(p.id, asked.Applied, c.config.Format.Reads()),
 		Clock: c.readClock(), SettledTime: c.settledTime(), Cost: c.cost(), SyncTime: c.syncTime(),
-		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), Hauling: c.hauling(),
+		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), SendingLarge: c.sendingLarge(),
 		Limits: c.nodesLimits(), LacksKeys: c.lacksKeys() || !c.life.Warm(), LacksTrail: c.lacksTrail(), Least: c.room.Least(),
 		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(),
 	}

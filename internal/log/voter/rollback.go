@@ -54,7 +54,7 @@ func (a Admin) declare(ctx context.Context, round life.Rollback) (noted life.Dec
 		if len(missing) == 0 {
 			return noted, nil
 		}
-		if time.Since(began) > adminPatience || !pause.For(ctx, adminPause) {
+		if time.Since(began) > adminWait || !pause.For(ctx, adminPause) {
 			return noted, fmt.Errorf("the rollback is not in force until it is noted by %s: keep any disk from after the copy stopped, "+
 				"start or remove the voters that are missing, and run this again", strings.Join(missing, ", "))
 		}

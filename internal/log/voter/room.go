@@ -50,5 +50,5 @@ func (c *core) tickRoom() {
 		needs = append(needs, p.report.Least)
 	}
 	slices.Sort(needs)
-	c.majorityLeast.Store(uint32(needs[min(c.life.Roster().Quorum()-1, len(needs)-1)]))
+	c.majorityLeast.Store(uint32(needs[min(c.life.Membership().Quorum()-1, len(needs)-1)]))
 }

@@ -43,8 +43,8 @@ func (c *core) tickFitness() {
 }
 
 func (c *core) fitnessView() fitness.View {
-	v := fitness.View{Now: c.uptime(), Term: c.term, Self: c.id, Leader: c.leader, Voters: c.life.Roster().Voters(), SyncTime: c.syncTime()}
-	for _, s := range c.life.Roster().Seats {
+	v := fitness.View{Now: c.uptime(), Term: c.term, Self: c.id, Leader: c.leader, Voters: c.life.Membership().Voters(), SyncTime: c.syncTime()}
+	for _, s := range c.life.Membership().List {
 		p := c.peers[s.ID()]
 		if p == nil || !s.Voting() || p.doubted || p.report == nil || p.report.Standing != recovery.Sound {
 			continue
@@ -55,7 +55,7 @@ func (c *core) fitnessView() fitness.View {
 			ID: p.id, Delay: trip + p.report.SyncTime, Pace: p.report.Pace, ReceivedBytes: p.receivedBytes.Load(), Opinion: c.opinionOf(p),
 		})
 		if p.id == c.fitness.Leader() {
-			v.Hauling = p.report.Hauling
+			v.SendingLarge = p.report.SendingLarge
 		}
 	}
 	return v
@@ -97,7 +97,7 @@ func (c *core) dismissLeader() {
 	dismissal := func(from, to uint64) *raftpb.Message {
 		return &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &from, To: &to, Term: new(c.term + 1), Context: dismissalContext}
 	}
-	for _, s := range c.life.Roster().Seats {
+	for _, s := range c.life.Membership().List {
 		c.sendRaft(dismissal(c.id, s.ID()))
 	}
 	own := dismissal(c.leader, c.id)
@@ -126,7 +126,7 @@ func (c *core) noteLostLead() {
 // costOf is a peer's cost as a successor. One that is slow may not know it, or its word of that may be late.
 func (c *core) costOf(p *peer) time.Duration {
 	if c.fitness.PassesOver(p.id, c.uptime()) || c.fitness.Sluggish(p.id) {
-		return p.report.Cost + time.Duration(c.life.Roster().Voters())*unreachableCost
+		return p.report.Cost + time.Duration(c.life.Membership().Voters())*unreachableCost
 	}
 	return p.report.Cost
 }

@@ -38,11 +38,11 @@ func (c *core) majoritysSyncTime() (time.Duration, bool) {
 			times = append(times, p.report.SyncTime)
 		}
 	}
-	if len(times) < c.life.Roster().Quorum() {
+	if len(times) < c.life.Membership().Quorum() {
 		return 0, false
 	}
 	slices.Sort(times)
-	return times[c.life.Roster().Quorum()-1], true
+	return times[c.life.Membership().Quorum()-1], true
 }
 
 // outpaced reports whether this voter's disk has stalled, and a majority would do much better without it.

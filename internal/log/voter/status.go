@@ -44,7 +44,7 @@ type Status struct {
 	Weakness fitness.Weakness
 	// Unvouched is set while too few other voters answer for it to recover without the operator's override.
 	Unvouched bool
-	// Awaiting is set while it waits for one that is outside the roster, or by a roster that it has not applied.
+	// Awaiting is set while it waits for one that is outside the membership, or by a membership that it has not applied.
 	Awaiting bool
 	// Unfounded is set while neither it nor any voter that it hears has data, so that an override would found a cluster.
 	Unfounded bool
@@ -65,14 +65,14 @@ type Status struct {
 	HeadStart time.Duration
 	// Haste is how far the log is from needing its writes gathered. DeliveryHaste shortens the waits after a commit.
 	Haste, DeliveryHaste Haste `cbor:",omitempty"`
-	// Hauling is set while a large record is on its way to the nodes, which makes everything behind it late.
-	Hauling bool
-	// Reseated is set once the members have ever changed.
-	Reseated bool
-	// ReseatObstacle says what a change of members is waiting for, if anything. It is known only to the leader.
-	ReseatObstacle string `cbor:",omitempty"`
-	// SeatedAt is the index of the Raft entry that made the members what they are, or zero if only the config names them.
-	SeatedAt uint64
+	// SendingLarge is set while a large record is on its way to the nodes, which makes everything behind it late.
+	SendingLarge bool `cbor:"Hauling"`
+	// MembersChanged is set once the members have ever changed.
+	MembersChanged bool `cbor:"Reseated"`
+	// ChangeObstacle says what a change of members is waiting for, if anything. It is known only to the leader.
+	ChangeObstacle string `cbor:"ReseatObstacle,omitempty"`
+	// MembershipIndex is the index of the Raft entry that made the members what they are, or zero if only the config names them.
+	MembershipIndex uint64 `cbor:"SeatedAt"`
 	// Declared is what its disk holds of declared rollbacks.
 	Declared life.Declaration `cbor:",omitzero"`
 	// Peers holds the log's current members, this one included. It is shared, and must not be changed.
@@ -116,11 +116,11 @@ func (c *core) publishStatus() {
 	_, longest := survey.Floor()
 	s := &Status{
 		Member: c.self, Leader: c.life.NameOf(c.leader), Problem: c.life.Problem(), Recovering: !c.life.Sound(),
-		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), Hauling: c.hauling(),
+		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), SendingLarge: c.sendingLarge(),
 		Unvouched: own.Unvouched, Awaiting: own.Awaiting, Testimony: survey.Self, CopyingKeys: c.lacksKeys(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
-		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, Reseated: c.life.Roster().Index > recovery.Founding.Index,
-		SeatedAt: c.life.Roster().Index, BatchTerm: c.batchTerm, CopyingTrail: c.copiesTrail(), Haste: c.haste(), DeliveryHaste: c.deliveryHaste(),
+		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, MembersChanged: c.life.Membership().Index > recovery.Founding.Index,
+		MembershipIndex: c.life.Membership().Index, BatchTerm: c.batchTerm, CopyingTrail: c.copiesTrail(), Haste: c.haste(), DeliveryHaste: c.deliveryHaste(),
 	}
 	s.Displaced, s.FormerAddrs = own.Displaced, own.FormerAddrs
 	s.Late, s.OnProbation, s.Weakness = c.fitness.Late(), c.fitness.OnProbation(), c.fitness.Weakness()
@@ -131,11 +131,11 @@ func (c *core) publishStatus() {
 	s.StuckCopy, s.Declared = c.stuckCopy(), c.syncedDeclaration()
 	if c.leader == c.id {
 		_, s.Offset, _ = c.logTime()
-		s.ReseatObstacle = c.reseatObstacle()
+		s.ChangeObstacle = c.changeObstacle()
 	}
-	for _, seat := range c.life.Roster().Seats {
-		peer := Peer{Member: c.self, Learner: seat.Learner, Demoted: seat.Demoted, Healthy: !s.Recovering}
-		if p := c.peers[seat.ID()]; p != nil {
+	for _, memberState := range c.life.Membership().List {
+		peer := Peer{Member: c.self, Learner: memberState.Learner, Demoted: memberState.Demoted, Healthy: !s.Recovering}
+		if p := c.peers[memberState.ID()]; p != nil {
 			peer.Member, peer.RoundTrip = p.Member, p.roundTrip()
 			peer.Sluggish = c.fitness.Sluggish(p.id)
 			peer.Healthy = c.sound(p)

@@ -105,7 +105,7 @@ func (o *oldTrail) startFresh(name, region string) *host {
 
 func (o *oldTrail) swap(old *host, region string) *host {
 	fresh := o.startFresh("new-"+old.member.Name, region)
-	o.must(o.admin().Reseat(o.within(time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name}))
+	o.must(o.admin().ChangeMembers(o.within(time.Minute), MemberChange{Add: &fresh.member, Remove: old.member.Name}))
 	o.kill(old)
 	o.members = slices.DeleteFunc(o.members, func(m Member) bool { return m == old.member })
 	return fresh
@@ -128,13 +128,13 @@ func TestALoneVoterHandsOnItsTrailWhichThenAges(t *testing.T) {
 				old, fresh := o.hosts[0], o.addHost("fresh", "eu-west")
 				fresh.history, fresh.wrap, o.members = trailHistory, slowTrail, append(o.members, fresh.member)
 				o.start(fresh)
-				swap := Reseat{Add: &fresh.member, Remove: old.member.Name}
+				swap := MemberChange{Add: &fresh.member, Remove: old.member.Name}
 				if how != "replace" {
-					o.must(o.admin().Reseat(o.within(time.Minute), Reseat{Add: swap.Add}))
+					o.must(o.admin().ChangeMembers(o.within(time.Minute), MemberChange{Add: swap.Add}))
 					o.eventually("it says that it copies", func() bool { return fresh.Status().CopyingTrail && !fresh.Status().Ready() })
 					swap.Add = nil
 				}
-				o.must(o.admin().Reseat(o.within(2*time.Minute), swap))
+				o.must(o.admin().ChangeMembers(o.within(2*time.Minute), swap))
 				o.kill(old)
 				o.mustHaveTrail(fresh)
 
@@ -160,7 +160,7 @@ func TestASwapThatMeetsAnOutageStillHandsOnTheTrail(t *testing.T) {
 		fresh.history, fresh.wrap, o.members = trailHistory, slowTrail, append(o.members, fresh.member)
 		o.start(fresh)
 		swapped, admin, ctx := make(chan error, 1), o.admin(), o.within(5*time.Minute)
-		go func() { swapped <- admin.Reseat(ctx, Reseat{Add: &fresh.member, Remove: old.member.Name}) }()
+		go func() { swapped <- admin.ChangeMembers(ctx, MemberChange{Add: &fresh.member, Remove: old.member.Name}) }()
 		o.eventually("a page is copied", func() bool { return len(fresh.trail.folder.Pages()) > 0 })
 		heal := o.cut([]*host{old}, []*host{fresh})
 		time.Sleep(46 * time.Second)
@@ -178,7 +178,7 @@ func TestASwapWhoseCopyStallsStillHandsOnTheTrail(t *testing.T) {
 		fresh.wrap = func(fs vfs.FS) vfs.FS { return failingFolder{fs, mendedAt} }
 		fresh.history, o.members = trailHistory, append(o.members, fresh.member)
 		o.start(fresh)
-		o.must(o.admin().Reseat(o.within(2*time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name}))
+		o.must(o.admin().ChangeMembers(o.within(2*time.Minute), MemberChange{Add: &fresh.member, Remove: old.member.Name}))
 		o.kill(old)
 		time.Sleep(time.Until(mendedAt) + 2*trailInterval)
 		o.mustHaveTrail(fresh)
@@ -220,7 +220,7 @@ func TestAShortageOfSpaceKeepsACopiedTrailThatIsWithinItsShare(t *testing.T) {
 		fresh.wrap = func(fs vfs.FS) vfs.FS { return gauged{fs, &freeBytes} }
 		fresh.history, o.members = trailHistory, append(o.members, fresh.member)
 		o.start(fresh)
-		o.must(o.admin().Reseat(o.within(time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name}))
+		o.must(o.admin().ChangeMembers(o.within(time.Minute), MemberChange{Add: &fresh.member, Remove: old.member.Name}))
 		o.kill(old)
 		freeBytes.Store(200 << 20)
 		if time.Sleep(3 * trailInterval); !fresh.shortOfRoom() {
@@ -248,7 +248,7 @@ func TestADeadVotersReplacementDoesNotWaitForTheTrail(t *testing.T) {
 		fresh := o.addHost("fresh", old.member.Region)
 		fresh.history, fresh.wrap, o.members[2] = trailHistory, slowTrail, fresh.member
 		o.start(fresh)
-		o.must(o.admin().Reseat(o.within(time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name}))
+		o.must(o.admin().ChangeMembers(o.within(time.Minute), MemberChange{Add: &fresh.member, Remove: old.member.Name}))
 		if !fresh.lacksTrail() {
 			o.Error("the swap waited for the copy")
 		}

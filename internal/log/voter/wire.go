@@ -70,8 +70,8 @@ type report struct {
 	Followed tuple.Revision
 	// Limits stand for those of its nodes. See limit.go.
 	Limits []int
-	// Hauling is set while a large record is on its way to the nodes. Only the leader's counts.
-	Hauling bool
+	// SendingLarge is set while a large record is on its way to the nodes. Only the leader's counts.
+	SendingLarge bool `cbor:"Hauling"`
 	// LacksKeys is set until it has copied the idempotency keys that it never applied, and while it is too cold to know.
 	LacksKeys bool
 	// LacksTrail is set until it has copied what it can of the audit trail. See trail.go.

@@ -19,10 +19,10 @@ func FuzzFrames(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	members := life.RosterOf([]Member{{Name: "a", Region: "east", Addr: "a:1"}})
+	members := life.MembershipOf([]Member{{Name: "a", Region: "east", Addr: "a:1"}})
 	f.Add(encode(envelope{
 		Runs: []incarnation{{Voter: 1, Run: 2}}, Raft: [][]byte{heartbeat}, Requests: []request{{Trim: &trim{Through: 7}}},
-		Ping: &ping{Incarnation: 2}, Report: &report{Testimony: life.Testimony{Roster: members}},
+		Ping: &ping{Incarnation: 2}, Report: &report{Testimony: life.Testimony{Membership: members}},
 	}))
 	f.Add(encode(envelope{Proposals: tuple.AppendString(nil, change.AppendProposal(nil, &change.Proposal{Body: change.Body{Kind: change.Write}}))}))
 	f.Add(encode(snapshot{Version: format.Newest, Members: members}))

@@ -23,9 +23,9 @@ func reseat(ctx context.Context, n *Nemesis, p local.Process) {
 		}
 	}
 	n.strike(p)
-	n.order(ctx, "remove "+p.Name, func(ctx context.Context) error { return admin.Reseat(ctx, voter.Reseat{Remove: p.Name}) })
+	n.order(ctx, "remove "+p.Name, func(ctx context.Context) error { return admin.ChangeMembers(ctx, voter.MemberChange{Remove: p.Name}) })
 	empty(ctx, n, p)
-	n.await(ctx, "add "+p.Name, func(ctx context.Context) error { return admin.Reseat(ctx, voter.Reseat{Add: &member}) })
+	n.await(ctx, "add "+p.Name, func(ctx context.Context) error { return admin.ChangeMembers(ctx, voter.MemberChange{Add: &member}) })
 }
 
 // rejoin has a node leave, if its region has another, and join again with an empty disk.

@@ -121,7 +121,7 @@ func TestRemovingADeadVoterLetsTheFormatRise(t *testing.T) {
 		wantFormat(t, cluster, format.Level1, "while a voter is down")
 		endpoint := must(mesh.Listen(cluster.Network.Host("operator"), "", nil))
 		defer endpoint.Close()
-		if err := (voter.Admin{Endpoint: endpoint, Addrs: []string{cluster.Voters[0].Addr}}).Reseat(t.Context(), voter.Reseat{Remove: dead.Name}); err != nil {
+		if err := (voter.Admin{Endpoint: endpoint, Addrs: []string{cluster.Voters[0].Addr}}).ChangeMembers(t.Context(), voter.MemberChange{Remove: dead.Name}); err != nil {
 			t.Fatal(err)
 		}
 		wantFormat(t, cluster, format.Newest, "once it has been removed")

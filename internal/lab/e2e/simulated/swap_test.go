@@ -88,7 +88,7 @@ func (s missedSwap) then(t *testing.T, test func(*testing.T, *testcluster.Cluste
 		fresh := cluster.ListVoter("fresh", "fresh", old.Region, nil)
 		heal := cutFromVoters(cluster, away)
 		fresh.Start()
-		if err := cluster.Admin().Reseat(t.Context(), voter.Reseat{Add: &fresh.Seat, Remove: old.Name}); err != nil {
+		if err := cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &fresh.Seat, Remove: old.Name}); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(10 * time.Second)

@@ -40,9 +40,9 @@ type sharedProbe[T any] struct {
 	err      error
 }
 
-// Ask returns a commit index that was read after ask was called. The probe may be put off by patience.
-func (m *Merger[T]) Ask(ctx context.Context, patience time.Duration) (T, error) {
-	p := m.join(patience)
+// Ask returns a commit index that was read after ask was called. The probe may be put off by maxDelay.
+func (m *Merger[T]) Ask(ctx context.Context, maxDelay time.Duration) (T, error) {
+	p := m.join(maxDelay)
 	select {
 	case <-p.answered:
 		return p.answer, p.err
@@ -52,11 +52,11 @@ func (m *Merger[T]) Ask(ctx context.Context, patience time.Duration) (T, error) 
 	}
 }
 
-func (m *Merger[T]) join(patience time.Duration) *sharedProbe[T] {
+func (m *Merger[T]) join(maxDelay time.Duration) *sharedProbe[T] {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
-	wait := max(patience, probeGap-now.Sub(m.sentAt))
+	wait := max(maxDelay, probeGap-now.Sub(m.sentAt))
 	switch due := now.Add(wait); {
 	case m.unsent == nil:
 		m.unsent = &sharedProbe[T]{due: due, timer: time.AfterFunc(wait, m.fire), answered: make(chan struct{})}

@@ -10,6 +10,6 @@ package message
 type MembersRequest struct {
 	// Cluster is zero until the node has reached the log.
 	Cluster [8]byte
-	// SeatedAt is the voter.Status.SeatedAt of the members that it knows.
-	SeatedAt uint64
+	// MembershipIndex is the voter.Status.MembershipIndex of the members that it knows.
+	MembershipIndex uint64 `cbor:"SeatedAt"`
 }

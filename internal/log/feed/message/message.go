@@ -75,7 +75,7 @@ type Reply struct {
 	Cluster ClusterName
 	// Revision is a commit index, or a proposal's place in the log.
 	Revision tuple.Revision
-	// Encoded holds records or numbers: a receipt's result, or the delay that large records excuse, a voter.Timing and a SeatedAt.
+	// Encoded holds records or numbers: a receipt's result, or the delay that large records excuse, a voter.Timing and a MembershipIndex.
 	Encoded []byte
 	// Voters lists the answering voter, and then the others, nearest first.
 	Voters []Address
@@ -112,8 +112,8 @@ func (r Reply) Timing() voter.Timing {
 	return voter.Timing{Lag: time.Duration(numbers[1]), Now: tuple.Time(numbers[2]), Offset: voter.Offset(numbers[3])}
 }
 
-// SeatedAt returns the voter.Status.SeatedAt in the reply to a standing probe.
-func (r Reply) SeatedAt() uint64 { return r.numbers()[4] }
+// MembershipIndex returns the voter.Status.MembershipIndex in the reply to a standing probe.
+func (r Reply) MembershipIndex() uint64 { return r.numbers()[4] }
 
 // Address says where a voter is.
 type Address struct {

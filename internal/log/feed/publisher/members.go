@@ -12,7 +12,7 @@ import (
 // A node with no cluster yet could be led to any, so it is told only by a voter that has left.
 func (s *Server) members(_ context.Context, req message.MembersRequest) ([]string, error) {
 	status := s.log.Status()
-	tell := req.Cluster == status.Cluster && req.SeatedAt < status.SeatedAt
+	tell := req.Cluster == status.Cluster && req.MembershipIndex < status.MembershipIndex
 	if req.Cluster == [8]byte{} {
 		tell = !slices.ContainsFunc(status.Peers, func(p voter.Peer) bool { return p.Name == status.Name })
 	}

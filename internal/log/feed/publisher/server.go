@@ -228,14 +228,14 @@ func (s *Server) probe(ctx context.Context, req message.Request) (message.Reply,
 // fullReply answers a probe with all that the voter knows of time and of the members.
 func (s *Server) fullReply(head voter.Confirmed) message.Reply {
 	status := s.log.Status()
-	numbers := message.EncodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset), status.SeatedAt)
+	numbers := message.EncodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset), status.MembershipIndex)
 	return message.Reply{Revision: head.Revision, Voters: nearestFirst(status), Encoded: numbers}
 }
 
 // excuse says how much later than usual this voter and its relays may be. While a large record is on its way, a node
 // that turned to another source would only have it sent again, over the links that it is already filling.
 func excuse(status voter.Status) uint64 {
-	if status.Hauling {
+	if status.SendingLarge {
 		return uint64(largeRecordTime)
 	}
 	return 0

@@ -48,8 +48,8 @@ type View struct {
 	Voters int
 	// SyncTime is how long this voter's disk is likely to take.
 	SyncTime time.Duration
-	// Hauling is set while the leader is sending a large record.
-	Hauling bool
+	// SendingLarge is set while the leader is sending a large record.
+	SendingLarge bool
 	// Peers holds the other voters that are connected and have recovered.
 	Peers []Peer
 }
@@ -115,7 +115,7 @@ func (j *Judge) Step(v View) (act Action) {
 	j.followTerm(v)
 	j.measure(v)
 	lateness, limit := v.Now-j.provedAt, MaxLateness
-	if v.Hauling {
+	if v.SendingLarge {
 		limit += excusedTime
 	}
 	j.late = v.Voters > 1 && j.leader != 0 && lateness > limit

@@ -80,7 +80,7 @@ func (s *script) do(words []string) string {
 	case "uplink-kb":
 		s.uplinkRate = 1000 * s.number(last)
 	case "hauling":
-		s.view.Hauling = true
+		s.view.SendingLarge = true
 	case "term":
 		s.view.Term = uint64(s.number(last))
 	case "leader":

@@ -24,12 +24,12 @@ type binding struct {
 }
 
 // completed gives a disk that names no address the one that its log has for the voter, or else the voter's own.
-func (b binding) completed(self Member, logged Roster) binding {
+func (b binding) completed(self Member, logged Membership) binding {
 	if b.Addr != "" {
 		return b
 	}
 	b.Addr = self.Addr
-	if s, seated := logged.Seat(self.ID()); seated && s.Addr != "" {
+	if s, isMember := logged.Find(self.ID()); isMember && s.Addr != "" {
 		b.Addr = s.Addr
 	}
 	return b
@@ -46,12 +46,12 @@ func (b binding) declared(self Member, listed []Member, former []string) binding
 
 func (b binding) displaced(self Member) bool { return b.Addr != self.Addr }
 
-// usable returns a roster without the addresses that the voter may neither call nor pass on.
-func (b binding) usable(self Member, r Roster) Roster {
-	r.Seats = slices.Clone(r.Seats)
-	for i, s := range r.Seats {
+// usable returns a membership without the addresses that the voter may neither call nor pass on.
+func (b binding) usable(self Member, r Membership) Membership {
+	r.List = slices.Clone(r.List)
+	for i, s := range r.List {
 		if b.displaced(self) || b.HasLeft(s.Addr) {
-			r.Seats[i].Addr = ""
+			r.List[i].Addr = ""
 		}
 	}
 	return r
@@ -83,8 +83,8 @@ func (m *Machine) formerAddrs() []string {
 		return nil
 	}
 	addrs := []string{m.note.Binding.Addr}
-	for _, r := range append([]Roster{m.view.Members}, m.view.Unapplied...) {
-		for _, s := range r.Seats {
+	for _, r := range append([]Membership{m.view.Members}, m.view.Unapplied...) {
+		for _, s := range r.List {
 			addrs = append(addrs, s.Addr)
 		}
 	}
@@ -98,21 +98,21 @@ func (m *Machine) finishMove() {
 	}
 	committed := m.view.Members.locates(m.config.Self)
 	if leader := m.peer(m.view.Leader); leader != nil && leader.said != nil {
-		// Each founder's first roster is from its own config, so the leader's may have had this address all along.
+		// Each founder's first membership is from its own config, so the leader's may have had this address all along.
 		// A leader of an earlier release commits no addresses, and a rolling upgrade cannot wait for one that does.
-		committed = committed || leader.said.Roster.locates(m.config.Self) || leader.said.Format < format.Level4
+		committed = committed || leader.said.Membership.locates(m.config.Self) || leader.said.Format < format.Level4
 	}
 	if committed {
 		m.bind(binding{Addr: m.config.Self.Addr, Left: m.note.Binding.Left})
 	}
 }
 
-// learnAddresses finds the members that this voter has no address for in another's roster, which holds only usable ones.
-func (m *Machine) learnAddresses(told Roster) {
-	if told.Index < m.roster.Index || m.disbelieves(told.Cluster) {
+// learnAddresses finds the members that this voter has no address for in another's membership, which holds only usable ones.
+func (m *Machine) learnAddresses(told Membership) {
+	if told.Index < m.membership.Index || m.disbelieves(told.Cluster) {
 		return
 	}
-	for _, s := range told.Seats {
+	for _, s := range told.List {
 		if p := m.peer(s.ID()); p != nil && p.Addr == "" && !m.note.Binding.HasLeft(s.Addr) {
 			m.connect(s.Member)
 		}
@@ -124,7 +124,7 @@ func (m *Machine) displacedVoters() (names []string) {
 	if m.displaced() {
 		names = append(names, m.config.Self.Name)
 	}
-	for _, p := range m.witnesses(m.roster) {
+	for _, p := range m.witnesses(m.membership) {
 		if p.said.Displaced {
 			names = append(names, p.Name)
 		}

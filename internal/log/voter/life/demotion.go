@@ -11,7 +11,7 @@ import (
 
 // Say that c is down, of the voters a, b and c. If b restarts, a cannot vouch for it: b and c may have committed without
 // a, and b's disk may be a copy from before that. So a leader that has long heard only a bare majority *demotes* one
-// silent voter, which keeps its seat and loses its vote. A majority of two is still two, but now each includes a.
+// silent voter, which keeps its memberState and loses its vote. A majority of two is still two, but now each includes a.
 //
 // The price is that c cannot stand in for b until it has its vote again. No rule has both: see journal/demotion.md.
 
@@ -24,11 +24,11 @@ func (m *Machine) tendMembers(demotedKeepsUp bool) {
 	if demoted, found := members.demoted(); found {
 		if p := m.peer(demoted.ID()); m.follows(p) && demotedKeepsUp {
 			m.say(slog.LevelInfo, "a demoted voter has caught up, and gets its vote back", "voter", p.Name)
-			m.do(Propose{members.Restored().Seats})
+			m.do(Propose{members.Restored().List})
 		}
 	} else if p := m.dueForDemotion(); p != nil {
 		m.say(slog.LevelWarn, "demoting a silent voter, so that the others can restart without it", "voter", p.Name)
-		m.do(Propose{members.withDemoted(p.Name).Seats})
+		m.do(Propose{members.withDemoted(p.Name).List})
 	}
 }
 
@@ -41,7 +41,7 @@ func (m *Machine) follows(p *peer) bool {
 func (m *Machine) dueForDemotion() *peer {
 	members := m.view.Members
 	// A majority of an even number would shrink, and is enough for a restart as it is.
-	if members.Voters()%2 == 0 || m.view.Now-m.rosterAt < DemotionTime {
+	if members.Voters()%2 == 0 || m.view.Now-m.membershipAt < DemotionTime {
 		return nil
 	}
 	var silent []*peer
@@ -50,7 +50,7 @@ func (m *Machine) dueForDemotion() *peer {
 			silent = append(silent, p)
 		}
 	}
-	swapping := slices.ContainsFunc(members.Seats, func(s Seat) bool { return members.Replacing(s.ID()) })
+	swapping := slices.ContainsFunc(members.List, func(s MemberState) bool { return members.Replacing(s.ID()) })
 	if swapping || len(silent) == 0 || members.Voters()-len(silent) != members.Quorum() {
 		return nil
 	}
@@ -58,30 +58,30 @@ func (m *Machine) dueForDemotion() *peer {
 }
 
 // demoted returns the one member that is, if any.
-func (r Roster) demoted() (_ Seat, found bool) {
-	if i := slices.IndexFunc(r.Seats, func(s Seat) bool { return s.Demoted }); i >= 0 {
-		return r.Seats[i], true
+func (r Membership) demoted() (_ MemberState, found bool) {
+	if i := slices.IndexFunc(r.List, func(s MemberState) bool { return s.Demoted }); i >= 0 {
+		return r.List[i], true
 	}
-	return Seat{}, false
+	return MemberState{}, false
 }
 
-// withDemoted returns the roster in which only the named voter is demoted.
-func (r Roster) withDemoted(name string) Roster {
-	r.Seats = slices.Clone(r.Seats)
-	for i := range r.Seats {
-		r.Seats[i].Demoted = name != "" && r.Seats[i].Name == name
+// withDemoted returns the membership in which only the named voter is demoted.
+func (r Membership) withDemoted(name string) Membership {
+	r.List = slices.Clone(r.List)
+	for i := range r.List {
+		r.List[i].Demoted = name != "" && r.List[i].Name == name
 	}
 	return r
 }
 
-// Restored returns the roster in which nobody is demoted.
-func (r Roster) Restored() Roster { return r.withDemoted("") }
+// Restored returns the membership in which nobody is demoted.
+func (r Membership) Restored() Membership { return r.withDemoted("") }
 
-// Toward returns the next step to the seats that an operator wants. A demoted voter gets its vote back before any other
+// Toward returns the next step to the members that an operator wants. A demoted voter gets its vote back before any other
 // vote changes, even if it is down. Otherwise the two voters of one region in a swap could be a majority of three.
-func (r Roster) Toward(wanted []Seat) []Seat {
-	if _, found := r.demoted(); found && (Roster{Seats: wanted}).Voters() != r.Voters() {
-		return r.Restored().Seats
+func (r Membership) Toward(wanted []MemberState) []MemberState {
+	if _, found := r.demoted(); found && (Membership{List: wanted}).Voters() != r.Voters() {
+		return r.Restored().List
 	}
 	return wanted
 }

@@ -45,7 +45,7 @@ func (d *disk) history() (h History) {
 	return h
 }
 
-func (e entry) isBatch() bool { return e.roster == nil && !e.empty }
+func (e entry) isBatch() bool { return e.membership == nil && !e.empty }
 
 // opened reports whether a leader has appended its first batch.
 func (h *host) opened() bool { return !h.log[len(h.log)-1].empty }

@@ -81,7 +81,7 @@ type (
 	Discount struct{ Voter uint64 }
 	// DoubtReads distrusts the confirmations of reads that are out, since the run has replaced one that may have given them.
 	DoubtReads struct{ Run uint64 }
-	// StartRaft starts Raft in a term in which the voter casts no new vote. Founding first writes the Roster as entry 1.
+	// StartRaft starts Raft in a term in which the voter casts no new vote. Founding first writes the Membership as entry 1.
 	StartRaft struct {
 		Term     uint64
 		Founding bool
@@ -90,11 +90,11 @@ type (
 	StopRaft struct{}
 	// Serve says that the voter has recovered.
 	Serve struct{}
-	// CommitRoster commits the Roster's entry, if the log holds it. A leader that has removed itself sends nothing more,
+	// CommitMembership commits the Membership's entry, if the log holds it. A leader that has removed itself sends nothing more,
 	// and its followers might otherwise wait for ever for its vote, which its longer log makes it refuse.
-	CommitRoster struct{}
+	CommitMembership struct{}
 	// Propose appends a change of members.
-	Propose struct{ Seats []Seat }
+	Propose struct{ List []MemberState }
 	// Refuse is the answer to the Hello, Override or Move.
 	Refuse struct{ Err error }
 	// Stop ends the process.
@@ -107,17 +107,17 @@ type (
 	}
 )
 
-func (SaveNote) action()     {}
-func (Connect) action()      {}
-func (Disconnect) action()   {}
-func (Reclaim) action()      {}
-func (Discount) action()     {}
-func (DoubtReads) action()   {}
-func (StartRaft) action()    {}
-func (StopRaft) action()     {}
-func (Serve) action()        {}
-func (CommitRoster) action() {}
-func (Propose) action()      {}
-func (Refuse) action()       {}
-func (Stop) action()         {}
-func (Say) action()          {}
+func (SaveNote) action()         {}
+func (Connect) action()          {}
+func (Disconnect) action()       {}
+func (Reclaim) action()          {}
+func (Discount) action()         {}
+func (DoubtReads) action()       {}
+func (StartRaft) action()        {}
+func (StopRaft) action()         {}
+func (Serve) action()            {}
+func (CommitMembership) action() {}
+func (Propose) action()          {}
+func (Refuse) action()           {}
+func (Stop) action()             {}
+func (Say) action()              {}

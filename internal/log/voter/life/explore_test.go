@@ -147,8 +147,8 @@ func fingerprintOf(w *world) []byte {
 		f.order[i] = i
 		m, first := &h.machine, w.hosts[0]
 		for _, n := range []int{
-			bit(i == 0), h.starts, len(h.log), h.commit, int(h.term), len(m.phase), bit(m.note.Lossy), bit(h.leads), int(m.roster.Index), int(m.floor.Index),
-			bit(lastRoster(first.log).Votes(m.id)), bit(first.leads && first.match[i] > first.commit), bit(m.warm),
+			bit(i == 0), h.starts, len(h.log), h.commit, int(h.term), len(m.phase), bit(m.note.Lossy), bit(h.leads), int(m.membership.Index), int(m.floor.Index),
+			bit(lastMembership(first.log).Votes(m.id)), bit(first.leads && first.match[i] > first.commit), bit(m.warm),
 		} {
 			keys[i] = keys[i]<<4 + n
 		}
@@ -197,11 +197,11 @@ func (f *fingerprint) addRun(run uint64) {
 func (f *fingerprint) addLog(log []entry) {
 	f.add(len(log))
 	for _, e := range log[min(len(log), 2):] { // The first two are the same everywhere.
-		f.add(int(e.term), f.rank[e.author], bit(e.roster != nil), bit(e.empty), bit(e.beginsEpoch), e.election*bit(f.epochs))
+		f.add(int(e.term), f.rank[e.author], bit(e.membership != nil), bit(e.empty), bit(e.beginsEpoch), e.election*bit(f.epochs))
 		for _, i := range f.order {
-			if e.roster != nil {
-				s, seated := e.roster.Seat(f.hosts[i].machine.id)
-				f.add(bit(seated), bit(s.Learner), bit(s.Demoted))
+			if e.membership != nil {
+				s, isMember := e.membership.Find(f.hosts[i].machine.id)
+				f.add(bit(isMember), bit(s.Learner), bit(s.Demoted))
 			}
 		}
 	}
@@ -211,7 +211,7 @@ func (f *fingerprint) addHost(h *host) {
 	m := &h.machine
 	f.addLog(h.log)
 	f.add(f.rank[h.Name[0]-'a'], h.commit, int(h.term), h.starts, bit(h.forgot), bit(h.leads), bit(m.displaced()))
-	f.add(int(m.phase[0]), len(m.phase), bit(m.note.Lossy), bit(m.warm), int(m.roster.Index), bit(h.strayed), int(m.note.Rollback.Revision))
+	f.add(int(m.phase[0]), len(m.phase), bit(m.note.Lossy), bit(m.warm), int(m.membership.Index), bit(h.strayed), int(m.note.Rollback.Revision))
 	f.add(int(m.note.Unanimous))
 	if m.phase.InRaft() {
 		f.add(int(m.surveyed)*bit(!m.warm), int(m.floor.Term)*bit(!m.Sound()), int(m.floor.Index)*bit(!m.Sound()))
@@ -228,7 +228,7 @@ func (f *fingerprint) addHost(h *host) {
 		if p == nil {
 			continue
 		}
-		answerMatters := f.gossip != instant || !m.roster.Votes(p.id)
+		answerMatters := f.gossip != instant || !m.membership.Votes(p.id)
 		f.add(bit(p.Addr == other.Addr), bit(p.said != nil && !m.warm && answerMatters), int(p.missed.Revision))
 		if f.gossip == instant {
 			continue

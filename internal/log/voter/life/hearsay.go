@@ -79,15 +79,15 @@ func (m *Machine) disbelieves(cluster Cluster) bool {
 	return false
 }
 
-// followRosters adopts the newest roster that is believed, and gives up one that no longer is, with its witnesses' word.
-func (m *Machine) followRosters() {
-	if m.disbelieves(m.roster.Cluster) || m.abandoned(m.roster) {
-		m.roster, m.surveyed = RosterOf(m.config.Listed), 0
-		m.adoptRoster(m.view.Members)
+// followMemberships adopts the newest membership that is believed, and gives up one that no longer is, with its witnesses' word.
+func (m *Machine) followMemberships() {
+	if m.disbelieves(m.membership.Cluster) || m.abandoned(m.membership) {
+		m.membership, m.surveyed = MembershipOf(m.config.Listed), 0
+		m.adoptMembership(m.view.Members)
 	}
 	for _, p := range m.peers {
-		if p.said != nil && !m.disbelieves(p.said.Roster.Cluster) && !m.abandoned(p.said.Roster) {
-			m.adoptRoster(p.said.Roster)
+		if p.said != nil && !m.disbelieves(p.said.Membership.Cluster) && !m.abandoned(p.said.Membership) {
+			m.adoptMembership(p.said.Membership)
 		}
 	}
 }

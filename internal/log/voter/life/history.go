@@ -38,9 +38,9 @@ func (h History) lacks(last token.Stamp) bool {
 	return last.Revision <= h.Last.Revision && !h.Epochs.Has(last)
 }
 
-// abandoned reports whether a roster that this voter has not applied is of a history which most of its own voters have
+// abandoned reports whether a membership that this voter has not applied is of a history which most of its own voters have
 // left, as when all were put back from a copy. With fewer gone, that history may still run, and must be heard of.
-func (m *Machine) abandoned(r Roster) bool {
+func (m *Machine) abandoned(r Membership) bool {
 	if r.Index <= m.view.Members.Index {
 		return false
 	}
@@ -58,7 +58,7 @@ func (m *Machine) abandoned(r Roster) bool {
 
 // checkHistory stops this voter if a majority has another history. Terms may not show that, since both may have used one.
 func (m *Machine) checkHistory() {
-	if m.countWitnesses(func(t *Testimony) bool { return t.Diverged }) >= m.roster.Quorum() {
+	if m.countWitnesses(func(t *Testimony) bool { return t.Diverged }) >= m.membership.Quorum() {
 		m.stop("%w", ErrDiverged(m.config.Self.Name))
 	}
 }
@@ -79,7 +79,7 @@ func (m *Machine) OwesEpoch() bool {
 	if m.warm {
 		warm++
 	}
-	return m.loss != nil || 2*warm < m.roster.Voters()
+	return m.loss != nil || 2*warm < m.membership.Voters()
 }
 
 // Origin is the History of a message's sender, as it is sent. A release before format.Level4 gives at most the Cluster.

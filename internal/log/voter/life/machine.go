@@ -55,9 +55,9 @@ type View struct {
 	// History and Members are as of the entry at AppliedIndex.
 	AppliedIndex uint64
 	History      History
-	Members      Roster
+	Members      Membership
 	// Unapplied holds the changes of members on the disk that a restart would not apply.
-	Unapplied []Roster
+	Unapplied []Membership
 }
 
 // Machine is the life of one process. Its first event must be Started. Its other methods answer as of the last Step.
@@ -77,15 +77,15 @@ type Machine struct {
 	// warm is set once a sitting leader's batch has been applied in this run, so that the disk is no old copy.
 	warm bool
 
-	// roster is the newest that anyone has told of, since rosterAt: roster.Index >= view.Members.Index.
-	roster   Roster
-	rosterAt time.Duration
-	peers    []*peer
+	// membership is the newest that anyone has told of, since membershipAt: membership.Index >= view.Members.Index.
+	membership   Membership
+	membershipAt time.Duration
+	peers        []*peer
 	// runs holds the current run of each peer. It is replaced, never changed, since envelopes share it.
 	runs []Incarnation
 
 	// floor is the position below which a log may lack something that this voter acknowledged and forgot, and surveyed
-	// is the index of the roster by which it was vouched for. Both count while the phase is InRaft.
+	// is the index of the membership by which it was vouched for. Both count while the phase is InRaft.
 	floor    recovery.Position
 	surveyed uint64
 	// laterDisk is the claim to which the voter is Deferring, since laterDiskAt.
@@ -108,7 +108,7 @@ func (m *Machine) Step(v View, e Event) []Action {
 	}
 	m.view, m.actions = v, nil
 	e.happen(m)
-	m.adoptRoster(v.Members)
+	m.adoptMembership(v.Members)
 	m.settleHearsay()
 	m.settleRollback()
 	m.useDisk()
@@ -129,7 +129,7 @@ func (m *Machine) check() {
 	own := m.Claim()
 	invariants.Assert(m.phase != Recovered || !m.note.Lossy, "a voter has recovered without entries that it lost")
 	invariants.Assert(m.phase != Deferring || own.Disk < m.laterDisk.Disk, "disk %d defers to disk %d", own.Disk, m.laterDisk.Disk)
-	invariants.Assert(m.roster.Index >= m.view.Members.Index, "roster %d is behind the applied %d", m.roster.Index, m.view.Members.Index)
+	invariants.Assert(m.membership.Index >= m.view.Members.Index, "roster %d is behind the applied %d", m.membership.Index, m.view.Members.Index)
 	invariants.Assert(m.peer(m.id) == nil, "a voter is its own peer")
 	if m.named() {
 		invariants.Assert(len(m.note.Hearsay) == 0, "a voter that knows its cluster keeps others' claims")
@@ -158,8 +158,8 @@ func (m *Machine) Sound() bool { return m.phase == Recovered }
 // Warm reports whether the voter has followed a leader since it started.
 func (m *Machine) Warm() bool { return m.warm }
 
-// Roster returns the newest members that the voter believes in. It may not have applied their entry.
-func (m *Machine) Roster() Roster { return m.roster }
+// Membership returns the newest members that the voter believes in. It may not have applied their entry.
+func (m *Machine) Membership() Membership { return m.membership }
 
 // Note returns what the voter must still know after a restart.
 func (m *Machine) Note() Note { return m.note }

@@ -121,7 +121,7 @@ func (w *world) attempt(m move) bool {
 	case "wins":
 		return spend(&w.left.Elections) && w.elect(m.who, m.others)
 	case "writes":
-		if !h.inOffice() || !h.opened() || h.members().PausesWritesFor(lastRoster(h.log)) {
+		if !h.inOffice() || !h.opened() || h.members().PausesWritesFor(lastMembership(h.log)) {
 			return false
 		}
 		w.extend(m.who, entry{})
@@ -143,7 +143,7 @@ func (w *world) attempt(m move) bool {
 		w.stray(m.who)
 		return spend(&w.left.Strays)
 	case "promotes", "removes":
-		return spend(&w.left.Changes) && w.reseat(m)
+		return spend(&w.left.Changes) && w.changeMembers(m)
 	case "restarts":
 		w.start(m.who, w.listFor(h))
 		return spend(&w.left.Restarts)
@@ -165,7 +165,7 @@ func (w *world) attempt(m move) bool {
 
 func (h *host) progress() [8]any {
 	m := &h.machine
-	return [...]any{m.phase, m.floor, m.roster.Index, h.commit, m.Claim(), m.note.Lossy, m.displaced(), len(m.awaited())}
+	return [...]any{m.phase, m.floor, m.membership.Index, h.commit, m.Claim(), m.note.Lossy, m.displaced(), len(m.awaited())}
 }
 
 func (w *world) tend(m move) bool {
@@ -186,9 +186,9 @@ func (w *world) tend(m move) bool {
 func (w *world) listFor(h *host) (listed []Member) {
 	r := h.members()
 	if r.Index == 0 {
-		r = lastRoster(w.committed)
+		r = lastMembership(w.committed)
 	}
-	for _, s := range r.Seats {
+	for _, s := range r.List {
 		listed = append(listed, s.Member)
 	}
 	return listed
@@ -206,7 +206,7 @@ func (w *world) forget(i int, m move) bool {
 	h.disk, h.forgot = old, true
 	w.start(i, w.listFor(h))
 	forgetful := w.hostsWhere(func(h *host) bool { return h.forgot }).size()
-	if w.epochs && forgetful >= lastRoster(w.committed).Quorum() {
+	if w.epochs && forgetful >= lastMembership(w.committed).Quorum() {
 		w.undeclared = true
 	}
 	return forgetful <= int(w.left.Forgetful)
@@ -221,21 +221,21 @@ func (w *world) hostsWhere(holds func(*host) bool) (set hostSet) {
 	return set
 }
 
-// reseat proposes an operator's change. It asks less of a learner than package voter does: only that it has recovered.
-func (w *world) reseat(m move) bool {
+// changeMembers proposes an operator's change. It asks less of a learner than package voter does: only that it has recovered.
+func (w *world) changeMembers(m move) bool {
 	leader, subject := w.hosts[m.who], w.hosts[m.others.first()]
-	seats := slices.Clone(leader.members().Seats)
-	switch i := slices.IndexFunc(seats, func(s Seat) bool { return s.Name == subject.Name }); {
+	members := slices.Clone(leader.members().List)
+	switch i := slices.IndexFunc(members, func(s MemberState) bool { return s.Name == subject.Name }); {
 	case i < 0 || !leader.mayPropose():
 		return false
-	case m.verb == "promotes" && seats[i].Learner && subject.machine.Sound():
-		seats[i].Learner = false
+	case m.verb == "promotes" && members[i].Learner && subject.machine.Sound():
+		members[i].Learner = false
 	case m.verb == "removes" && leader.members().Restored().Voters() > 2:
-		seats = slices.Delete(seats, i, i+1)
+		members = slices.Delete(members, i, i+1)
 	default:
 		return false
 	}
-	w.propose(m.who, leader.members().Toward(seats))
+	w.propose(m.who, leader.members().Toward(members))
 	return true
 }
 
@@ -284,7 +284,7 @@ func (w *world) moves() (all []move) {
 
 // mayLearn rules out most of the pings that play would, which is cheaper than trying them.
 func (w *world) mayLearn(recovered, other *host) bool {
-	newest := max(recovered.machine.roster.Index, other.machine.roster.Index)
+	newest := max(recovered.machine.membership.Index, other.machine.membership.Index)
 	return w.gossip != instant || newest > uint64(recovered.commit)
 }
 

@@ -23,7 +23,7 @@ type acceptedLoss struct {
 // for that to be safe, even supposing that no disk is old, the operator must have accepted the loss.
 func (e Override) happen(m *Machine) {
 	name, moved := m.config.Self.Name, m.displacedVoters()
-	switch s := m.gather(m.roster); {
+	switch s := m.gather(m.membership); {
 	case m.view.Leader != 0:
 		// Such a leader would go on with the empty voters as if nothing had been lost.
 		if m.Sound() && s.risksLoss() {
@@ -57,7 +57,7 @@ func (s findings) risksLoss() bool {
 
 func (m *Machine) acceptLoss(s findings) {
 	sureThrough := m.view.History.Last.Revision
-	for _, p := range m.witnesses(m.roster) {
+	for _, p := range m.witnesses(m.membership) {
 		if m.believes(p) {
 			sureThrough = max(sureThrough, p.said.Applied.Revision)
 		}

@@ -14,8 +14,8 @@ import (
 const (
 	// HealthyTime is how long a peer's answer stays good.
 	HealthyTime = 2 * time.Second
-	// unseatedTime is how long a voter outside the roster is remembered after it falls silent.
-	unseatedTime = 10 * time.Second
+	// nonMemberTime is how long a voter outside the membership is remembered after it falls silent.
+	nonMemberTime = 10 * time.Second
 	// maxPastRuns bounds the runs that are remembered of each peer.
 	maxPastRuns = 64
 )
@@ -34,11 +34,11 @@ type Testimony struct {
 	// Saw is how far the asker's log reached when it was last seen to be sound.
 	Saw recovery.Position
 	// Applied is the voter's last record, and Diverged is set if the asker's is of another history.
-	Applied  token.Stamp
-	Diverged bool
-	Roster   Roster
-	// Unapplied are the later rosters in its log.
-	Unapplied []Roster `cbor:",omitempty"`
+	Applied    token.Stamp
+	Diverged   bool
+	Membership Membership `cbor:"Roster"`
+	// Unapplied are the later memberships in its log.
+	Unapplied []Membership `cbor:",omitempty"`
 	// Format is the highest level that the voter reads.
 	Format format.Level
 	// Cold is set until it has applied a sitting leader's batch in this run.
@@ -47,7 +47,7 @@ type Testimony struct {
 	LossAccepted bool `cbor:",omitempty"`
 	// NotLeading is set unless it is the leader.
 	NotLeading bool
-	// Awaits names those outside the roster that its cold start waits for.
+	// Awaits names those outside the membership that its cold start waits for.
 	Awaits []string
 	// Declaration is that of its Note.
 	Declaration
@@ -97,9 +97,9 @@ func (m *Machine) Heard(voter uint64) (activeAt, answeredAt time.Duration) {
 	return 0, 0
 }
 
-// witnesses returns a roster's other voters that have answered lately.
-func (m *Machine) witnesses(r Roster) (voters []*peer) {
-	for _, s := range r.Seats {
+// witnesses returns a membership's other voters that have answered lately.
+func (m *Machine) witnesses(r Membership) (voters []*peer) {
+	for _, s := range r.List {
 		if p := m.peer(s.ID()); s.Voting() && m.healthy(p) {
 			voters = append(voters, p)
 		}
@@ -108,17 +108,17 @@ func (m *Machine) witnesses(r Roster) (voters []*peer) {
 }
 
 func (m *Machine) countWitnesses(test func(*Testimony) bool) int {
-	return len(slices.DeleteFunc(m.witnesses(m.roster), func(p *peer) bool { return !test(p.said) }))
+	return len(slices.DeleteFunc(m.witnesses(m.membership), func(p *peer) bool { return !test(p.said) }))
 }
 
-// adoptRoster takes a roster if it is newer, and connects to its members. An address in the configuration
-// is preferred to the roster's, and the one that a voter gives itself to both. A member may have none: see binding.
-func (m *Machine) adoptRoster(r Roster) {
-	if r.Index <= m.roster.Index && len(m.roster.Seats) > 0 {
+// adoptMembership takes a membership if it is newer, and connects to its members. An address in the configuration
+// is preferred to the membership's, and the one that a voter gives itself to both. A member may have none: see binding.
+func (m *Machine) adoptMembership(r Membership) {
+	if r.Index <= m.membership.Index && len(m.membership.List) > 0 {
 		return
 	}
-	m.roster, m.rosterAt = r, m.view.Now
-	for _, s := range m.note.Binding.usable(m.config.Self, r).Seats {
+	m.membership, m.membershipAt = r, m.view.Now
+	for _, s := range m.note.Binding.usable(m.config.Self, r).List {
 		m.meet(cmp.Or(m.listing(s.Name), s.Member))
 	}
 }
@@ -153,10 +153,10 @@ func (m *Machine) connect(to Member) *peer {
 	return p
 }
 
-// dropUnseated forgets the voters outside the roster that have fallen silent.
-func (m *Machine) dropUnseated() {
+// dropNonMembers forgets the voters outside the membership that have fallen silent.
+func (m *Machine) dropNonMembers() {
 	m.peers = slices.DeleteFunc(m.peers, func(p *peer) bool {
-		if m.view.Now-p.activeAt <= unseatedTime || m.roster.Has(p.id) {
+		if m.view.Now-p.activeAt <= nonMemberTime || m.membership.Has(p.id) {
 			return false
 		}
 		m.runs = m.runsWithout(p.id)
@@ -216,20 +216,20 @@ func (m *Machine) runsWithout(voter uint64) []Incarnation {
 
 // Testify answers the ping of a peer that has applied a record. It may be sent only once the peer's claim is on disk.
 func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level) Testimony {
-	told := m.note.Binding.usable(m.config.Self, m.roster)
+	told := m.note.Binding.usable(m.config.Self, m.membership)
 	if told.Index == m.view.Members.Index {
 		told.Epochs = []byte(m.view.History.Epochs)
 	}
 	return Testimony{
 		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads,
-		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Roster: told, Unapplied: slices.Clone(m.view.Unapplied),
+		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Membership: told, Unapplied: slices.Clone(m.view.Unapplied),
 		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
 	}
 }
 
 func (e Answered) happen(m *Machine) {
 	p, t := m.peer(e.From), &e.Testimony
-	t.cluster, t.Roster.Cluster = e.Cluster, cmp.Or(t.Roster.Cluster, e.Cluster)
+	t.cluster, t.Membership.Cluster = e.Cluster, cmp.Or(t.Membership.Cluster, e.Cluster)
 	t.Diverged = t.Diverged || m.view.History.lacks(t.Applied)
 	p.said, p.heardAt = t, m.view.Now
 	if t.Standing == recovery.Sound {
@@ -239,8 +239,8 @@ func (e Answered) happen(m *Machine) {
 		m.setLossy(true)
 		m.say(slog.LevelWarn, "this voter's disk is older than another voter last saw it", "witness", p.Name)
 	}
-	m.followRosters()
-	m.learnAddresses(t.Roster)
+	m.followMemberships()
+	m.learnAddresses(t.Membership)
 	m.hearDeclaration(e.From, e.Cluster, t.Declaration)
 	m.learnRollback(t.Rollback)
 	m.learnUnanimity(t.Declaration)

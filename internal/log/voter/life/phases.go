@@ -25,8 +25,8 @@ func (e Started) happen(m *Machine) {
 	}
 	m.note.Binding = m.note.Binding.completed(m.config.Self, m.view.Members)
 	m.claimAbove(m.Claim())
-	m.adoptRoster(m.view.Members)
-	m.adoptRoster(RosterOf(m.config.Listed))
+	m.adoptMembership(m.view.Members)
+	m.adoptMembership(MembershipOf(m.config.Listed))
 	for _, listed := range m.config.Listed {
 		m.meet(listed)
 	}
@@ -36,10 +36,10 @@ func (m *Machine) setLossy(lossy bool) { m.note.Lossy, m.noteChanged = lossy, tr
 
 func (e Tick) happen(m *Machine) {
 	if m.phase.InRaft() {
-		m.dropUnseated()
+		m.dropNonMembers()
 	}
 	m.trustRollback()
-	m.followRosters()
+	m.followMemberships()
 	if m.outdated() {
 		m.enter(Withdrawing)
 	}
@@ -72,7 +72,7 @@ func (e Tick) happen(m *Machine) {
 			m.do(StopRaft{})
 		}
 	}
-	m.checkRoster(e.Idle)
+	m.checkMembership(e.Idle)
 }
 
 func (m *Machine) rejoinIfVouched() {
@@ -90,14 +90,14 @@ func (m *Machine) rejoinIfVouched() {
 }
 
 func (RaftStarted) happen(m *Machine) {
-	m.adoptRoster(m.view.Members)
-	m.surveyed = m.roster.Index
+	m.adoptMembership(m.view.Members)
+	m.surveyed = m.membership.Index
 	m.enter(CatchingUp)
 	m.checkCaughtUp()
 }
 
 func (Synced) happen(m *Machine) {
-	m.adoptRoster(m.view.Members)
+	m.adoptMembership(m.view.Members)
 	m.checkCaughtUp()
 }
 
@@ -112,23 +112,23 @@ func (m *Machine) checkCaughtUp() {
 // outdated reports whether those that vouched for this run have turned out not to be the members, before a leader has
 // brought it up to date. Then they may not have met every quorum that it was in.
 func (m *Machine) outdated() bool {
-	return m.phase.InRaft() && !m.warm && m.roster.Index > max(m.surveyed, m.view.Members.Index)
+	return m.phase.InRaft() && !m.warm && m.membership.Index > max(m.surveyed, m.view.Members.Index)
 }
 
 // outgrown reports whether Raft would let this voter lead alone, although the members are known to have changed since.
 func (m *Machine) outgrown() bool {
-	return m.view.Members.OnlyVoter(m.id) && m.roster.Index > m.view.Members.Index
+	return m.view.Members.OnlyVoter(m.id) && m.membership.Index > m.view.Members.Index
 }
 
-// checkRoster acts on a change of members that another voter has applied, and this one has not.
-func (m *Machine) checkRoster(idle bool) {
-	switch ledAlone := m.view.Leader == m.id || m.view.AppliedIndex >= m.roster.Index; {
-	case !m.phase.InRaft() || m.roster.Index <= m.view.Members.Index:
+// checkMembership acts on a change of members that another voter has applied, and this one has not.
+func (m *Machine) checkMembership(idle bool) {
+	switch ledAlone := m.view.Leader == m.id || m.view.AppliedIndex >= m.membership.Index; {
+	case !m.phase.InRaft() || m.membership.Index <= m.view.Members.Index:
 	case m.outgrown() && ledAlone:
 		m.stop("voter %s has led alone from an old copy of its disk, but the log has had other voters since. "+
 			"What it acknowledged meanwhile is not in the log: list all the voters, and start it with an empty disk", m.config.Self.Name)
 	case m.view.Leader == 0 && idle:
-		m.do(CommitRoster{})
+		m.do(CommitMembership{})
 	}
 }
 
@@ -153,7 +153,7 @@ func (m *Machine) MayVoteFor(candidate uint64, last recovery.Position) bool {
 // MayStand reports whether this voter may ask for votes. After an accepted loss, the entry that demoted it may be gone.
 func (m *Machine) MayStand() bool {
 	if m.loss != nil {
-		return m.Sound() && m.roster.Restored().Votes(m.id)
+		return m.Sound() && m.membership.Restored().Votes(m.id)
 	}
-	return m.Sound() && m.roster.Votes(m.id)
+	return m.Sound() && m.membership.Votes(m.id)
 }

@@ -141,7 +141,7 @@ func (m *Machine) trustRollback() {
 func (m *Machine) takeOnTrust(told Declaration) {
 	m.note.Declaration, m.noteChanged = told, true
 	if told.Rollback.Revision != 0 && !m.phase.InRaft() {
-		m.note.Hearsay, m.roster = nil, RosterOf(m.config.Listed)
+		m.note.Hearsay, m.membership = nil, MembershipOf(m.config.Listed)
 	}
 	for _, p := range m.peers {
 		m.forgetRun(p)

@@ -49,7 +49,7 @@ func (w *world) narrate(script string) string {
 			case StartRaft:
 				fmt.Fprintf(&out, "  %s starts Raft in term %d, with entry %d as its floor\n", h.Addr, a.Term, h.machine.floor.Index)
 			case Propose:
-				fmt.Fprintf(&out, "  %s proposes %s\n", h.Addr, describeSeats(a.Seats))
+				fmt.Fprintf(&out, "  %s proposes %s\n", h.Addr, describeMembers(a.List))
 			case Stop:
 				fmt.Fprintf(&out, "  %s: %v\n", h.Addr, a.Err)
 			case Refuse:
@@ -72,9 +72,9 @@ func (w *world) narrate(script string) string {
 	return out.String() + w.broken
 }
 
-func describeSeats(seats []Seat) string {
+func describeMembers(members []MemberState) string {
 	var words []string
-	for _, s := range seats {
+	for _, s := range members {
 		switch {
 		case s.Learner:
 			words = append(words, s.Name+" (learner)")
@@ -91,7 +91,7 @@ func (w *world) describe() string {
 	var out strings.Builder
 	for _, h := range w.hosts {
 		m := &h.machine
-		fmt.Fprintf(&out, "%s is %s, with %d entries and the members %s\n", h.Addr, m.phase, len(h.log), describeSeats(m.roster.Seats))
+		fmt.Fprintf(&out, "%s is %s, with %d entries and the members %s\n", h.Addr, m.phase, len(h.log), describeMembers(m.membership.List))
 		if !m.Sound() && m.phase != Stopped {
 			fmt.Fprintf(&out, "  %s\n", m.Problem())
 		}

@@ -50,7 +50,7 @@ func (m *Machine) stranded() bool {
 	if m.Sound() || m.overridden || m.view.Leader != 0 {
 		return false
 	}
-	s := m.gather(m.roster)
+	s := m.gather(m.membership)
 	floorInReach := m.phase.InRaft() && !s.floor.Before(m.floor)
 	return !m.vouched(s) && !floorInReach
 }
@@ -72,10 +72,10 @@ func (m *Machine) Problem() string {
 	voter := func(format string, args ...any) string {
 		return "voter " + m.config.Self.Name + " " + fmt.Sprintf(format, args...)
 	}
-	switch s := m.gather(m.roster); {
+	switch s := m.gather(m.membership); {
 	case m.hasRival():
 		return m.rival
-	case !m.roster.Has(m.id):
+	case !m.membership.Has(m.id):
 		return voter("is not a member of the log; `pemba voter add` makes it one")
 	case m.displaced() && m.phase.InRaft():
 		return voter("is at %s with a disk from %s, and is waiting for the log to record that", m.config.Self.Addr, m.note.Binding.Addr)
@@ -101,7 +101,7 @@ func (m *Machine) describeWait(s findings) string {
 			"take them out of every voter's list, and if that is not enough run `pemba voter override`", strings.Join(unheard, ", "))
 	case len(missing) > 0:
 		return "has restarted during a change of the voters, so it must hear from " + strings.Join(missing, ", ")
-	case m.roster.OnlyVoter(m.id):
+	case m.membership.OnlyVoter(m.id):
 		return "is starting"
 	case m.view.AppliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:
 		return fmt.Sprintf("has no data, and a first start needs all %d voters, with the same list of voters, but %d answer", s.Voters, s.Present())
@@ -112,9 +112,9 @@ func (m *Machine) describeWait(s findings) string {
 		s.Voters, s.Present())
 }
 
-// missingFrom names a roster's other voters that do not answer.
-func (m *Machine) missingFrom(r Roster) (names []string) {
-	for _, s := range r.Seats {
+// missingFrom names a membership's other voters that do not answer.
+func (m *Machine) missingFrom(r Membership) (names []string) {
+	for _, s := range r.List {
 		if s.Voting() && s.ID() != m.id && !m.healthy(m.peer(s.ID())) {
 			names = append(names, s.Name)
 		}

@@ -38,21 +38,21 @@ func (m *Machine) ownReport() recovery.Report {
 // believes reports whether a peer that has answered is of this voter's cluster and history, as far as is known.
 func (m *Machine) believes(p *peer) bool { return !p.said.Diverged && !m.disbelieves(p.said.cluster) }
 
-// gather collects what a roster's voters have said lately.
-func (m *Machine) gather(r Roster) findings {
+// gather collects what a membership's voters have said lately.
+func (m *Machine) gather(r Membership) findings {
 	s := recovery.Survey{Self: m.ownReport(), Voters: r.Voters(), IsVoter: r.Votes(m.id)}
 	_, s.OneDemoted = r.demoted()
 	for _, p := range m.witnesses(r) {
-		known := p.said.Roster
+		known := p.said.Membership
 		if m.disbelieves(known.Cluster) {
 			known.Index = 0 // It is worth no more than a config's list.
 		}
-		// One that has yet to hear of this roster cannot say whether it is sound by it, or whom else it waits for.
-		unaware := p.said.Cold && known.Index < m.roster.Index
+		// One that has yet to hear of this membership cannot say whether it is sound by it, or whom else it waits for.
+		unaware := p.said.Cold && known.Index < m.membership.Index
 		// Voters that were configured with different lists must not found a group between them.
-		unfounded := known.Index == 0 && m.roster.Index == 0
+		unfounded := known.Index == 0 && m.membership.Index == 0
 		mustAgree := unaware || unfounded
-		otherGroup := mustAgree && !known.sameNames(m.roster)
+		otherGroup := mustAgree && !known.sameNames(m.membership)
 		witness := p.said.Report
 		if unaware {
 			witness.Standing = min(witness.Standing, recovery.Suspect)
@@ -69,12 +69,12 @@ func (m *Machine) gather(r Roster) findings {
 	return findings{s, term, floor}
 }
 
-// Survey returns what this voter and the others of its Roster say of themselves.
-func (m *Machine) Survey() recovery.Survey { return m.gather(m.roster).Survey }
+// Survey returns what this voter and the others of its Membership say of themselves.
+func (m *Machine) Survey() recovery.Survey { return m.gather(m.membership).Survey }
 
 // conclude reports whether this voter can go by the floor that it finds. It uses up any override.
 func (m *Machine) conclude() (_ findings, vouched bool) {
-	s := m.gather(m.roster)
+	s := m.gather(m.membership)
 	permitted := m.loss != nil || !s.risksLoss()
 	overridden := m.overridden && s.Present() >= s.Quorum() && permitted
 	m.overridden = false
@@ -89,34 +89,34 @@ func (m *Machine) vouched(s findings) bool {
 	return s.Verdict() != recovery.Wait && len(m.unheard()) == 0 && !unvouched
 }
 
-// unvouchedBy returns a roster that may be in force, by which this voter has too few witnesses.
+// unvouchedBy returns a membership that may be in force, by which this voter has too few witnesses.
 //
 // A change of members that a voter holds and has not applied may be committed all the same. Quorums of the new members
 // may then have acknowledged writes, and after a removal they can be smaller.
-func (m *Machine) unvouchedBy() (_ Roster, found bool) {
+func (m *Machine) unvouchedBy() (_ Membership, found bool) {
 	possible := slices.Clone(m.view.Unapplied)
-	for _, p := range m.witnesses(m.roster) {
+	for _, p := range m.witnesses(m.membership) {
 		if m.believes(p) {
 			possible = append(possible, p.said.Unapplied...)
 		}
 	}
 	for _, r := range possible {
-		if r.Index > m.roster.Index && r.Votes(m.id) && m.gather(r).Verdict() == recovery.Wait {
+		if r.Index > m.membership.Index && r.Votes(m.id) && m.gather(r).Verdict() == recovery.Wait {
 			return r, true
 		}
 	}
-	return Roster{}, false
+	return Membership{}, false
 }
 
-// startsCold reports whether this voter is starting, and hears from no leader that could show that the roster is current.
+// startsCold reports whether this voter is starting, and hears from no leader that could show that the membership is current.
 // It may have changed since: each of the others may have an old disk, or have been out of reach meanwhile.
 func (m *Machine) startsCold() bool {
-	if m.phase.InRaft() || !m.roster.Votes(m.id) {
+	if m.phase.InRaft() || !m.membership.Votes(m.id) {
 		return false
 	}
 	// A leader that has been frozen believes in itself for a while, so its word needs that of enough voters that stayed up.
 	// One of those was in any quorum that changed the members. A suspect's term may be that of an election that nobody heard of.
-	s := m.gather(m.roster)
+	s := m.gather(m.membership)
 	var term uint64
 	for _, r := range s.Others {
 		if r.Standing == recovery.Sound {
@@ -127,14 +127,14 @@ func (m *Machine) startsCold() bool {
 	return s.Witnesses(recovery.Sound) < s.Needed() || leaders == 0
 }
 
-// unheard names those that a cold start must hear from besides the roster's voters, since only they can tell that it
+// unheard names those that a cold start must hear from besides the membership's voters, since only they can tell that it
 // has changed. Another voter may have a newer list of them than this one.
 func (m *Machine) unheard() []string {
 	if !m.startsCold() {
 		return nil
 	}
 	names := m.awaited()
-	for _, p := range m.witnesses(m.roster) {
+	for _, p := range m.witnesses(m.membership) {
 		names = append(names, p.said.Awaits...)
 	}
 	slices.Sort(names)
@@ -146,9 +146,9 @@ func (m *Machine) awaited() (names []string) {
 	if !m.startsCold() {
 		return nil
 	}
-	voters := m.roster.Restored() // The survey itself allows for a demoted voter.
+	voters := m.membership.Restored() // The survey itself allows for a demoted voter.
 	for _, p := range m.peers {
-		mayVoteNow := m.lists(p.Name) || m.roster.Has(p.id) || m.view.Now-p.activeAt < unseatedTime
+		mayVoteNow := m.lists(p.Name) || m.membership.Has(p.id) || m.view.Now-p.activeAt < nonMemberTime
 		if p.said == nil && !voters.Votes(p.id) && mayVoteNow {
 			names = append(names, p.Name)
 		}

@@ -49,12 +49,12 @@ const (
 // flaw changes an event on its way to a machine, so that the machine lacks what a fix gave it.
 type flaw func(*View, Event) Event
 
-// entry is a change of members if it has a roster, and otherwise empty or a batch of writes.
+// entry is a change of members if it has a membership, and otherwise empty or a batch of writes.
 type entry struct {
 	term uint64
 	// election counts those before its author's. Unlike a term, it is not used again after disks are put back.
 	author, election   int
-	roster             *Roster
+	membership         *Membership
 	empty, beginsEpoch bool
 }
 
@@ -85,7 +85,7 @@ type host struct {
 	match [maxHosts]int
 }
 
-// newWorld founds a log of voters named a, b and so on, which a leads. Then it seats the learners.
+// newWorld founds a log of voters named a, b and so on, which a leads. Then it members the learners.
 func newWorld(voters, learners int) *world {
 	w := &world{left: ample, gossip: free}
 	var members []Member
@@ -104,7 +104,7 @@ func newWorld(voters, learners int) *world {
 	w.elect(0, 1<<voters-2)
 	w.replicateAll(0, all)
 	for i := voters; i < len(members); i++ {
-		w.propose(0, append(slices.Clone(w.hosts[0].members().Seats), Seat{Member: members[i], Learner: true}))
+		w.propose(0, append(slices.Clone(w.hosts[0].members().List), MemberState{Member: members[i], Learner: true}))
 		w.replicateAll(0, all)
 		w.hear(i, all)
 		w.replicateAll(0, all)
@@ -137,16 +137,16 @@ func (w *world) edit(i int) *host {
 	return w.hosts[i]
 }
 
-func lastRoster(log []entry) Roster {
+func lastMembership(log []entry) Membership {
 	for _, e := range slices.Backward(log) {
-		if e.roster != nil {
-			return *e.roster
+		if e.membership != nil {
+			return *e.membership
 		}
 	}
-	return Roster{}
+	return Membership{}
 }
 
-func (d *disk) members() Roster { return lastRoster(d.log[:d.commit]) }
+func (d *disk) members() Membership { return lastMembership(d.log[:d.commit]) }
 
 func (d *disk) last() recovery.Position {
 	if len(d.log) == 0 {
@@ -155,7 +155,7 @@ func (d *disk) last() recovery.Position {
 	return recovery.Position{Term: d.log[len(d.log)-1].term, Index: uint64(len(d.log))}
 }
 
-func (h *host) counted() Roster { return h.members().Deciding(lastRoster(h.log), h.ID()) }
+func (h *host) counted() Membership { return h.members().Deciding(lastMembership(h.log), h.ID()) }
 
 func (h *host) view() View {
 	v := View{Now: h.now, Term: h.term, Last: h.last(), AppliedIndex: uint64(h.commit), Members: h.members(), History: h.history()}
@@ -163,8 +163,8 @@ func (h *host) view() View {
 		v.Leader = h.ID()
 	}
 	for _, e := range h.log[h.commit:] {
-		if e.roster != nil {
-			v.Unapplied = append(v.Unapplied, *e.roster)
+		if e.membership != nil {
+			v.Unapplied = append(v.Unapplied, *e.membership)
 		}
 	}
 	return v
@@ -197,7 +197,7 @@ func (w *world) step(i int, v View, e Event) (refusal error) {
 			}
 		case StartRaft:
 			if h.term = max(a.Term, 1); a.Founding {
-				h.log, h.commit = []entry{{term: 1, roster: &Roster{Index: 1, Seats: h.machine.roster.Seats}}}, 1
+				h.log, h.commit = []entry{{term: 1, membership: &Membership{Index: 1, List: h.machine.membership.List}}}, 1
 			}
 			w.tell(i, RaftStarted{})
 		case StopRaft:
@@ -207,12 +207,12 @@ func (w *world) step(i int, v View, e Event) (refusal error) {
 			w.noteStop(h)
 		case Serve:
 			h.forgot = false
-		case CommitRoster:
-			if r := h.machine.roster; int(r.Index) <= len(h.log) && h.log[r.Index-1].term == r.Term {
+		case CommitMembership:
+			if r := h.machine.membership; int(r.Index) <= len(h.log) && h.log[r.Index-1].term == r.Term {
 				w.apply(i, int(r.Index), 0)
 			}
 		case Propose:
-			w.propose(i, a.Seats)
+			w.propose(i, a.List)
 		case Refuse:
 			refusal = a.Err
 		}
@@ -379,11 +379,11 @@ func commonPrefix(a, b []entry) (n int) {
 func (h *host) inOffice() bool { return h.leads && h.log[h.commit-1].term == h.term }
 
 // mayPropose reports whether Raft would take a change of members.
-func (h *host) mayPropose() bool { return h.inOffice() && lastRoster(h.log[h.commit:]).Index == 0 }
+func (h *host) mayPropose() bool { return h.inOffice() && lastMembership(h.log[h.commit:]).Index == 0 }
 
-func (w *world) propose(i int, seats []Seat) {
+func (w *world) propose(i int, members []MemberState) {
 	h := w.hosts[i]
-	w.extend(i, entry{roster: &Roster{Index: uint64(len(h.log) + 1), Term: h.term, Seats: seats}})
+	w.extend(i, entry{membership: &Membership{Index: uint64(len(h.log) + 1), Term: h.term, List: members}})
 }
 
 func (w *world) extend(i int, e entry) {
@@ -471,8 +471,8 @@ func (w *world) apply(i, through int, leader uint64) {
 	for h := w.edit(i); h.commit < through; {
 		e := h.log[h.commit]
 		h.commit++
-		if e.roster != nil {
-			h.leads = h.leads && e.roster.Votes(h.ID())
+		if e.membership != nil {
+			h.leads = h.leads && e.membership.Votes(h.ID())
 			w.tell(i, ViewChanged{})
 			continue
 		}

@@ -21,8 +21,8 @@ func (m Member) ID() uint64 {
 	return h.Sum64()>>2 + PhantomID + 1
 }
 
-// Seat is a member's place in the group.
-type Seat struct {
+// MemberState is a member's place in the group.
+type MemberState struct {
 	Member
 	// Learner is set while a new member catches up. It does not vote.
 	Learner bool
@@ -33,58 +33,58 @@ type Seat struct {
 }
 
 // Voting reports whether the member has a vote.
-func (s Seat) Voting() bool { return !s.Learner && !s.Demoted }
+func (s MemberState) Voting() bool { return !s.Learner && !s.Demoted }
 
-// Roster is the group as of a Raft entry. It is immutable. Index is zero if it comes only from configuration.
-type Roster struct {
+// Membership is the group as of a Raft entry. It is immutable. Index is zero if it comes only from configuration.
+type Membership struct {
 	Index uint64
-	// Term is the entry's. It is zero in the first roster, and in one that an earlier release has kept.
-	Term  uint64
-	Seats []Seat
+	// Term is the entry's. It is zero in the first membership, and in one that an earlier release has kept.
+	Term uint64
+	List []MemberState `cbor:"Seats"`
 	// Cluster is set in one that was heard from another voter. One with no cluster's name may have heard any cluster's.
 	Cluster Cluster `cbor:",omitzero"`
 	// Epochs is set in such a one too. It is the token.Epochs of a voter that has applied the entry.
 	Epochs []byte `cbor:",omitempty"`
 }
 
-// RosterOf returns the roster that a config lists.
-func RosterOf(members []Member) (r Roster) {
+// MembershipOf returns the membership that a config lists.
+func MembershipOf(members []Member) (r Membership) {
 	for _, m := range members {
-		r.Seats = append(r.Seats, Seat{Member: m})
+		r.List = append(r.List, MemberState{Member: m})
 	}
-	slices.SortFunc(r.Seats, func(a, b Seat) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(r.List, func(a, b MemberState) int { return cmp.Compare(a.Name, b.Name) })
 	return r
 }
 
-// Seat finds a member.
-func (r Roster) Seat(id uint64) (Seat, bool) {
-	if i := slices.IndexFunc(r.Seats, func(s Seat) bool { return s.ID() == id }); i >= 0 {
-		return r.Seats[i], true
+// Find returns a member.
+func (r Membership) Find(id uint64) (MemberState, bool) {
+	if i := slices.IndexFunc(r.List, func(s MemberState) bool { return s.ID() == id }); i >= 0 {
+		return r.List[i], true
 	}
-	return Seat{}, false
+	return MemberState{}, false
 }
 
 // Has reports whether a voter is a member, with a vote or not.
-func (r Roster) Has(id uint64) bool {
-	_, seated := r.Seat(id)
-	return seated
+func (r Membership) Has(id uint64) bool {
+	_, isMember := r.Find(id)
+	return isMember
 }
 
 // Votes reports whether a member has a vote.
-func (r Roster) Votes(id uint64) bool {
-	s, ok := r.Seat(id)
+func (r Membership) Votes(id uint64) bool {
+	s, ok := r.Find(id)
 	return ok && s.Voting()
 }
 
-// locates reports whether the roster has a member at the address that it gives itself.
-func (r Roster) locates(m Member) bool {
-	s, seated := r.Seat(m.ID())
-	return seated && s.Addr == m.Addr
+// locates reports whether the membership has a member at the address that it gives itself.
+func (r Membership) locates(m Member) bool {
+	s, isMember := r.Find(m.ID())
+	return isMember && s.Addr == m.Addr
 }
 
 // Voters counts the members that have a vote.
-func (r Roster) Voters() (n int) {
-	for _, s := range r.Seats {
+func (r Membership) Voters() (n int) {
+	for _, s := range r.List {
 		if s.Voting() {
 			n++
 		}
@@ -93,49 +93,49 @@ func (r Roster) Voters() (n int) {
 }
 
 // OnlyVoter reports whether a member has the only vote.
-func (r Roster) OnlyVoter(id uint64) bool { return r.Voters() == 1 && r.Votes(id) }
+func (r Membership) OnlyVoter(id uint64) bool { return r.Voters() == 1 && r.Votes(id) }
 
 // Quorum returns the size of a majority.
-func (r Roster) Quorum() int { return r.Voters()/2 + 1 }
+func (r Membership) Quorum() int { return r.Voters()/2 + 1 }
 
 // Replacing reports whether a member's successor votes already.
-func (r Roster) Replacing(id uint64) bool {
-	return slices.ContainsFunc(r.Seats, func(s Seat) bool { return !s.Learner && s.Replaces != "" && Member{Name: s.Replaces}.ID() == id })
+func (r Membership) Replacing(id uint64) bool {
+	return slices.ContainsFunc(r.List, func(s MemberState) bool { return !s.Learner && s.Replaces != "" && Member{Name: s.Replaces}.ID() == id })
 }
 
-func (r Roster) sameNames(other Roster) bool {
-	return slices.EqualFunc(r.Seats, other.Seats, func(a, b Seat) bool { return a.Name == b.Name })
+func (r Membership) sameNames(other Membership) bool {
+	return slices.EqualFunc(r.List, other.List, func(a, b MemberState) bool { return a.Name == b.Name })
 }
 
 // GrowsWith reports whether a member's vote would be an added one. That of a demoted voter is not, whoever takes it.
-func (r Roster) GrowsWith(s Seat) bool {
+func (r Membership) GrowsWith(s MemberState) bool {
 	return !s.Demoted && !r.Restored().Votes(Member{Name: s.Replaces}.ID())
 }
 
-// Deciding returns the roster by which a voter counts votes and acknowledgements, while its log holds a next one that it
+// Deciding returns the membership by which a voter counts votes and acknowledgements, while its log holds a next one that it
 // has not applied.
 //
 // Raft goes by the present voters until then. But two of three are not a majority of the two or four that come next, so a
 // survey of those could miss what they have committed, or whom they have elected. A change from an odd number therefore
 // counts at once. That is only stricter, since a majority of the next voters includes one of the present ones.
-func (r Roster) Deciding(next Roster, self uint64) Roster {
+func (r Membership) Deciding(next Membership, self uint64) Membership {
 	switch {
 	case next.Index <= r.Index || r.Voters()%2 == 0 || next.Voters() == r.Voters() || !r.Votes(self):
 		return r
 	case !next.Votes(self):
 		// Raft lets nobody lead without a vote. One more voter, which never answers, cancels this one's vote instead.
-		r.Seats = append(slices.Clip(r.Seats), Seat{Member: Member{Name: "\x00"}})
+		r.List = append(slices.Clip(r.List), MemberState{Member: Member{Name: "\x00"}})
 		return r
 	}
-	r.Seats = slices.Clone(r.Seats)
-	for i, s := range r.Seats {
-		r.Seats[i].Learner, r.Seats[i].Demoted = !next.Votes(s.ID()), false
+	r.List = slices.Clone(r.List)
+	for i, s := range r.List {
+		r.List[i].Learner, r.List[i].Demoted = !next.Votes(s.ID()), false
 	}
 	return r
 }
 
 // PausesWritesFor reports whether a leader must append nothing behind a change until it has applied it. A member that
 // gains a vote could otherwise hold a write that its vote commits, and be unable to tell a survey that it has one.
-func (r Roster) PausesWritesFor(next Roster) bool {
+func (r Membership) PausesWritesFor(next Membership) bool {
 	return next.Index > r.Index && next.Voters() > r.Voters()
 }

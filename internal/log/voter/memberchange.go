@@ -11,22 +11,22 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 )
 
-// Reseat is a change of members. With both fields set it is a swap: Remove leaves only once Add has caught up and votes.
-type Reseat struct {
+// MemberChange is a change of members. With both fields set it is a swap: Remove leaves only once Add has caught up and votes.
+type MemberChange struct {
 	Add    *Member
 	Remove string
 }
 
-// reseat proposes the first step of a change of members, unless it has been made. It is dropped if
+// changeMembers proposes the first step of a change of members, unless it has been made. It is dropped if
 // another is under way, so the caller repeats the call until it sees the change. Aborted says why a removal must wait.
-func (c *core) reseat(r Reseat) error {
+func (c *core) changeMembers(r MemberChange) error {
 	if c.sequencer == nil || !c.leads() {
 		return fault.Unavailable("voter %s is not the leader", c.self.Name)
 	}
-	leaver, leaving := c.members.Seat(Member{Name: r.Remove}.ID())
+	leaver, leaving := c.members.Find(Member{Name: r.Remove}.ID())
 	switch {
 	case r.Add != nil:
-		return c.seatLearner(*r.Add, r.Remove, leaving)
+		return c.addLearner(*r.Add, r.Remove, leaving)
 	case !leaving:
 		return nil
 	}
@@ -40,15 +40,15 @@ func (c *core) reseat(r Reseat) error {
 	if obstacle := c.removalObstacle(r.Remove); obstacle != "" {
 		return fault.New(codes.Aborted, "", "%s", obstacle)
 	}
-	c.unseat(r.Remove)
+	c.removeMember(r.Remove)
 	return nil
 }
 
-func (c *core) seatLearner(m Member, replaces string, replacesMember bool) error {
+func (c *core) addLearner(m Member, replaces string, replacesMember bool) error {
 	refuse := func(format string, args ...any) error {
 		return fault.New(codes.FailedPrecondition, "", format, args...)
 	}
-	if s, seated := c.members.Seat(m.ID()); seated {
+	if s, isMember := c.members.Find(m.ID()); isMember {
 		if replacesMember && s.Replaces != replaces {
 			return refuse("voter %s is a member already; a voter that keeps its name only needs to be started, even with an empty disk", m.Name)
 		}
@@ -57,50 +57,50 @@ func (c *core) seatLearner(m Member, replaces string, replacesMember bool) error
 	if replaces != "" && !replacesMember {
 		return refuse("there is no voter named %s to replace", replaces)
 	}
-	for _, s := range c.members.Seats {
+	for _, s := range c.members.List {
 		if s.Region == m.Region && s.Name != replaces {
 			return refuse("region %s has voter %s already, and a majority of voters must be a majority of regions; replace it instead", m.Region, s.Name)
 		}
 	}
-	learner := seat{Member: m, Learner: true, Replaces: replaces}
+	learner := memberState{Member: m, Learner: true, Replaces: replaces}
 	if down := c.votersFailing(c.healthy); c.members.GrowsWith(learner) && down != "" {
 		return refuse("the log grows only while all of its voters are up, and it does not hear from %s: "+
 			"start, replace or remove each voter that is down, and run this again", down)
 	}
-	c.proposeSeats(append(slices.Clone(c.members.Seats), learner))
+	c.proposeMembers(append(slices.Clone(c.members.List), learner))
 	return nil
 }
 
 // completeSwap takes the next step of a change of members: a learner that has caught up and has the keys votes, and then the
 // member that it replaces leaves. While that member is up, the learner first copies the audit trail too.
-// Each step changes one seat, so that any two quorums overlap. One swap ends before the
+// Each step changes one member, so that any two quorums overlap. One swap ends before the
 // next votes, since two regions of five would be a quorum if each had two voters.
 func (c *core) completeSwap() {
 	if c.ticks%pingTicks != 0 {
 		return
 	}
-	if i := slices.IndexFunc(c.members.Seats, func(s seat) bool { return c.members.Replacing(s.ID()) }); i >= 0 {
-		if old := c.members.Seats[i]; old.ID() != c.id { // A leader hands over first.
-			c.unseat(old.Name)
+	if i := slices.IndexFunc(c.members.List, func(s memberState) bool { return c.members.Replacing(s.ID()) }); i >= 0 {
+		if old := c.members.List[i]; old.ID() != c.id { // A leader hands over first.
+			c.removeMember(old.Name)
 		}
 		return
 	}
-	for i, s := range c.members.Seats {
+	for i, s := range c.members.List {
 		p := c.peers[s.ID()]
 		if s.Learner && c.sound(p) && !p.report.LacksKeys && c.keepsUp(p.id) {
 			if c.promotionObstacle(s) != "" {
 				continue
 			}
-			seats := slices.Clone(c.members.Seats)
-			seats[i].Learner = false
-			c.proposeSeats(seats)
+			members := slices.Clone(c.members.List)
+			members[i].Learner = false
+			c.proposeMembers(members)
 			return
 		}
 	}
 }
 
 // promotionObstacle says what keeps a learner from voting even once it has caught up, or returns "".
-func (c *core) promotionObstacle(learner seat) string {
+func (c *core) promotionObstacle(learner memberState) string {
 	if unaware := c.votersFailing(c.storedMembers); c.members.GrowsWith(learner) && unaware != "" {
 		return fmt.Sprintf("voter %s gets no vote until its name is on the disk of %s. Start, replace or remove any voter that is down",
 			learner.Name, unaware)
@@ -131,9 +131,9 @@ func (c *core) removalObstacle(name string) string {
 	return ""
 }
 
-// reseatObstacle says what a change of members that has begun is waiting for, or returns "". Only the leader knows.
-func (c *core) reseatObstacle() (obstacle string) {
-	for _, s := range c.members.Seats {
+// changeObstacle says what a change of members that has begun is waiting for, or returns "". Only the leader knows.
+func (c *core) changeObstacle() (obstacle string) {
+	for _, s := range c.members.List {
 		if s.Learner {
 			obstacle = cmp.Or(obstacle, c.promotionObstacle(s))
 		} else if c.members.Replacing(s.ID()) {
@@ -143,27 +143,27 @@ func (c *core) reseatObstacle() (obstacle string) {
 	return obstacle
 }
 
-func (c *core) unseat(name string) {
+func (c *core) removeMember(name string) {
 	if c.removalObstacle(name) != "" {
 		return
 	}
-	seats := slices.DeleteFunc(slices.Clone(c.members.Seats), func(s seat) bool { return s.Name == name })
-	for i := range seats {
-		if seats[i].Replaces == name {
-			seats[i].Replaces = ""
+	members := slices.DeleteFunc(slices.Clone(c.members.List), func(s memberState) bool { return s.Name == name })
+	for i := range members {
+		if members[i].Replaces == name {
+			members[i].Replaces = ""
 		}
 	}
-	c.proposeSeats(seats)
+	c.proposeMembers(members)
 }
 
-func (c *core) reseating() bool { return c.proposed.Index > c.members.Index }
+func (c *core) changingMembers() bool { return c.proposed.Index > c.members.Index }
 
-// proposeSeats does nothing while another change is under way.
-func (c *core) proposeSeats(seats []seat) {
-	if c.reseating() {
+// proposeMembers does nothing while another change is under way.
+func (c *core) proposeMembers(members []memberState) {
+	if c.changingMembers() {
 		return
 	}
-	if err := c.raft.ProposeConfChange(&raftpb.ConfChange{Context: encode(c.readdressed(c.members.Toward(seats)))}); err != nil {
+	if err := c.raft.ProposeConfChange(&raftpb.ConfChange{Context: encode(c.readdressed(c.members.Toward(members)))}); err != nil {
 		c.config.Logger.Debug("a change of members must wait", "cause", err)
 		return
 	}

@@ -26,12 +26,12 @@ func TestSwapUnderLoad(t *testing.T) {
 				fresh := g.addHost("fresh", old.member.Region)
 				g.members = []Member{fresh.member, writer.member}
 				g.start(fresh)
-				if err := admin.Reseat(g.within(time.Minute), Reseat{Add: &fresh.member}); !refused(err) {
+				if err := admin.ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member}); !refused(err) {
 					g.Fatalf("a second voter in one region gave %v", err)
 				}
 				done := make(chan error, 1)
 				go func() {
-					done <- admin.Reseat(g.within(time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name})
+					done <- admin.ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member, Remove: old.member.Name})
 				}()
 				for i := 0; len(done) == 0; i++ {
 					_, err := writer.Propose(g.within(1500*time.Millisecond), touch(writer, fmt.Sprint("w", i)))
@@ -48,7 +48,7 @@ func TestSwapUnderLoad(t *testing.T) {
 				if g.write(fresh, "last"); len(fresh.Status().Peers) != 5 {
 					g.Fatalf("the members are %+v", fresh.Status().Peers)
 				}
-				g.must(admin.Reseat(g.within(time.Minute), Reseat{Remove: others[0].member.Name}))
+				g.must(admin.ChangeMembers(g.within(time.Minute), MemberChange{Remove: others[0].member.Name}))
 				g.kill(others[1])
 				g.write(fresh, "three-of-four")
 			})
@@ -64,7 +64,7 @@ func TestARemovalThatIsHeldButNotKnownToBeCommittedLosesNoWrite(t *testing.T) {
 				time.Sleep(6 * time.Second)
 				leader, others := g.split()
 				holder, unaware := others[0], others[1:]
-				leader.post(g.Context(), func(c *core) { c.unseat(unaware[0].member.Name) })
+				leader.post(g.Context(), func(c *core) { c.removeMember(unaware[0].member.Name) })
 				for len(leader.Status().Peers) == 4 {
 					time.Sleep(time.Millisecond)
 				}
@@ -100,7 +100,7 @@ func TestTwoSwapsAtOnceNeverGiveTwoRegionsAQuorum(t *testing.T) {
 			g.members = append(g.members, fresh.member)
 			g.start(fresh)
 			go func() {
-				done <- admin.Reseat(g.within(time.Minute), Reseat{Add: &fresh.member, Remove: old.member.Name})
+				done <- admin.ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member, Remove: old.member.Name})
 			}()
 			g.eventually("the new voter is seated", func() bool {
 				return slices.ContainsFunc(leader.Status().Peers, func(p Peer) bool { return p.Name == fresh.member.Name })
@@ -124,7 +124,7 @@ func TestAChangeOfMembersThatFailsSaysWhetherItHadBegun(t *testing.T) {
 		leaver, last := others[0], others[1]
 		g.cut([]*host{leaver}, []*host{leader, last})
 		heal := g.cut([]*host{leader}, []*host{last})
-		err := g.admin().Reseat(g.within(time.Minute), Reseat{Remove: leaver.member.Name})
+		err := g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Remove: leaver.member.Name})
 		if !refused(err) || !strings.Contains(err.Error(), warning) {
 			g.Fatalf("a removal that the leader had proposed ended with: %v", err)
 		}
@@ -133,7 +133,7 @@ func TestAChangeOfMembersThatFailsSaysWhetherItHadBegun(t *testing.T) {
 
 		g.kill(last)
 		time.Sleep(10 * time.Second)
-		err = g.admin().Reseat(g.within(time.Minute), Reseat{Remove: leader.member.Name})
+		err = g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Remove: leader.member.Name})
 		if err == nil || strings.Contains(err.Error(), warning) {
 			g.Fatalf("a removal that no leader had seen ended with: %v", err)
 		}
