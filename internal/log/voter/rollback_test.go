@@ -139,3 +139,20 @@ func TestAVoterThatForgotARollbackRejoinsAndStopsNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestAVoterThatIsRefusedForForgettingARollbackSaysSo(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.raiseFormat(format.Level4)
+		up, absent, forgetful := g.hosts[0], g.hosts[1], g.hosts[2]
+		time.Sleep(2 * time.Second)
+		undeclared := forgetful.copyDisk()
+		g.declareRollback()
+		g.kill(absent, forgetful)
+		forgetful.disk = undeclared
+		g.start(forgetful)
+		time.Sleep(3 * time.Second)
+		if got, want := forgetful.Status().Problem, "refused by "+up.member.Name+" for having a disk from before"; !strings.Contains(got, want) {
+			g.Errorf("its problem is %q", got)
+		}
+	})
+}

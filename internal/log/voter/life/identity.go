@@ -128,7 +128,8 @@ func (m *Machine) judge(h Hello) *Refusal {
 	case m.uninformed(h.Cluster, h.Rollback):
 		return refuse("voter %s has an empty disk, and must first hear that the log was put back", h.From.Name)
 	case h.forgot(m.note.Declaration):
-		return refuse("voter %s has a disk from before `pemba voter rollback`, and must first hear of that from most voters, or else start with an empty disk", h.From.Name)
+		return refuse("voter %s has a disk from before `pemba voter rollback`. It rejoins by itself once it reaches most of the other voters, "+
+			"so start or reconnect those. If it still waits, start it with an empty disk", h.From.Name)
 	case h.Incarnation == held.Run:
 		return nil
 	case m.healthy(p) && p.Addr != h.From.Addr:

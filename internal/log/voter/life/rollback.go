@@ -47,9 +47,10 @@ func (e Rollback) happen(m *Machine) {
 	case !m.Sound() || !m.warm || m.view.Leader == 0:
 		m.refuse("voter %s follows no leader: start the voters that were put back, and run this again once the log has one", name)
 	case epochs == "":
-		m.refuse("the log of voter %s has never been started cold, so it has not been put back", name)
+		m.refuse("there is no rollback to declare: voter %s and its peers have never restarted together, so their disks have not all been put back. "+
+			"Check that the config file is that of the cluster which you restored", name)
 	case e.NotedByAll.Revision != 0 && e.NotedByAll != epochs.Stamp(epochs.Last().First):
-		m.refuse("the log of voter %s has been started cold meanwhile: run this again", name)
+		m.refuse("voter %s and its peers restarted while this command ran, so it has not finished: run it again", name)
 	default:
 		m.learnRollback(epochs.Stamp(epochs.Last().First))
 		m.learnUnanimity(Declaration{e.NotedByAll, e.NotedByAll.Revision})

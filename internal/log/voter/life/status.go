@@ -2,6 +2,7 @@ package life
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -94,6 +95,10 @@ func (m *Machine) Problem() string {
 
 // describeWait says why a voter has not been vouched for.
 func (m *Machine) describeWait(s findings) string {
+	if i := slices.IndexFunc(m.peers, func(p *peer) bool { return p.missed.Revision > m.note.Rollback.Revision }); i >= 0 {
+		return fmt.Sprintf("is refused by %s for having a disk from before `pemba voter rollback`, and rejoins once it reaches %d voters that say so",
+			m.peers[i].Name, recovery.Survey{Voters: m.view.Members.Voters()}.Needed())
+	}
 	other, _ := m.unvouchedBy()
 	switch unheard, missing := m.unheard(), m.missingFrom(other); {
 	case len(unheard) > 0:
