@@ -9,7 +9,7 @@ The step from three voters to four, which every swap takes, lost a write in the 
 
 **Cause.** Recovery assumes that a majority of the newest members holds every committed entry. The Raft library counts by the old members until a change is applied, and a majority of three is not one of two or four.
 
-**Fix.** A voter whose log holds a change from an odd number counts by the new members at once (`Roster.Deciding`). A majority of those always includes one of the old, so Raft's own proof still holds, and nothing stored or sent has changed.
+**Fix.** A voter whose log holds a change from an odd number counts by the new members at once (`Membership.Deciding`). A majority of those always includes one of the old, so Raft's own proof still holds, and nothing stored or sent has changed.
 
 **What failed.** The first fix applied only to leaders. The search then had the leaving voter win an election by the old count. Its one supporter forgot that, was vouched for by the new members alone, and helped the old leader to commit a second entry at one index.
 

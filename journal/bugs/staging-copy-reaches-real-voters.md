@@ -13,7 +13,7 @@ State: fixed, in two steps. The first stopped the loss of writes that was shown,
 | Every real voter is running | 3 | The namesake stopped, as if it had been replaced. No write was lost and no answer was wrong, also in the two runs that restarted it. That does not prove this case safe |
 | As in the first row, but the copy has credentials of its own, or swaps no voter | 1 each | The copy worked, and the real nodes refused calls until their own voters were back |
 
-**Cause.** The log's list of members keeps the addresses that they had when they were seated. A voter prefers the address in its config file (`adoptRoster`), so the copied voters call only each other.
+**Cause.** The log's list of members keeps the addresses that they had when they were seated. A voter prefers the address in its config file (`adoptMembership`), so the copied voters call only each other.
 But a new voter's file lists it *in place of* the old one, so it calls the old one at the stored address, which is the real voter's. That accepts it, since the credentials and the cluster's name are its own.
 
 - The new voter passes on the copy's claim to the old one's name, which is later. A real voter that is taking part in Raft then stops (`hearClaim`).

@@ -9,7 +9,7 @@ Nobody knew that the change was committed, so A took its floor from B, and B was
 
 **Cause.** A survey asked for witnesses by a change that is not known to be committed, but took its floor from the present voters alone.
 
-**Fix.** A leader appends nothing behind an added vote until it has applied it (`Roster.PausesWritesFor`). Whoever holds a later write then has the commit of the change on the same disk.
+**Fix.** A leader appends nothing behind an added vote until it has applied it (`Membership.PausesWritesFor`). Whoever holds a later write then has the commit of the change on the same disk.
 
 **Considered.** Taking the floor from the learner too is safe. But a learner cannot be elected, so a floor that only it reaches would stop the log.
 

@@ -11,7 +11,7 @@ import (
 
 // Say that c is down, of the voters a, b and c. If b restarts, a cannot vouch for it: b and c may have committed without
 // a, and b's disk may be a copy from before that. So a leader that has long heard only a bare majority *demotes* one
-// silent voter, which keeps its memberState and loses its vote. A majority of two is still two, but now each includes a.
+// silent voter, which stays a member and loses its vote. A majority of two is still two, but now each includes a.
 //
 // The price is that c cannot stand in for b until it has its vote again. No rule has both: see journal/demotion.md.
 

@@ -129,7 +129,7 @@ func (m *Machine) check() {
 	own := m.Claim()
 	invariants.Assert(m.phase != Recovered || !m.note.Lossy, "a voter has recovered without entries that it lost")
 	invariants.Assert(m.phase != Deferring || own.Disk < m.laterDisk.Disk, "disk %d defers to disk %d", own.Disk, m.laterDisk.Disk)
-	invariants.Assert(m.membership.Index >= m.view.Members.Index, "roster %d is behind the applied %d", m.membership.Index, m.view.Members.Index)
+	invariants.Assert(m.membership.Index >= m.view.Members.Index, "membership %d is behind the applied %d", m.membership.Index, m.view.Members.Index)
 	invariants.Assert(m.peer(m.id) == nil, "a voter is its own peer")
 	if m.named() {
 		invariants.Assert(len(m.note.Hearsay) == 0, "a voter that knows its cluster keeps others' claims")
