@@ -173,6 +173,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [200 million relationships on real machines](runs-200-million.md)
 - [1,000 nodes: hedging kept the cluster down](thousand-nodes.md)
 - [What grows with a node's data, and with the number of nodes](growth.md)
+- [Hundreds of nodes that search for a voter](search-storms.md)
 - [1,000 nodes](runs-1000-nodes.md)
 - [Power cuts on real machines](runs-power-cuts.md)
 - [Making every call faster than SpiceDB's](call-timings.md)

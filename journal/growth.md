@@ -47,7 +47,7 @@ The last run had that fix, so it is not enough. We guess that nodes with no lead
 
 On the simulated clock, 20 nodes were left for a minute with five voters that could not reach each other. With prompt answers, no node changed voters. With each voter's answers late by a random time, drawn each second,
 a node changed 0.4 times at up to 0.5 s, 41 times at up to 1.5 s, and 40 times at up to 3 s. At that rate 960 nodes would reach 189,000 in five minutes. So the changes follow from pings that miss their 1 s, and not from the lack of a leader.
-By the code, a searching node makes three calls to each voter every 250 ms, which is 11,500 calls a second for each voter at 960 nodes. Nothing was changed: that simulation charges no CPU, so it could not show that backing off helps.
+By the code, a searching node makes three calls to each voter every 250 ms, which is 11,500 calls a second for each voter at 960 nodes. That simulation charges no CPU, so it could not show that backing off helps. [Real processes later did](search-storms.md).
 
 ## Changes of placement
 

@@ -85,5 +85,6 @@ Without the voters' word that they are cold, the search gives one token to two r
 ## Wrong guesses
 
 - **The code was expected to shrink.** The core went from 236 methods to 174, and its package from 6,935 lines to 5,932. But with the new package, the move alone added 569 lines, many of them the events, the actions and their driver.
+  A later pass looked for code to delete. `deadcode` found no unreachable function, and a reading of most of the core found no decision that `life` also makes. Without tests, the folder has about 11,900 lines, where 0388a78 had 8,656. `life` has about 2,060 of them, and the new judge of slow leaders 520.
 - **Three voters were expected to be small.** One write, election, restart and lost disk made 796,000 states. Ending each path once no second leader can commit made that 112,000.
 - **The first model had three faults of its own.** A candidate kept a vote that it had been told to discount, which gave a false loss. One round of pings could void its own answers, and a new disk had the same number as the old, both of which hid states. Reading the scripts' output showed those two.

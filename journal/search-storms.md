@@ -1,0 +1,40 @@
+# Hundreds of nodes that search for a voter
+
+## The problem
+
+[960 nodes on one machine](growth.md#the-number-of-nodes) did not start in 265 s. The same happened with 480 nodes whose five voters shared one core, which was small enough to profile.
+That core was full of small calls and TLS handshakes, and Raft's own work hardly showed. Once the cluster is calm, the same nodes need 40% of it.
+
+So the overload fed itself. A node whose voter was late sent a probe, a ping and a question about members to all five voters, four times a second. That is fifteen calls where there was one, from every node at once.
+Heartbeats then waited behind those calls, the leader was lost, and every voter stayed late.
+
+## The options
+
+Each figure is one run of those 480 nodes on a busy machine. A *lapse* is a node that began to refuse checks.
+
+| Design | The start | All five voters are paused for 3 s |
+|---|---|---|
+| As before | At most 90 nodes had served after 36 s, with 10,629 changes of voter | Not reached |
+| Space out searches and retries by the region's size | All serve in 13 to 15 s, with 268 to 498 changes | 692 lapses and 5,287 changes |
+| **Also** probe only the chosen voter between searches, halve the pace of the tree's top, and wait 2.5 s for a voter that has just been chosen | All serve in 16 s, with 310 changes | 2 lapses and 996 changes |
+
+The three parts of the last row were not timed apart. A region of under 32 nodes behaves exactly as before.
+
+Not built:
+
+- **Backing off when the voters answer late, in a region of any size.** A node cannot tell that from a fault of its own link, after which it must search at full pace. So a few nodes still change voters often while all of them are erratic, but they are too few to overload one.
+- **Bounding the handshakes that a voter does at once.** The voters' own connections would wait in the same line.
+
+## The cost
+
+A node of a large region can take 2 s longer to leave a voter that fails just after a search, and 1.5 s longer to leave one that it has just chosen. It still pings the next voter while it has writes under way, so those are hedged.
+In those cases on the simulated clock it stayed fresh, and its slowest write took 1.8 s.
+
+## What remains
+
+A pause of 7 s ends every connection. With the five voters on 85% of one core, half of their time then went to handshakes, and the log had no steady leader 30 s later.
+A node has about twelve connections to the voters, so they need about 6,000 handshakes, and each is given up after 5 s.
+
+## A wrong guess
+
+Spacing out the searches was expected to be enough. It let the cluster start, but after a pause the nodes scattered among the voters. Each then probed all the nearer ones at full pace, and changed voters about once a second.
