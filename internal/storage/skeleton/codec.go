@@ -168,9 +168,7 @@ func (g *graph) decodeBlocks(ctx context.Context, in *saved.Decoder, d *descript
 	for block := 1; block < d.Blocks && in.Require(block < g.maxBlocks) && ctx.Err() == nil; block++ {
 		first, end := numbered.span(block)
 		in.Bytes(g.idBytes(g.addBlock(), end))
-		entries := g.unshared(first, down)
 		for v := first; v < end; v++ {
-			entries[v%blockSize] = entryOf(g.id(v))
 			g.shard(g.id(v)).count++
 			g.Objects++
 		}
@@ -188,14 +186,10 @@ func (g *graph) decodeBlocks(ctx context.Context, in *saved.Decoder, d *descript
 	}
 }
 
-// unshared returns a block's entries while no reader has the graph. Atomic stores would take most of the time of decoding.
-func (g *graph) unshared(first Vertex, d direction) *[blockSize]entry {
-	return (*[blockSize]entry)(unsafe.Pointer(g.place(first, d)))
-}
-
 func (g *graph) decodePage(words []uint32, block int, d direction, numbered census) bool {
 	first, end := numbered.span(block)
-	entries := g.unshared(first, d)
+	g.place(first, d)
+	entries := g.entryPage(first, d).Load().unshared()
 	for i := range end - first {
 		links, rest, ok := g.cutLinks(words, numbered)
 		if !ok {
@@ -216,9 +210,7 @@ func (g *graph) index(d *description) {
 	maps.Copy(g.next, d.Next)
 	g.wear, g.labelled, g.parts = d.Wear, d.Labelled, d.Parts
 	for i := range g.dictionary {
-		if s := &g.dictionary[i]; s.count > 0 {
-			g.fit(s)
-		}
+		g.fit(i)
 	}
 	var workers sync.WaitGroup
 	numbered, broken := d.census(), make([][]nesting, runtime.GOMAXPROCS(0))

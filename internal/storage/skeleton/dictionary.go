@@ -1,6 +1,7 @@
 package skeleton
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -29,7 +30,9 @@ type cells struct {
 	mask uint32
 }
 
-func (g *graph) shard(id ident.ID) *dictionaryShard { return &g.dictionary[id.Lo>>(64-dictionaryBits)] }
+func shardOf(id ident.ID) int { return int(id.Lo >> (64 - dictionaryBits)) }
+
+func (g *graph) shard(id ident.ID) *dictionaryShard { return &g.dictionary[shardOf(id)] }
 
 func (c *cells) home(id ident.ID) int {
 	i, _ := bits.Mul64(id.Lo<<dictionaryBits, uint64(len(c.all)))
@@ -120,28 +123,50 @@ func (g *graph) warm(ids []ident.ID) {
 	g.guess(b, names, down).Start()
 }
 
-// growth is the room that a full shard gets, in halves of what it holds.
+// growth is the least room that a full shard gets, in sevenths of what it holds. A shard is full at growSlowly.
 type growth int
 
-const growSlowly, growQuickly growth = 3, 6
+const growSlowly, growQuickly growth = 8, 18
+
+// The dictionary grows quickly only while that leaves it within a quickShare of the budget.
+const quickShare = 16
+
+func (by growth) cellsFor(objects int) int { return (objects*int(by) + 6) / 7 }
+
+// shardSize rounds a number of cells up to one of a shard's sizes, each of which is sizeRatio times the last.
+//
+// Shards fill evenly, so with the same sizes all would grow at once, and the blocks that the old ones share would be freed only
+// when the last had grown. So each shard's sizes are a little above those of the one before, and they grow in turn.
+func shardSize(shard, leastCells int) int {
+	const sizeRatio = 1.3
+	offset := float64(shard) / dictionaryShards
+	steps := math.Ceil(math.Log(float64(leastCells))/math.Log(sizeRatio) - offset)
+	return max(int(math.Pow(sizeRatio, steps+offset)), leastCells)
+}
 
 func (g *graph) insert(id ident.ID, v Vertex, by growth) {
 	s := g.shard(id)
 	s.count++
-	if c := s.table.Load(); c == nil || s.count*8 > len(c.all)*7 || uint32(v) > c.mask {
-		g.Bytes += g.resize(s, s.count*int(by)/2)
+	if c := s.table.Load(); c == nil || growSlowly.cellsFor(s.count) > len(c.all) || uint32(v) > c.mask {
+		if by.cellsFor(g.Objects)*cellBytes > g.maxBytes/quickShare {
+			by = growSlowly
+		}
+		g.Bytes += g.resize(s, shardSize(shardOf(id), by.cellsFor(s.count)))
 	}
 	s.table.Load().settle(id, v)
 }
 
-// trim shrinks a shard that has grown quickly.
-func (g *graph) trim(s *dictionaryShard) {
-	if c := s.table.Load(); c != nil && len(c.all) > s.count*int(growSlowly)/2+1 {
-		g.fit(s)
+// fit gives a shard its least size, if it has grown quickly or has no cells yet.
+func (g *graph) fit(shard int) {
+	s := &g.dictionary[shard]
+	if s.count == 0 {
+		return
+	}
+	size := shardSize(shard, growSlowly.cellsFor(s.count))
+	if c := s.table.Load(); c == nil || len(c.all) > size+1 {
+		g.Bytes += g.resize(s, size)
 	}
 }
-
-func (g *graph) fit(s *dictionaryShard) { g.Bytes += g.resize(s, s.count*5/4) }
 
 func (g *graph) resize(s *dictionaryShard, size int) (grownBytes int) {
 	old := s.table.Load()

@@ -134,11 +134,7 @@ func (l *loader) write(staged stagedLinks) error {
 			f.rewriting.Lock()
 			err := l.locked(func() error {
 				l.begin()
-				for i, links := range added {
-					if links.Len() > 0 {
-						f.graph.addBeneath(Vertex(b*blockSize+i), d, links, l.read.revision)
-					}
-				}
+				f.graph.addBeneathBlock(Vertex(b*blockSize), d, added, l.read.revision)
 				return l.checkSize()
 			})
 			f.rewriting.Unlock()
@@ -187,7 +183,7 @@ func (l *loader) begin() {
 func (l *loader) finish() error {
 	f, pace := l.follower, l.pacer()
 	for i := 0; i < dictionaryShards && l.wrote; i++ {
-		if err := l.locked(func() error { f.graph.trim(&f.graph.dictionary[i]); return l.checkSize() }); err != nil {
+		if err := l.locked(func() error { f.graph.fit(i); return l.checkSize() }); err != nil {
 			return err
 		}
 		pace()

@@ -75,6 +75,9 @@ type shelf struct {
 
 type entries [blockSize]atomic.Uint64
 
+// unshared returns the entries while no reader has them. Atomic stores would take most of the time of decoding.
+func (e *entries) unshared() *[blockSize]entry { return (*[blockSize]entry)(unsafe.Pointer(e)) }
+
 const entriesBytes, idPageBytes = int(unsafe.Sizeof(entries{})), blockSize * int(unsafe.Sizeof(ident.ID{}))
 
 // graph is the skeleton over a range of revisions. Its numbers are never reused: it is replaced instead.
@@ -104,6 +107,8 @@ type graph struct {
 	cellCutter        hugepage.Cutter[atomic.Uint32]
 	oldestTime        tuple.Time
 	blocks, maxBlocks int
+	// subjectBlocks counts those that have no entries down. Their types have had no relations, so their objects are only subjects.
+	subjectBlocks int
 	// next holds the next number of each type, by name.
 	next map[string]Vertex
 	Usage
@@ -139,7 +144,7 @@ type chain struct {
 
 func newGraph(at tuple.Revision, vertexBits, maxBytes, maxObjects int) *graph {
 	g := &graph{next: map[string]Vertex{}, vertexBits: uint(vertexBits), lastVertex: 1<<vertexBits - 1, blocks: 1}
-	g.blockBytes = min(maxBytes/slabShare, hugepage.BlockBytes)
+	g.maxBytes, g.blockBytes = maxBytes, min(maxBytes/slabShare, hugepage.BlockBytes)
 	g.maxBlocks = min(1<<max(0, vertexBits-blockBits), shelves*shelfSize-1) // The number after the last must not wrap round.
 	if maxObjects > 0 {
 		g.maxBlocks = min(g.maxBlocks, 1+maxObjects/blockSize)
@@ -209,19 +214,33 @@ func (g *graph) loadEntries(room []entry, vertices []Vertex) *slabTable {
 	}
 }
 
-// setEntry gives a vertex other links.
+// setEntry gives a vertex other links. It keeps the bits of its ID, which the caller lacks if the page is new.
 func (g *graph) setEntry(v Vertex, d direction, at entry) {
-	g.place(v, d).Store(uint64(at))
+	place := g.place(v, d)
+	place.Store(uint64(at | entry(place.Load())&hashMask))
 }
 
 // place returns a vertex's entry for the writer.
 func (g *graph) place(v Vertex, d direction) *atomic.Uint64 {
 	all := g.entryPage(v, d)
 	if all.Load() == nil {
-		all.Store(&g.entryCutters[partOf(d)].Cut(&g.supply, 1, g.blockBytes)[0])
-		g.Bytes += entriesBytes
+		all.Store(g.newEntries(v-v%blockSize, d))
 	}
 	return &all.Load()[v%blockSize]
+}
+
+// newEntries returns a page for a block. Entries that lead down have bits of their objects' IDs.
+func (g *graph) newEntries(first Vertex, d direction) *entries {
+	page := &g.entryCutters[partOf(d)].Cut(&g.supply, 1, g.blockBytes)[0]
+	g.Bytes += entriesBytes
+	if d != down {
+		return page
+	}
+	g.subjectBlocks--
+	for i := range page {
+		page.unshared()[i] = entryOf(g.id(first + Vertex(i)))
+	}
+	return page
 }
 
 // entryPlace returns where a vertex's entry is, without loading it, or nil if it has none.
@@ -245,7 +264,9 @@ func (g *graph) intern(t *plan.Type, id ident.ID, by growth) (Vertex, error) {
 		v = g.addBlock()
 	}
 	*g.idPlace(v), g.next[t.Name] = id, v+1
-	g.place(v, down).Store(uint64(entryOf(id)))
+	if len(t.Relations) > 0 || g.entryPlace(v, down) != nil {
+		g.place(v, down).Store(uint64(entryOf(id)))
+	}
 	g.insert(id, v, by)
 	g.Objects++
 	return v, nil
@@ -268,6 +289,7 @@ func (g *graph) addBlock() (first Vertex) {
 		g.shelves[g.blocks/shelfSize] = new(shelf)
 	}
 	g.blocks++
+	g.subjectBlocks++
 	g.shelf(first).ids[first>>blockBits%shelfSize] = (*[blockSize]ident.ID)(g.idCutter.Cut(&g.supply, blockSize, g.blockBytes))
 	g.Bytes += idPageBytes
 	return first

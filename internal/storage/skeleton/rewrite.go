@@ -81,12 +81,36 @@ func (g *graph) addBeneath(v Vertex, d direction, added Links, revision tuple.Re
 	g.rewrite(v, d, g.scratch.overlay(g.scratch.read(words, record, 0), added), edits)
 }
 
+// addBeneathBlock is addBeneath for a block's vertices. If that replaces so many of its records that a sweep would move the
+// rest, it moves them at once. A read goes through the blocks in order, so it then frees old slabs as fast as it fills new ones.
+func (g *graph) addBeneathBlock(first Vertex, d direction, added *[blockSize]Links, revision tuple.Revision) {
+	var stored [blockSize]bool
+	allWords, replacedWords := 0, 0
+	for i := range added {
+		words, at := g.entry(first+Vertex(i), d)
+		if stored[i] = !at.isInline(); stored[i] {
+			allWords += at.weight(words)
+			replacedWords += at.weight(words) * int(bit(added[i].Len() > 0))
+		}
+	}
+	movesAll := replacedWords*g.garbageShare() > allWords
+	for i, links := range added {
+		if moves := movesAll && stored[i]; moves || links.Len() > 0 {
+			g.addBeneath(first+Vertex(i), d, links, revision)
+		}
+	}
+}
+
 // sweep rewrites those records of a block that lie in sparse slabs, or have links that have expired.
 func (g *graph) sweep(first Vertex, d direction, sparse map[int]bool) {
-	if g.entryPage(first, d).Load() == nil {
+	page := g.entryPage(first, d).Load()
+	if page == nil {
 		return
 	}
 	for v := first; v < first+blockSize; v++ {
+		if entry(page[v%blockSize].Load()).isInline() {
+			continue
+		}
 		words, at := g.entry(v, d)
 		record, edits := splitChain(words, at, 0)
 		moves := !record.isInline() && sparse[int(record.position()>>offsetBits)]

@@ -57,6 +57,7 @@ func (f *follower) weighSubjects() {
 	}
 	neededBytes, maxBytes := f.keeper.config.SubjectRoom()
 	maxBytes = min(maxBytes, f.keeper.config.MaxBytes)
+	neededBytes = max(neededBytes-f.graph.subjectNumberBytes(), 1) // Subjects that were shed have kept their numbers.
 	switch sizeBytes := int(f.keeper.sizeBytes.Load()); {
 	case f.keepsSubjects && sizeBytes > withSlack(maxBytes):
 		f.shedSubjects(errFull)
@@ -66,6 +67,11 @@ func (f *follower) weighSubjects() {
 		f.extend(func(*plan.Kind) bool { return false }, member)
 		f.reveal()
 	}
+}
+
+// subjectNumberBytes returns what the IDs and the cells take, of the objects that are only subjects.
+func (g *graph) subjectNumberBytes() int {
+	return g.subjectBlocks * (idPageBytes + blockSize*cellBytes)
 }
 
 // shedSubjects drops their links. The numbers that only those needed stay, and count as garbage.

@@ -18,8 +18,8 @@ const (
 	leastSlabWords = 256
 	// A slab, or a block of any other array, takes at most a slabShare of the budget.
 	slabShare = 128
-	// Records are moved out of sparse slabs once a garbageShare of their words are of no use.
-	garbageShare = 5
+	// Records are moved out of sparse slabs once one of so many of their words is of no use.
+	roomyGarbageShare, tightGarbageShare = 5, 10
 )
 
 // An offset reaches all of the largest slab that is shared.
@@ -62,8 +62,8 @@ type slab struct {
 
 // memory is the writer's account of a graph's arrays.
 type memory struct {
-	supply     hugepage.Supply
-	blockBytes int
+	supply               hugepage.Supply
+	maxBytes, blockBytes int
 	// slabs is in step with the table, and has nil for an index that is free.
 	slabs          []*slab
 	records, edits [parts]pile
@@ -137,14 +137,22 @@ func (g *graph) removeSlab(s *slab) {
 	}
 }
 
+// garbageShare spends more time on moving records once the graph takes over two thirds of its budget.
+func (g *graph) garbageShare() int {
+	if g.Bytes > g.maxBytes/3*2 {
+		return tightGarbageShare
+	}
+	return roomyGarbageShare
+}
+
 // sparseSlabs returns the slabs of a part's records that are worth emptying, by index.
 func (g *graph) sparseSlabs(of part) map[int]bool {
-	p, sparse := &g.records[of], map[int]bool{}
-	if (p.used-p.live)*garbageShare <= p.used+garbageShare*leastSlabWords {
+	p, sparse, share := &g.records[of], map[int]bool{}, g.garbageShare()
+	if (p.used-p.live)*share <= p.used+share*leastSlabWords {
 		return nil
 	}
 	for _, s := range g.slabs {
-		if s != nil && s.pile == p && (s.used-s.live)*garbageShare > s.used {
+		if s != nil && s.pile == p && (s.used-s.live)*share > s.used {
 			sparse[s.index] = true
 		}
 	}

@@ -47,7 +47,7 @@ func (s *subject) mayBeAt(v Vertex, at entry) bool {
 	if s.numbered {
 		return s.mayBeIn(uint32(v))
 	}
-	return s.mayBeIn(uint32(at.hash())) || v < blockSize // One that the graph lacks has no entry.
+	return s.mayBeIn(uint32(at.hash())) || at == 0 // One that the graph lacks has no entry, and one that was only a subject may have none.
 }
 
 // fillFilter counts the relationships, and cuts the filter from some words.
