@@ -51,6 +51,11 @@ func (s *Store) deltaBudget() int {
 	return max(s.deltaBytes, min(s.mergeRowsAtLeast, math.MaxInt32)*leastBytesPerMergeRow)
 }
 
+// crowdingDebt is neededDebt, less what the delta has lent. Writers are slowed no sooner for that.
+func (s *Store) crowdingDebt() float64 {
+	return neededDebt - float64(s.borrowedDeltaBytes())/float64(s.deltaBudget())
+}
+
 // NeedsMending reports whether slots that lack an import, and so cannot be merged, have filled the delta's budget.
 func (s *Store) NeedsMending() bool {
 	v := s.layers.Load()

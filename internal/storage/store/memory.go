@@ -32,8 +32,9 @@ func (s *Store) IsLoaded() bool {
 func (s *Store) ListBytes() int { return s.listBytes }
 
 // ResidentBytes returns the part of Config.ListBytes that is reserved or that the lists use, or soon will, and the size of any indexes of names.
+// It leaves out what the delta has lent.
 func (s *Store) ResidentBytes() int {
-	return int(s.residentBytes.Load() + s.reservedBytes.Load() + s.nameIndexBytes.Load())
+	return int(s.residentBytes.Load()+s.reservedBytes.Load()+s.nameIndexBytes.Load()) - s.borrowedDeltaBytes()
 }
 
 // Reserve sets aside so much of Config.ListBytes for the skeleton. It goes in steps, so that lists seldom move.
@@ -117,7 +118,7 @@ func (s *Store) preload(ctx context.Context, l *layer, replaced func(*layer) boo
 	current := s.layers.Load()
 	preview := &Layers{plan: current.plan, schemaRevision: current.schemaRevision, all: slices.Clone(current.all)}
 	preview.replace(l, replaced)
-	wanted, _ := preview.chooseResident(s.listBytes, int(s.reservedBytes.Load()), s.spared.Load())
+	wanted, _ := preview.chooseResident(s.listRoom(), int(s.reservedBytes.Load()), s.spared.Load())
 	for _, c := range wanted {
 		if c.layer.File == l.File {
 			if err := s.loadTable(ctx, c, pace); err != nil {
@@ -131,12 +132,12 @@ func (s *Store) preload(ctx context.Context, l *layer, replaced func(*layer) boo
 // balance loads and unloads tables until those in memory are the ones that should be.
 func (s *Store) balance(ctx context.Context, level urgency) error {
 	spared := cmp.Or(s.spared.Load(), new(Spared))
-	wanted, unwanted := s.layers.Load().chooseResident(s.listBytes, int(s.reservedBytes.Load()), spared)
+	wanted, unwanted := s.layers.Load().chooseResident(s.listRoom(), int(s.reservedBytes.Load()), spared)
 	if err := s.exchange(ctx, wanted, unwanted, level); err != nil {
 		return err
 	}
 	outcome := &balanced{by: spared.Numbers.Numbering, hasAll: !slices.ContainsFunc(unwanted, candidate.isNeeded)}
-	if s.number(ctx, wanted, spared.Numbers) {
+	if s.number(ctx, wanted, spared.Numbers) || residentBytesOf(wanted) != int(s.residentBytes.Load()) {
 		pause.Wake(s.layersChanged) // Their sizes have changed.
 		if !outcome.hasAll {
 			outcome = nil
@@ -144,6 +145,13 @@ func (s *Store) balance(ctx context.Context, level urgency) error {
 	}
 	s.balanced.Store(outcome)
 	return nil
+}
+
+func residentBytesOf(tables []candidate) (sizeBytes int) {
+	for _, c := range tables {
+		sizeBytes += c.ResidentBytes()
+	}
+	return sizeBytes
 }
 
 // number gives numbers to the tables that should have them, takes them from others, and reports whether it changed any.
@@ -180,10 +188,7 @@ func (s *Store) exchange(ctx context.Context, wanted, unwanted []candidate, leve
 	if changed {
 		s.rebind()
 	}
-	size := 0
-	for _, c := range wanted {
-		size += c.ResidentBytes()
-	}
+	size := residentBytesOf(wanted)
 	s.residentBytes.Store(int64(size))
 	loading, ctx := errgroup.WithContext(ctx)
 	loading.SetLimit(s.loaders(level))
@@ -204,10 +209,10 @@ func (s *Store) exchange(ctx context.Context, wanted, unwanted []candidate, leve
 		}
 		loading.Go(func() error {
 			if !hurrying.TryAcquire(1) {
-				return s.loadTable(ctx, c, s.pacerUntilRead(level))
+				return s.loadNumbered(ctx, c, s.pacerUntilRead(level))
 			}
 			defer hurrying.Release(1)
-			return s.loadTable(ctx, c, s.pacer(level))
+			return s.loadNumbered(ctx, c, s.pacer(level))
 		})
 	}
 	if err := loading.Wait(); err != nil || len(wanted) == 0 {
@@ -283,6 +288,15 @@ func (s *Store) loadTable(ctx context.Context, c candidate, pace func()) error {
 	return s.failure.Check(err)
 }
 
+// loadNumbered numbers a table as soon as it is loaded. One that has been in memory before was chosen by its size with numbers.
+func (s *Store) loadNumbered(ctx context.Context, c candidate, pace func()) error {
+	err := s.loadTable(ctx, c, pace)
+	if spared := s.spared.Load(); spared != nil && c.class == startingLists && c.NeedsNumbers(spared.Numbers) {
+		c.Number(spared.Numbers, pace)
+	}
+	return err
+}
+
 type candidate struct {
 	*segment.Table
 	layer *layer
@@ -305,15 +319,26 @@ const (
 
 func (c candidate) isNeeded() bool { return c.class <= startingLists }
 
-// Needed lists that are numbered may pass their budget by a stretchShare, if they then nearly all fit. That is most of what
-// the node sets aside for copies, which are then of little use.
+// Needed lists that are numbered may pass their budget, if they then nearly all fit. They first take a stretchShare more, which
+// is most of what the node sets aside for copies: those are then of little use. They may take as much again from the delta,
+// up to half of that, and merges then begin sooner.
 const stretchShare = 8
 
+// listRoom is what the skeleton and the lists have of their own, and what they may borrow.
+type listRoom struct{ ownBytes, copyBytes, deltaBytes int }
+
+func (s *Store) listRoom() listRoom {
+	stretch := s.listBytes / stretchShare
+	return listRoom{s.listBytes, stretch, min(stretch, s.deltaBytes/2)}
+}
+
+func (r listRoom) mostBytes() int { return r.ownBytes + r.copyBytes + r.deltaBytes }
+
 // StretchedListBytes returns the most that the skeleton and numbered lists may take together.
-func (s *Store) StretchedListBytes() int { return s.listBytes + s.listBytes/stretchShare }
+func (s *Store) StretchedListBytes() int { return s.listRoom().mostBytes() }
 
 // stretched returns the budget for tables that are to be numbered.
-func stretched(maxBytes, skeletonBytes int, all []candidate) int {
+func (r listRoom) stretched(skeletonBytes int, all []candidate) int {
 	neededBytes, hopedBytes := skeletonBytes, skeletonBytes
 	for _, c := range all {
 		if c.isNeeded() {
@@ -321,17 +346,23 @@ func stretched(maxBytes, skeletonBytes int, all []candidate) int {
 			hopedBytes += min(c.ResidentBytes(), c.ListBytes/2) // Only loading a table shows what its numbers save.
 		}
 	}
-	if stretch := maxBytes / stretchShare; hopedBytes <= maxBytes+2*stretch {
-		return min(max(maxBytes, neededBytes), maxBytes+stretch)
+	if nearlyFit := hopedBytes <= r.mostBytes()+r.copyBytes; nearlyFit {
+		return min(max(r.ownBytes, neededBytes), r.mostBytes())
 	}
-	return maxBytes
+	return r.ownBytes
+}
+
+// borrowedDeltaBytes returns what the skeleton and the lists have taken of the delta's budget.
+func (s *Store) borrowedDeltaBytes() int {
+	r := s.listRoom()
+	return min(max(int(s.residentBytes.Load()+s.reservedBytes.Load())-r.ownBytes-r.copyBytes, 0), r.deltaBytes)
 }
 
 // chooseResident divides the tables into those that fit in memory and the rest. First come the lists that checks
 // reach from other lists, such as folders' and groups', then subjects', and then those that only start a check.
 // A skeleton stands in for the first of those, which then come after those, and any that are spared come last.
 // Within each of those, the types that take least come first.
-func (v *Layers) chooseResident(maxBytes, skeletonBytes int, spared *Spared) (wanted, unwanted []candidate) {
+func (v *Layers) chooseResident(room listRoom, skeletonBytes int, spared *Spared) (wanted, unwanted []candidate) {
 	isNumbered := spared != nil && spared.Numbers.Numbering != nil
 	if spared == nil || spared.SchemaRevision != v.schemaRevision || spared.Tables == nil {
 		spared = &Spared{Tables: make([]bool, 2*len(v.plan.Types))}
@@ -364,8 +395,9 @@ func (v *Layers) chooseResident(maxBytes, skeletonBytes int, spared *Spared) (wa
 		return cmp.Or(int(a.class-b.class), sizes[a.table]-sizes[b.table], a.table-b.table,
 			cmp.Compare(b.layer.First, a.layer.First), cmp.Compare(nextSlot(&a.layer.Slots, 0), nextSlot(&b.layer.Slots, 0)))
 	})
+	maxBytes := room.ownBytes
 	if isNumbered {
-		maxBytes = stretched(maxBytes, skeletonBytes, all)
+		maxBytes = room.stretched(skeletonBytes, all)
 	}
 	for i, c := range all {
 		if maxBytes -= c.ResidentBytes(); maxBytes < skeletonBytes {

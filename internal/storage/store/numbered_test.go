@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"runtime"
+	"slices"
 	"testing"
 	"weak"
 
@@ -84,5 +85,41 @@ func TestListsThatRetainTheirSubjectsStayInMemoryUnderANewArrow(t *testing.T) {
 			}
 		}
 		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	}
+}
+
+func TestNumberedListsBorrowFromTheDeltaWhichIsThenMergedSooner(t *testing.T) {
+	const docs = 200
+	s := groupsStore(t)
+	for doc := range docs {
+		writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", doc), doc, doc+10, false)
+	}
+	for shard := range shards {
+		must.Do(s.mergeBase(t.Context(), slotsOfShard(shard), func() {}))
+	}
+	balance := func() Memory {
+		must.Do(s.balance(t.Context(), overdue))
+		return s.Layers().Memory()
+	}
+	s.Spare(Spared{Numbers: segment.Numbers{Numbering: new(randomcase.Numbering), Edition: 1}})
+	whole := balance()
+	s.listBytes, s.deltaBytes = 1<<20, 256<<10
+	for n := 0; s.debt(s.Layers()) < 0.8; n++ {
+		writeRange(s, fmt.Sprintf("doc:new%d#viewer@user:0", n), 0, 10, false)
+	}
+	isCrowded := func() bool {
+		return slices.ContainsFunc(s.backlogs(s.Layers(), s.Applied(), 0), func(b backlog) bool { return b.crowded })
+	}
+	for _, c := range []struct {
+		percent       int
+		fits, crowded bool
+	}{{110, true, false}, {122, true, true}, {126, false, true}, {100, true, false}} {
+		s.Reserve(s.listBytes*c.percent/100 - whole.ResidentBytes)
+		if fits := balance().ResidentEntries == whole.ResidentEntries; fits != c.fits || isCrowded() != c.crowded {
+			t.Errorf("%+v: the lists fit: %v, and the delta is crowded: %v", c, fits, isCrowded())
+		}
+		if s.WriteLimit() != 0 || s.ResidentBytes() > s.listBytes*9/8 {
+			t.Errorf("%+v: writes are limited to %d, and copies lose %d bytes", c, s.WriteLimit(), s.ResidentBytes())
+		}
 	}
 }

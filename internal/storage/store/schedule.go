@@ -233,7 +233,7 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 			pinsFirstFile := written[shard].Offset < firstEnd
 			wasteful = wasteful || (pinsFirstFile && sprawling)
 			b.listBytes += written[shard].FileBytes
-			b.crowded = debt > neededDebt && 2*deltaBytes[shard] > largest
+			b.crowded = debt > s.crowdingDebt() && 2*deltaBytes[shard] > largest
 		}
 		switch worth := max(s.mergeRowsAtLeast, b.base/worthwhileShare); {
 		case b.slots.Empty():
