@@ -27,7 +27,7 @@ func fitNode(ctx context.Context, c *node.Config, asked config.Bytes) error {
 	if len(c.Voters) == 0 {
 		voterBytes = min(limit.Half()/4, voter.FullMemoryBytes)
 	}
-	caches := min(cmp.Or(asked, limit.Half()), limit.MostCaches(voterBytes))
+	caches := min(cmp.Or(asked, limit.DefaultCaches(voterBytes)), limit.MostCaches(voterBytes))
 	if caches < asked {
 		log.Warn("--memory does not fit in the process's limit, and is lowered", "asked", asked, "limit", config.Bytes(limit), "memory", caches)
 	}

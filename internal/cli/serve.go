@@ -64,7 +64,7 @@ func registerServingFlags(cmd *cobra.Command, file *config.Cluster) {
 	flags.BoolVar(&file.Clients.Plaintext, "plaintext", false, "serve clients without TLS, even beyond loopback")
 	flags.DurationVar((*time.Duration)(&file.Clients.StopNotice), "stop-notice", 0, "how long to fail health checks after SIGTERM, before stopping (default 2s)")
 	flags.DurationVar((*time.Duration)(&file.Clients.SlowCheck), "slow-check", 0, "log the checks that take this long (default 100ms)")
-	flags.Var(&file.Memory, "memory", "memory for caches, such as 8GiB (default half of the machine's or the container's)")
+	flags.Var(&file.Memory, "memory", "memory for caches, such as 8GiB (default half of the machine's, or all that fits in the container)")
 }
 
 // runNode completes a node's config from the serving flags, and runs it until ctx ends or it fails.

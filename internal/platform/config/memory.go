@@ -41,8 +41,21 @@ func lowerOf(machine, cgroup memlimit.Provider) (MemoryLimit, error) {
 // Resident is what the collector keeps the process under. The rest is for the kernel and the page cache.
 func (l MemoryLimit) Resident() Bytes { return Bytes(l) / 10 * 9 }
 
-// Half is the share of a voter that is a process of its own, and of a node's caches unless they are given a size.
+// Half is the share of a voter that is a process of its own.
 func (l MemoryLimit) Half() Bytes { return max(LeastMemory, Bytes(l)/2>>20<<20) }
+
+// DefaultCaches returns the size of a node's caches, unless they are given one. Other programs may need half of a machine,
+// but a container's limit has been set aside for the node.
+func (l MemoryLimit) DefaultCaches(voter Bytes) Bytes {
+	return l.defaultCaches(voter, memlimit.FromSystem)
+}
+
+func (l MemoryLimit) defaultCaches(voter Bytes, machine memlimit.Provider) Bytes {
+	if total, err := machine(); err == nil && uint64(l) < total {
+		return l.MostCaches(voter)
+	}
+	return min(l.Half(), l.MostCaches(voter))
+}
 
 // MostCaches returns the largest caches that fit beside the rest of a node, and a voter of the given size.
 func (l MemoryLimit) MostCaches(voter Bytes) Bytes {

@@ -36,3 +36,12 @@ func TestCachesLeaveRoomForTheRest(t *testing.T) {
 		}
 	}
 }
+
+func TestCachesTakeHalfOfAMachineOrAllThatFitsAContainer(t *testing.T) {
+	const limit MemoryLimit = 4 << 30
+	for machine, want := range map[uint64]Bytes{4 << 30: 2 << 30, 16 << 30: limit.MostCaches(0)} {
+		if got := limit.defaultCaches(0, memlimit.Limit(machine)); got != want {
+			t.Errorf("on a machine of %d bytes they get %v, want %v", machine, got, want)
+		}
+	}
+}
