@@ -40,6 +40,17 @@ if [[ -n ${PROXY_CORES:-} ]]; then
 	regions+=(--proxy "us-east=127.0.0.1:$((PORT + 1000))")
 fi
 
+# report_caps says how the nodes have fared under their caps.
+report_caps() {
+	local api
+	for api in $(jq -r '.nodes[] | select(.role == "node").api' "$manifest"); do
+		curl -sf -m 10 -H "Authorization: Bearer $PEMBA_KEY" "http://$api/metrics" || true
+	done | awk -v all=$((REGIONS * NODES)) '{ count[$1]++; sum[$1] += $2; if ($2 > most[$1]) most[$1] = $2 } END {
+		printf "of %d nodes, %d are up and %d have subjects; at most %d MB of skeleton and %d of lists; %d lists read from disk\n",
+			all, count["pemba_warming"], sum["pemba_skeleton_subjects"], most["pemba_resident_bytes{kind=\"skeleton\"}"] / 1e6,
+			most["pemba_resident_bytes{kind=\"owned\"}"] / 1e6, sum["pemba_fetches_total{source=\"disk\"}"] }'
+}
+
 start_proxy() {
 	launch proxy.log taskset -c "$PROXY_CORES" "$PEMBA" proxy --listen "127.0.0.1:$((PORT + 1000))" \
 		--endpoint "$(jq -r '.nodes[] | select(.name == "us-east-1").api' "$manifest")"
@@ -95,4 +106,5 @@ for flags in "$@"; do
 		flags="${BASH_REMATCH[2]} --avoid us-east-3"
 	fi
 	bench --cluster "$WORK/cluster" "${regions[@]}" $flags
+	if [[ -n ${CAP:-} ]]; then report_caps; fi
 done
