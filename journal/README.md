@@ -58,6 +58,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Checks that advance together, and what went into the graph](batches.md)
 - [Evaluation in thin batches, with cold caches](thin-batches.md)
 - [Lists with the skeleton's numbers](numbered-lists.md)
+- [200 million tuples under the cap](under-the-cap.md)
 - [Hubs, regions and long records](hubs.md)
 - [A check is bound by cache misses](cache-misses.md)
 - [The round: one dispatcher, and what a packet costs](rounds.md)

@@ -38,7 +38,7 @@ Of 40 nodes, 29 shed their subjects, and 84% of checks failed. Two changes follo
 - Under a tight limit, a large budget for requests yields up to 192 MiB. By arithmetic the skeleton and lists then have about 1,260 MB.
 - Numbered lists that nearly fit may take an eighth more, from the copies. They had been allowed a fourteenth, and only if all of them fitted by sizes that are not known until they are loaded.
 
-A tenth of that, less what `huge-group`'s users take, is 157 MiB. With it the small cell took no round, and the node that we looked at read no list from disk. **200 million under the cap has not been run again.** About 45 MB would be left, which garbage in the skeleton may use up.
+A tenth of that, less what `huge-group`'s users take, is 157 MiB. With it the small cell took no round, and the node that we looked at read no list from disk. That was not enough either: [the real size](under-the-cap.md) showed why.
 
 These are µs a check in `BenchmarkEvaluation`, at 20 million tuples, in batches of 32, with 10,000 writes/s. All builds ran at once on one core of a busy machine, and were timed by their threads' CPU clocks.
 Two builds that hardly differed came within 2%. Each figure is one run, on the seed that we tuned to.

@@ -84,7 +84,7 @@ A node under a limit of 2.59 GB gave its skeleton and its lists 1,190 MB. They n
 A model at a tenth of the size had fitted, because it set `--memory` itself and so missed that a node lowers it. On 29 of 40 nodes the skeleton gave up its subjects, and still took 900 MB. The other 11 held an eighth of their lists. Rounds and reads from disk then overloaded every node.
 
 Commit 5672c3e7 gives them 1,430 MB. With it, and a skeleton read afresh, 10 nodes fitted, but **30 still gave up their subjects** part of the way through reading them. The skeleton seems to be larger then than afterwards: we saw up to 1,143 MB. We did not offer that cluster the peak.
-With 2.89 GB all 40 kept them. The next thing to do is to let that reading borrow the lists' room.
+With 2.89 GB all 40 kept them. [It has since been made to fit](under-the-cap.md), in one cell on one machine.
 
 ### Onboarding
 
