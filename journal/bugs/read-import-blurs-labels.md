@@ -1,6 +1,6 @@
 # A hierarchy that the skeleton read late had useless labels for good
 
-State: fixed for imports of over 2,048 nesting links.
+State: fixed.
 
 **Found by** the peak on one machine, in the first start after its load.
 
@@ -13,6 +13,7 @@ That raised 49,376 labels, and a relabelling was due at 52,186, a sixteenth of a
 **Fix.** Such a read has the labels computed afresh for over 2,048 nesting links, which is the bound for an import that is applied at once.
 That is a part of the read, so a starting node waits for it, and it does not give way to checks.
 
-**Left.** A dense hierarchy that comes in smaller imports or in writes is still flooded, and waits for a sixteenth of the labels to wear.
+**The rest of its kind.** A dense hierarchy that came in smaller imports or in writes was still flooded. Two hierarchies that an edge had joined for a moment also kept each other's origins.
+Now [costly searches pay](../sharpening.md) for relabelling the hierarchy that they cross, whatever blurred it.
 
-**Test.** `TestARestoredSkeletonTellsApartTheHierarchiesOfAnImportThatItMissed` fails without the fix.
+**Tests.** `TestARestoredSkeletonTellsApartTheHierarchiesOfAnImportThatItMissed` and `TestCostlyDenialsHaveTheirHierarchyRelabelled` each fail without their fix.

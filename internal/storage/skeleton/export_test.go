@@ -104,3 +104,11 @@ func (k *Keeper) IsRelabelling() bool {
 	defer f.mu.Unlock()
 	return f.graph.sinceRelabel != nil
 }
+
+// AssumeLabelled has wear judged as in a graph of so many nested groups.
+func (k *Keeper) AssumeLabelled(groups int) {
+	f := k.serving.Load()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.graph.labelled = groups
+}

@@ -239,10 +239,7 @@ func (f *follower) publish() {
 	if f.replaying {
 		return
 	}
-	if !f.graph.flood(sliceLinks, false) {
-		pause.Wake(f.wake)
-	}
-	f.blurred.Store(f.graph.isBlurred())
+	f.settleLabels()
 	f.replace(&published{f.graph, f.layout, f.through, make(chan struct{})})
 }
 

@@ -240,6 +240,7 @@ func (e *Evaluator) stepMeeting(c *checking) bool {
 	if c.meeting.crossedHub {
 		e.counts.Hubs++
 	}
+	c.meeting.payForLabels(e.graph)
 	c.meeting.release()
 	e.spareMeetings = append(e.spareMeetings, c.meeting)
 	c.meeting, c.meetingGoal = nil, noGoal

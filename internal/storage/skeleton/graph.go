@@ -97,6 +97,7 @@ type graph struct {
 	labelEpoch atomic.Uint64
 	overlays   atomic.Pointer[overlays]
 	hubs       hubs
+	sharpening sharpening
 
 	// The rest is the writer's, and the padding keeps it out of the readers' cache lines.
 	_ [64]byte
@@ -150,6 +151,7 @@ func newGraph(at tuple.Revision, vertexBits, maxBytes, maxObjects int) *graph {
 		g.maxBlocks = min(g.maxBlocks, 1+maxObjects/blockSize)
 	}
 	g.shelves[0], g.hubs.wanted = new(shelf), make(chan struct{}, 1)
+	g.sharpening.wanted = make(chan struct{}, 1)
 	g.publishSlabs()
 	for p := range parts {
 		g.raiseOldest(p, at)

@@ -29,15 +29,10 @@ func (f *follower) labelAhead(a *ahead) error {
 		}
 	}
 	return f.locked(func() error {
-		g := f.graph
-		since := g.sinceRelabel
-		if g.sinceRelabel = nil; since == nil || !ok { // A large import has overtaken it, or the hierarchies are too large.
-			return nil
+		if r.endTouched(parts, ok) {
+			a.isLabelled = true
+			f.publish()
 		}
-		g.unflooded, g.parts, a.isLabelled = append(g.unflooded, since...), g.parts+parts, true
-		r.installTouched()
-		g.flood(len(since), false)
-		f.publish()
 		return nil
 	})
 }

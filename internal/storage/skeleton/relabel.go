@@ -35,7 +35,7 @@ type scope uint8
 
 const (
 	wholeGraph scope = iota
-	// touchedParts is the connected parts that some new edges lie in, and newEnds only those ends of them that have no labels.
+	// touchedParts is the connected parts that some groups lie in, and newEnds only those ends of new edges that have no labels.
 	touchedParts
 	newEnds
 )
@@ -84,9 +84,8 @@ func (r *relabeller) part(v Vertex) Vertex {
 	return v
 }
 
-// hasParents reports false for a vertex that has been numbered since it began.
 func (r *relabeller) hasParents(v Vertex) bool {
-	if int(v/blockSize) >= len(r.nodes) {
+	if !r.hasNode(v) {
 		return false
 	}
 	_, at := r.entry(v, up)
@@ -122,13 +121,19 @@ func (r *relabeller) compute() {
 // touchedPerEdge bounds the vertices that are labelled afresh for each new edge, to a few times the cost of reading it.
 const touchedPerEdge = 16
 
-// computeTouched is compute for the connected parts that new edges lie in. It returns their number, or false if they are too large.
+// computeTouched is computeParts for those that new edges lie in.
 func (r *relabeller) computeTouched(edges []nesting, firstPart int) (parts int, ok bool) {
-	var c climb
-	r.scope, r.firstPart, r.limit = touchedParts, firstPart, uint32(min(touchedPerEdge*uint64(len(edges)), math.MaxUint32))
-	for _, e := range edges {
-		c.children = append(c.children, e.child)
+	children := make([]Vertex, len(edges))
+	for i, e := range edges {
+		children[i] = e.child
 	}
+	return r.computeParts(children, firstPart, touchedPerEdge*len(edges))
+}
+
+// computeParts is compute for the connected parts of some nested groups. It returns their number, or false if they have over so many vertices.
+func (r *relabeller) computeParts(children []Vertex, firstPart, limit int) (parts int, ok bool) {
+	c := climb{children: children}
+	r.scope, r.firstPart, r.limit = touchedParts, firstPart, uint32(min(uint64(limit), math.MaxUint32))
 	for len(c.children) > 0 && r.count <= r.limit {
 		v := c.children[len(c.children)-1]
 		c.children = c.children[:len(c.children)-1]
@@ -249,15 +254,26 @@ func (r *relabeller) enter(c *climb, v Vertex) {
 	*r.node(v) = relabelled{order: r.count, low: r.count}
 	c.path, c.open = append(c.path, climbed{v, len(c.parents)}), append(c.open, v)
 	r.eachEver(&r.scratch, v, up, func(parent Vertex) {
-		// One beyond the nodes has been nested since, and is flooded afterwards.
-		if int(parent/blockSize) < len(r.nodes) && (r.scope != newEnds || r.label(parent) == 0) {
+		if r.hasNode(parent) && (r.scope != newEnds || r.label(parent) == 0) {
 			c.parents = append(c.parents, parent)
 		}
 	})
 	r.node(v).parents = uint16(min(len(c.parents)-c.path[len(c.path)-1].parentsBelow, math.MaxUint16))
 	if r.scope == touchedParts {
-		r.eachEver(&r.scratch, v, down, func(child Vertex) { c.children = append(c.children, child) })
+		c.children = r.appendChildren(c.children, v)
 	}
+}
+
+// hasNode is false for a vertex that has been numbered since the relabelling began. Its edges are flooded afterwards.
+func (r *relabeller) hasNode(v Vertex) bool { return int(v/blockSize) < len(r.nodes) }
+
+func (r *relabeller) appendChildren(children []Vertex, of Vertex) []Vertex {
+	r.eachEver(&r.scratch, of, down, func(child Vertex) {
+		if r.hasNode(child) {
+			children = append(children, child)
+		}
+	})
+	return children
 }
 
 // settle gives the open vertices, from one on, the greatest of their levels.
@@ -283,7 +299,7 @@ func (r *relabeller) installNew(block int) {
 	}
 }
 
-// installTouched is the writer's, and follows installNew. No edge leads from the touched parts to the rest, so their labels
+// installTouched is the writer's. No edge leads from the touched parts to the rest, so their labels
 // can be replaced, but only all in one step.
 func (r *relabeller) installTouched() {
 	for block, labels := range r.labels {
@@ -295,6 +311,20 @@ func (r *relabeller) installTouched() {
 		}
 	}
 	r.flood(sliceLinks, false)
+}
+
+// endTouched is the writer's, and ends a relabelling of some parts beside the log. It installs their labels if those are
+// wanted and no large import has overtaken it, and floods the edges that have come meanwhile.
+func (r *relabeller) endTouched(parts int, wanted bool) (installed bool) {
+	since := r.sinceRelabel
+	r.sinceRelabel = nil
+	if since == nil || !wanted {
+		return false
+	}
+	r.unflooded, r.parts = append(r.unflooded, since...), r.parts+parts
+	r.installTouched()
+	r.flood(len(since), false)
+	return true
 }
 
 // install is the writer's. It leaves the edges that have been added meanwhile to flood.

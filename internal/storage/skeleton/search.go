@@ -70,6 +70,7 @@ func (r *Reader) meet(mayUseLabels bool) bool {
 			m.follow(&r.View)
 		}
 	}
+	m.payForLabels(r.graph)
 	r.found = m.outcome == met
 	if m.outcome == doubtful {
 		r.descendAll()

@@ -39,6 +39,7 @@ func (f *follower) run() error {
 	workers.Go(func() { f.end(f.keepUp()) })
 	workers.Go(func() { f.end(f.keepSweeping()) })
 	workers.Go(func() { f.end(f.keepHubs()) })
+	workers.Go(func() { f.end(f.keepSharpening()) })
 	f.end(f.tend())
 	workers.Wait()
 	return context.Cause(f.ctx)
@@ -59,6 +60,14 @@ func (f *follower) keepUp() error {
 			return f.ctx.Err()
 		}
 	}
+}
+
+// settleLabels is the writer's. It floods labels for a moment, and leaves the rest to keepUp.
+func (f *follower) settleLabels() {
+	if !f.graph.flood(sliceLinks, false) {
+		pause.Wake(f.wake)
+	}
+	f.blurred.Store(f.graph.isBlurred())
 }
 
 // flood finishes the floods of labels, and lets the log in between. It does not give way to checks, whose searches do
