@@ -15,10 +15,11 @@ const BatchSize = 64
 
 const (
 	// A check is left undecided at a record of over longRecord links that may matter to its subject, or after
-	// descentLinks in all. The exact walk solves cycles through gates and can give way, so it does better with those.
+	// descentLinks in all. The exact walk solves cycles through negations and can give way, so it does better with those.
 	longRecord, descentLinks = 256, 2048
 	// A check remembers where it has been only after forgottenLinks, which few pass unless they go round or through diamonds.
-	forgottenLinks, maxRepeats = 96, 16
+	// A second visit to a gate costs more, so it remembers those sooner.
+	forgottenLinks, forgottenGatedLinks = 96, 16
 	// maxMeetings bounds one check's searches from both ends, since each climbs from the subject afresh.
 	maxMeetings = 6
 	// recordBytes is the most of a record that is prefetched. The processor finds the rest by itself.
@@ -70,7 +71,7 @@ type Inputs interface {
 //
 // One check is a chain of loads that each wait for the last. Here all checks advance by one link in each round, and
 // whatever a round will read has been prefetched by the one before. No answer is a guess: a cycle through
-// a gate, a long record, a missing list or a missing argument leaves it undecided, for the exact walk.
+// a negation, a long record, a missing list or a missing argument leaves it undecided, for the exact walk.
 //
 // A check is a tree of goals, each of which is a union that the subject is sought in. A goal is proven by any way
 // to the subject, and fails once the check has nothing under way.
@@ -81,8 +82,10 @@ type Evaluator struct {
 	// meetingLinks is the most that a check spends on searches from both ends.
 	meetingLinks int
 
-	checks []checking
-	goals  []goal
+	checks  []checking
+	goals   []goal
+	shared  sharedGates
+	visited visited
 	// live holds the checks that have no verdict, and meeting those of them that are searching from both ends.
 	live, meeting []*checking
 	// spareMeetings is a stack, so that the few which a batch needs are those that were used last.
@@ -118,7 +121,12 @@ type Evaluator struct {
 }
 
 // BatchCounts tells how many checks were decided, and how many gates, searches from both ends and hubs they all took.
-type BatchCounts struct{ Decided, Gates, Meetings, Hubs int }
+type BatchCounts struct {
+	Decided, Gates, Meetings, Hubs int
+	// Shared counts the visits to a gate that was open already, and Recalled those to a union that had been proven.
+	// ExcludedFirst counts the exclusions whose second operand was decided first.
+	Shared, Recalled, ExcludedFirst int
+}
 
 // checking is the state of one check.
 type checking struct {
@@ -129,9 +137,8 @@ type checking struct {
 	busy int32
 	// budget is how many more links it may follow, and effort how many more of groups before it searches from both ends.
 	budget, effort int
-	// remembers is set once visited is in use.
-	remembers bool
-	repeats   int
+	// hasProofs is set once the evaluator's visited has a union that the subject is in.
+	hasProofs bool
 	start     start
 	subject   subject
 	// subjectName and resourceName are indexes of the evaluator's subjects and named, if it looks those up.
@@ -139,14 +146,13 @@ type checking struct {
 	listed                    listed
 	// unnumbered holds the objects that its list names and the graph lacks. Their indexes serve as their numbers.
 	unnumbered []ident.ID
-	// negated is a stack of the goals whose failure proves their parents. None lies inside a later one.
+	// negated is a stack of the goals whose failure is awaited. None lies inside a later one.
 	negated []int32
 	// deferred holds the groups that it has left for searches from both ends, and meetingGoal is that of the present one.
 	deferred               []visit
 	meeting                *meeting
 	meetingGoal            int32
 	meetings, meetingLinks int
-	visited                marks
 }
 
 // Run gives each check its verdict. It spends about meetingLinks on one check's searches from both ends.
@@ -179,12 +185,14 @@ func (e *Evaluator) begin(checks []Check) {
 	e.goals, e.live, e.meeting, e.next, e.refs = e.goals[:0], e.live[:0], e.meeting[:0], e.next[:0], e.refs[:0]
 	e.subjects, e.named, e.runs, e.round = e.subjects[:0], e.named[:0], e.runs[:0], 1
 	e.allNumbered = true
+	e.visited.reset()
+	e.shared.reset()
 	for i := range checks {
 		c := &e.checks[i]
 		c.Check, c.index, c.done, c.busy, c.budget = &checks[i], i, false, 0, descentLinks
 		c.unnumbered, c.negated, c.deferred = c.unnumbered[:0], c.negated[:0], c.deferred[:0]
-		c.meetings, c.meetingLinks, c.meetingGoal, c.remembers = 0, 0, noGoal, false
-		e.goals = append(e.goals, goal{check: c, open: true, role: wholeCheck})
+		c.meetings, c.meetingLinks, c.meetingGoal, c.hasProofs = 0, 0, noGoal, false
+		e.goals = append(e.goals, goal{check: c, scope: int32(i), open: true, role: wholeCheck})
 		if c.Walked {
 			continue
 		}
@@ -286,7 +294,11 @@ func (c *checking) number(v Vertex, id ident.ID) Vertex {
 	return Vertex(i)
 }
 
+// idOf returns an object's ID if the subject needs it, since that costs a load.
 func (e *Evaluator) idOf(c *checking, v Vertex) ident.ID {
+	if c.subject.numbered {
+		return ident.ID{}
+	}
 	if v < blockSize {
 		return c.unnumbered[v]
 	}

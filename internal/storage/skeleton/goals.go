@@ -17,29 +17,42 @@ const (
 	// The proof of a first operand is followed by a visit: for the parent itself, or for a negated goal.
 	intersected
 	excluded
-	// The proof of a negated goal means nothing. Its failure proves the parent.
+	// The proof of a negated goal means nothing. Its failure is followed by a visit for the parent.
 	negated
 	// A conjunct is one of several that must all hold, as their parent counts.
 	conjunct
 	conjunction
 	// A conditional goal proves its parent if its relationship's condition holds.
 	conditional
+	// A shared goal stands for a gate. It proves its parent, and all others that have come there.
+	shared
 )
 
 type goal struct {
 	check  *checking
 	parent int32
-	open   bool
-	role   role
-	// then is a gate's second operand.
+	// scope is the nearest negated goal at or above it, or else that of the whole check.
+	scope int32
+	open  bool
+	role  role
+	// then is the visit that follows its proof, or its failure.
 	then visit
-	// number is how many conjuncts are left, or the index of a condition's payload.
+	// number is how many conjuncts are left, or the index of a condition's payload or of a shared gate.
 	number int32
 }
 
 func (e *Evaluator) addGoal(parent int32, r role, then visit, number int) int32 {
-	e.goals = append(e.goals, goal{check: e.goals[parent].check, parent: parent, open: true, role: r, then: then, number: int32(number)})
+	above := &e.goals[parent]
+	e.goals = append(e.goals, goal{check: above.check, parent: parent, scope: above.scope, open: true, role: r, then: then, number: int32(number)})
 	return int32(len(e.goals) - 1)
+}
+
+// negate enters a visit in a negated goal of its own. If that fails, another visit follows.
+func (e *Evaluator) negate(c *checking, v, then visit) {
+	v.goal = e.addGoal(v.goal, negated, then, 0)
+	e.goals[v.goal].scope = v.goal
+	c.negated = append(c.negated, v.goal)
+	e.enter(v)
 }
 
 // sought returns a goal's check, or nil if the goal no longer matters.
@@ -131,9 +144,7 @@ func (e *Evaluator) prove(index int32) {
 		e.enter(g.then)
 	case excluded:
 		if e.sought(g.parent) != nil {
-			g.then.goal = e.addGoal(g.parent, negated, visit{}, 0)
-			c.negated = append(c.negated, g.then.goal)
-			e.enter(g.then)
+			e.negate(c, g.then, visit{goal: g.parent, action: proves})
 		}
 	case conjunct:
 		e.countDown(g.parent)
@@ -141,6 +152,8 @@ func (e *Evaluator) prove(index int32) {
 		e.prove(g.parent)
 	case conditional:
 		e.proveIf(c, g.parent, e.payloads[g.number])
+	case shared:
+		e.proveWaiters(c, e.shared.all[g.number])
 	case negated:
 	}
 }
@@ -174,7 +187,7 @@ func (e *Evaluator) settle() {
 				g := &e.goals[c.negated[last]]
 				c.negated = c.negated[:last]
 				if g.open {
-					e.prove(g.parent)
+					e.enter(g.then)
 				}
 			default:
 				c.Verdict, c.done = Denied, true

@@ -3,7 +3,6 @@ package skeleton
 import (
 	"slices"
 
-	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/prefetch"
@@ -61,10 +60,7 @@ func (e *Evaluator) reach(c *checking, v visit) {
 
 // test proves a goal if the subject is directly in a union.
 func (e *Evaluator) test(c *checking, v visit) {
-	var id ident.ID
-	if !c.subject.numbered {
-		id = e.idOf(c, v.vertex)
-	}
+	id := e.idOf(c, v.vertex)
 	for _, kind := range e.table.unions[v.action.index()].held {
 		if payload, found := c.subject.membership(e.graph, kind, v.vertex, id); found {
 			e.followGuarded(visit{goal: v.goal, action: proves}, payload)
@@ -136,7 +132,7 @@ func bit(set bool) uint64 {
 // follow enters what an object's links lead to. It overwrites the visit.
 func (e *Evaluator) follow(c *checking, o *opened) {
 	weight := o.at.weight(o.words)
-	if c.budget < descentLinks-forgottenLinks && c.hasVisited(o.visit) {
+	if (c.hasProofs || c.budget < descentLinks-forgottenGatedLinks) && e.hasVisited(c, o.visit) {
 		return
 	}
 	if o.action&meets != 0 {
@@ -158,30 +154,44 @@ func (e *Evaluator) follow(c *checking, o *opened) {
 	default:
 		links = e.memo.read(&e.brief, o.words, o.at, e.revision)
 	}
-	e.followPlain(c, o.goal, u, links.Plain)
-	for _, link := range links.Guarded {
-		e.followGuarded(visit{vertex: e.graph.target(link.Edge), goal: o.goal, action: u.along(e.graph.lane(link.Edge))}, link.Payload)
-	}
-	from := o.visit
-	for _, g := range u.gates {
-		first := from
-		if first.action = g.first; g.operator != schema.OpExclude || !e.isEmpty(c, o, g.second, links) {
-			first = e.openGate(from, g)
+	e.followLinks(c, o, &links)
+}
+
+// followLinks is follow, once the links have been read. They serve for the first operands of gates too, which spares a round.
+func (e *Evaluator) followLinks(c *checking, o *opened, links *Links) {
+	from, u := o.visit, &e.table.unions[o.action.index()]
+	if len(u.byLane) > 1 {
+		e.followPlain(c, from.goal, u, links.Plain)
+		for _, link := range links.Guarded {
+			e.followGuarded(visit{vertex: e.graph.target(link.Edge), goal: from.goal, action: u.along(e.graph.lane(link.Edge))}, link.Payload)
 		}
+	}
+	for _, g := range u.gates {
+		o.visit = from
+		first, ok := e.passGate(c, o, g, links)
 		switch {
+		case !ok:
 		case g.operator == schema.OpArrowAll:
-			e.followAll(first, links)
+			e.followAll(first, *links)
 		case first.action&(lacks|undecidable) != 0:
 			e.enter(first)
-		default: // The record is at hand, which spares a round.
-			if first.action&tests != 0 && c.subject.mayBeAt(o.vertex, o.at) {
-				e.test(c, first)
-			}
-			if first.action&descends != 0 && e.sought(first.goal) != nil {
-				o.visit = first
-				e.follow(c, o)
-			}
+		default:
+			o.visit = first
+			e.followOperand(c, o, links)
 		}
+	}
+}
+
+func (e *Evaluator) followOperand(c *checking, o *opened, links *Links) {
+	if o.action&tests != 0 && c.subject.mayBeAt(o.vertex, o.at) {
+		e.test(c, o.visit)
+	}
+	switch {
+	case o.action&descends == 0 || e.sought(o.goal) == nil:
+	case o.action&(meets|gated) != 0: // It may have to be deferred, or lead back to itself.
+		e.follow(c, o)
+	case c.spend(links.Len()):
+		e.followLinks(c, o, links)
 	}
 }
 
@@ -211,38 +221,19 @@ func (e *Evaluator) followPlain(c *checking, goal int32, u *union, edges Edges) 
 	}
 }
 
-// isEmpty reports whether an object plainly has nobody in a union. Most exclusions are so, and then need no gate.
-func (e *Evaluator) isEmpty(c *checking, o *opened, a action, links Links) bool {
-	if a&(gated|lacks|undecidable) != 0 || a&tests != 0 && c.subject.mayBeAt(o.vertex, o.at) {
-		return false
-	}
-	u := &e.table.unions[a.index()]
-	for edge := range links.Plain.all {
-		if u.along(e.graph.lane(edge)) != 0 {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(links.Guarded, func(l Link) bool { return u.along(e.graph.lane(l.Edge)) != 0 })
-}
-
-// hasVisited notes a visit, and reports whether it has noted it before. It also ends a check that keeps coming to the
-// same gates for different goals, whose number may double at each diamond.
-func (c *checking) hasVisited(v visit) bool {
-	if !c.remembers {
-		c.visited.reset()
-		c.remembers, c.repeats = true, 0
-	}
-	isNew := func(goal int32) bool {
-		return goal >= 1<<(markSetBits-unionBits) || c.visited.mark(state{v.vertex, setIndex(uint32(goal)<<unionBits | v.action.index())}, down) == unmarked
-	}
-	if !isNew(v.goal + 1) {
+// hasVisited notes a visit, and reports whether there is no need to make it. Most checks are too short to be worth that.
+// The owners of what is visited are first the checks, for what they have proven, and then the goals.
+func (e *Evaluator) hasVisited(c *checking, v visit) bool {
+	if c.hasProofs && e.visited.has(c.index, v) {
+		e.counts.Recalled++
+		e.prove(v.goal)
 		return true
 	}
-	if v.action&gated != 0 && !isNew(0) {
-		c.repeats++
-		c.done = c.repeats > maxRepeats
+	forgotten := forgottenLinks
+	if v.action&gated != 0 {
+		forgotten = forgottenGatedLinks
 	}
-	return c.done
+	return c.budget < descentLinks-forgotten && e.visited.add(len(e.checks)+int(v.goal), v)
 }
 
 func (u *union) along(l lane) action { return u.byLane[min(int(l), len(u.byLane)-1)] }
