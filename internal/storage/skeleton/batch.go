@@ -114,8 +114,9 @@ type Evaluator struct {
 	seeds         []membership
 	// kept holds the links that last until the batch ends, and brief those of one visit.
 	kept, brief scratch
-	// narrower climbs from a subject, for a check that has come to a long record.
+	// narrower climbs from a subject, for a check that has come to a long record or run. The last of those is narrowed.
 	narrower Reader
+	narrowed *checking
 	memo     memo
 	counts   BatchCounts
 }
@@ -126,6 +127,10 @@ type BatchCounts struct {
 	// Shared counts the visits to a gate that was open already, and Recalled those to a union that had been proven.
 	// ExcludedFirst counts the exclusions whose second operand was decided first.
 	Shared, Recalled, ExcludedFirst int
+	// NarrowedRuns counts the long runs of lists that were narrowed, and Pieces the reads of the others.
+	NarrowedRuns, Pieces int
+	// NestedConditions counts the links with conditions that lay between groups.
+	NestedConditions int
 }
 
 // checking is the state of one check.
@@ -146,6 +151,8 @@ type checking struct {
 	listed                    listed
 	// unnumbered holds the objects that its list names and the graph lacks. Their indexes serve as their numbers.
 	unnumbered []ident.ID
+	unread     []unreadRun
+	conditions conditions
 	// negated is a stack of the goals whose failure is awaited. None lies inside a later one.
 	negated []int32
 	// deferred holds the groups that it has left for searches from both ends, and meetingGoal is that of the present one.
@@ -191,6 +198,7 @@ func (e *Evaluator) begin(checks []Check) {
 		c := &e.checks[i]
 		c.Check, c.index, c.done, c.busy, c.budget = &checks[i], i, false, 0, descentLinks
 		c.unnumbered, c.negated, c.deferred = c.unnumbered[:0], c.negated[:0], c.deferred[:0]
+		c.unread, c.conditions.evaluator, c.conditions.check = c.unread[:0], e, i
 		c.meetings, c.meetingLinks, c.meetingGoal, c.hasProofs = 0, 0, noGoal, false
 		e.goals = append(e.goals, goal{check: c, scope: int32(i), open: true, role: wholeCheck})
 		if c.Walked {
@@ -290,6 +298,7 @@ func (c *checking) number(v Vertex, id ident.ID) Vertex {
 	i := slices.Index(c.unnumbered, id)
 	if i < 0 {
 		i, c.unnumbered = len(c.unnumbered), append(c.unnumbered, id)
+		c.done = c.done || i > longRecord
 	}
 	return Vertex(i)
 }
@@ -316,6 +325,7 @@ func (e *Evaluator) end() {
 		if c.Verdict != Undecided {
 			e.counts.Decided++
 		}
+		c.conditions.forget()
 		c.Check, c.subject, c.listed = nil, subject{}, listed{}
 	}
 	clear(e.runs)
@@ -324,4 +334,5 @@ func (e *Evaluator) end() {
 	e.kept.reset()
 	e.narrower.Release()
 	e.View, e.inputs, e.overlays, e.payloads = View{}, nil, nil, e.payloads[:0]
+	e.narrowed = nil
 }

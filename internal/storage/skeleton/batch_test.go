@@ -105,6 +105,12 @@ func (w *world) holdBatchTo(truths []string, at *snapshot, queries []reference.Q
 		paths[mode+", gates"] += counts.Gates
 		paths[mode+", meetings"] += counts.Meetings
 		paths[mode+", hubs"] += counts.Hubs
+		paths[mode+", shared gates"] += counts.Shared
+		paths[mode+", recalled proofs"] += counts.Recalled
+		paths[mode+", exclusions first"] += counts.ExcludedFirst
+		paths[mode+", narrowed runs"] += counts.NarrowedRuns
+		paths[mode+", pieces"] += counts.Pieces
+		paths[mode+", conditions on nesting"] += counts.NestedConditions
 		paths[mode+", numbered entries"] += in.numberedEntries
 		paths[mode+", conditions"] += in.conditions
 	}

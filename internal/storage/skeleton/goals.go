@@ -162,11 +162,7 @@ func (e *Evaluator) proveIf(c *checking, index int32, payload tuple.Payload) {
 	if e.sought(index) == nil {
 		return
 	}
-	if !e.Exact() { // The link may be a later one, whose caveat the snapshot's schema lacks.
-		c.done = true
-		return
-	}
-	switch e.inputs.Condition(c.index, payload) {
+	switch c.conditions.evaluate(&payload, true) {
 	case Allowed:
 		e.prove(index)
 	case Undecided:
@@ -181,6 +177,8 @@ func (e *Evaluator) settle() {
 	for _, c := range e.live {
 		for !c.done && c.busy != e.round && c.meetingGoal == noGoal {
 			switch last := len(c.negated) - 1; {
+			case len(c.unread) > 0:
+				e.readPiece(c)
 			case len(c.deferred) > 0:
 				e.beginMeeting(c)
 			case last >= 0:
@@ -224,6 +222,7 @@ func (e *Evaluator) beginMeeting(c *checking) {
 	e.seeds = e.appendSeeds(e.seeds[:0], c.SubjectType, &c.subject)
 	c.meeting = e.takeMeeting()
 	c.meeting.begin(&e.View, e.roots, e.seeds, true)
+	c.meeting.conditions = &c.conditions
 	c.meetingGoal, e.meeting = index, append(e.meeting, c)
 }
 

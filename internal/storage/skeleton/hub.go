@@ -253,7 +253,7 @@ func (v *View) reachPlainly(first state, d direction, links *int) (reached []uin
 		from = Vertex(reached[i] >> wordBits)
 		if words, at := v.graph.entry(from, d); *links+at.weight(words) <= limit {
 			*links += at.weight(words)
-			v.eachNested(first.set, d, Links{Plain: s.read(words, at, v.revision).Plain}, reach)
+			v.eachNested(first.set, d, Links{Plain: s.read(words, at, v.revision).Plain}, nil, reach)
 			s.reset()
 		}
 	}

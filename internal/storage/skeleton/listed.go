@@ -13,7 +13,7 @@ type listed struct {
 	runs     []listedRun
 }
 
-// listedRun is a run of a list that has IDs. The numbers of its objects are in the evaluator's named, from first on.
+// listedRun is a run of a list that has IDs. Unless it is a longRun, the numbers of its objects are in the evaluator's named, from first on.
 type listedRun struct {
 	list.Run
 	first int
@@ -31,7 +31,7 @@ func (e *Evaluator) readList(c *checking) bool {
 	for rest := list.List(stored); len(rest) > 0; {
 		run := listedRun{first: len(e.named)}
 		run.Run, rest = rest.Next()
-		if kind := e.layout.plan.Tagged(run.Tag()); kind != nil && kind.Walked && !kind.Wildcard {
+		if kind := e.layout.plan.Tagged(run.Tag()); kind != nil && kind.Walked && !kind.Wildcard && run.Len() <= longRun {
 			if len(e.named)-named+run.Len() > longRecord {
 				return false
 			}
@@ -48,7 +48,7 @@ func (e *Evaluator) readList(c *checking) bool {
 // followList is follow, for the resource's list.
 func (e *Evaluator) followList(c *checking, v visit) {
 	u := &e.table.unions[v.action.index()]
-	e.eachListed(c, u, func(to visit, payload *tuple.Payload) {
+	e.eachListed(c, v, func(to visit, payload *tuple.Payload) {
 		to.goal = v.goal
 		if payload == nil {
 			e.enter(to)
@@ -74,7 +74,7 @@ func (e *Evaluator) followList(c *checking, v visit) {
 
 // followAllListed is followAll, for the resource's list.
 func (e *Evaluator) followAllListed(c *checking, v visit) {
-	e.eachListed(c, &e.table.unions[v.action.index()], func(to visit, payload *tuple.Payload) {
+	e.eachListed(c, v, func(to visit, payload *tuple.Payload) {
 		if payload == nil {
 			payload = new(tuple.Payload)
 		}
@@ -100,13 +100,14 @@ func (e *Evaluator) isEmptyInList(c *checking, a action) bool {
 }
 
 // eachListed visits the links of the resource's list that matter to a union. The payload is nil for most that have none.
-func (e *Evaluator) eachListed(c *checking, u *union, each func(visit, *tuple.Payload)) {
-	switch {
+// It follows long runs by itself.
+func (e *Evaluator) eachListed(c *checking, v visit, each func(visit, *tuple.Payload)) {
+	switch u := &e.table.unions[v.action.index()]; {
 	case u.byTag.isEmpty():
 	case c.listed.numbered != nil:
 		e.eachNumbered(c, u, each)
 	default:
-		e.eachInRuns(c, u, each)
+		e.eachInRuns(c, v.goal, u, each)
 	}
 }
 
@@ -133,7 +134,7 @@ func (e *Evaluator) subjectVertex(c *checking) Vertex {
 	return e.graph.find(c.Subject)
 }
 
-func (e *Evaluator) eachInRuns(c *checking, u *union, each func(visit, *tuple.Payload)) {
+func (e *Evaluator) eachInRuns(c *checking, goal int32, u *union, each func(visit, *tuple.Payload)) {
 	for r := range c.listed.runs {
 		run := &c.listed.runs[r]
 		a := u.byTag.get(run.Tag())
@@ -149,7 +150,12 @@ func (e *Evaluator) eachInRuns(c *checking, u *union, each func(visit, *tuple.Pa
 		switch onward := a &^ names; {
 		case onward == proves:
 			each(visit{action: proves}, e.payloadOf(run, 0))
-		case onward != 0 && c.spend(run.Len()):
+		case onward == 0:
+		case run.Len() > longRun && e.goals[goal].role == conjunction:
+			c.done = true
+		case run.Len() > longRun:
+			e.followLongRun(c, r, visit{goal: goal, action: onward})
+		case c.spend(run.Len()):
 			for i, link := range e.named[run.first:][:run.Len()] {
 				each(visit{vertex: c.number(link.vertex, link.id), action: onward}, e.payloadOf(run, i))
 			}

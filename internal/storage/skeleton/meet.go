@@ -67,6 +67,8 @@ type meeting struct {
 	chosen  [2][]chosenGroup
 	scratch scratch
 	next    []membership
+	// conditions is nil unless it is in a batch.
+	conditions *conditions
 
 	labelEpoch uint64
 	labelled   bool
@@ -370,7 +372,7 @@ func (m *meeting) nested(v *View, from *chosenGroup, d direction) []membership {
 	g, moves := v.graph, v.layout.sets[from.set].moves[d]
 	m.next = m.next[:0]
 	if isSimple := from.at.isShort() && len(moves) == 1 && len(moves[0].to) == 1; !isSimple {
-		v.eachNested(from.set, d, m.scratch.read(from.words, from.at, v.revision), func(to membership) { m.next = append(m.next, to) })
+		v.eachNested(from.set, d, m.scratch.read(from.words, from.at, v.revision), m.conditions, func(to membership) { m.next = append(m.next, to) })
 		m.scratch.reset()
 		return m.next
 	}
@@ -384,7 +386,7 @@ func (m *meeting) nested(v *View, from *chosenGroup, d direction) []membership {
 }
 
 // eachNested visits the groups directly above or below one, given its links that way.
-func (v *View) eachNested(of setIndex, d direction, links Links, each func(membership)) {
+func (v *View) eachNested(of setIndex, d direction, links Links, by *conditions, each func(membership)) {
 	g, moves := v.graph, v.layout.sets[of].moves[d]
 	for e := range links.Plain.all {
 		for _, to := range moves.along(g.lane(e)) {
@@ -392,9 +394,13 @@ func (v *View) eachNested(of setIndex, d direction, links Links, each func(membe
 		}
 	}
 	for i := range links.Guarded {
-		if link := &links.Guarded[i]; !link.ExpiredAt(v.time) {
-			for _, to := range moves.along(g.lane(link.Edge)) {
-				each(membership{state{g.target(link.Edge), to}, link.Caveat != ""})
+		link := &links.Guarded[i]
+		if link.ExpiredAt(v.time) {
+			continue
+		}
+		for _, to := range moves.along(g.lane(link.Edge)) {
+			if verdict := by.ofNesting(link); verdict != Denied {
+				each(membership{state{g.target(link.Edge), to}, verdict == Undecided})
 			}
 		}
 	}

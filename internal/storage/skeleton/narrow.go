@@ -72,7 +72,7 @@ func (r *Reader) climbAll(effort int) bool {
 
 // appendParents appends the groups directly above one, given its upward links.
 func (r *Reader) appendParents(parents []membership, of setIndex, links Links) []membership {
-	r.eachNested(of, up, links, func(m membership) { parents = append(parents, m) })
+	r.eachNested(of, up, links, nil, func(m membership) { parents = append(parents, m) })
 	return parents
 }
 
@@ -118,7 +118,8 @@ func (r *Reader) NarrowList(run list.Run) ([]int, bool) {
 		choose(r.graph.id(s.vertex))
 	}
 	r.eachGroup(r.subjectType, r.subject.list, func(_ *plan.Kind, held list.Run, i int, vertex Vertex) {
-		if vertex == 0 { // It has no links, so the climb lacks it.
+		// The climb lacks a group that had no number then, although it may have one by now.
+		if _, climbed := slices.BinarySearch(r.reachable.sortedVertices(), vertex); !climbed {
 			choose(held.ID(i))
 		}
 	})
@@ -177,7 +178,7 @@ func (c *checking) Allows(links int) bool {
 	return c.budget >= 0
 }
 
-// readNarrowed returns those of a long record's links that may put the subject in a union, until the next call.
+// readNarrowed returns those of a long record's links that may put the subject in a union, until another check is narrowed.
 // If those are not few, it leaves the check undecided.
 func (e *Evaluator) readNarrowed(c *checking, o *opened, u *union) Links {
 	mayNarrow := slices.ContainsFunc(u.byLane, func(a action) bool { return a&bounded != 0 })
@@ -212,7 +213,11 @@ func (e *Evaluator) readNarrowed(c *checking, o *opened, u *union) Links {
 
 // climbFromSubject reports whether the narrower has soon found all the sets that a check's subject may be in.
 func (e *Evaluator) climbFromSubject(c *checking) bool {
+	if e.narrowed == c { // What it has returned may still be in use.
+		return e.narrower.reachable.complete
+	}
 	c.subject.mergeEdits(&e.kept)
+	e.narrowed = c
 	e.narrower.Reset(e.View, c)
 	e.narrower.seek(c.SubjectType, c.subject)
 	return e.narrower.climbAll(longRecord)

@@ -162,8 +162,14 @@ func (e *Evaluator) followLinks(c *checking, o *opened, links *Links) {
 	from, u := o.visit, &e.table.unions[o.action.index()]
 	if len(u.byLane) > 1 {
 		e.followPlain(c, from.goal, u, links.Plain)
-		for _, link := range links.Guarded {
-			e.followGuarded(visit{vertex: e.graph.target(link.Edge), goal: from.goal, action: u.along(e.graph.lane(link.Edge))}, link.Payload)
+		for i := range links.Guarded {
+			link := &links.Guarded[i]
+			to := visit{vertex: e.graph.target(link.Edge), goal: from.goal, action: u.along(e.graph.lane(link.Edge))}
+			if from.action&to.action&meets != 0 {
+				e.followNesting(c, to, link)
+			} else {
+				e.followGuarded(to, link.Payload)
+			}
 		}
 	}
 	for _, g := range u.gates {
@@ -247,4 +253,18 @@ func (e *Evaluator) followGuarded(v visit, payload tuple.Payload) {
 		v.goal, e.payloads = e.addGoal(v.goal, conditional, visit{}, len(e.payloads)), append(e.payloads, payload)
 	}
 	e.enter(v)
+}
+
+// followNesting is followGuarded between two groups. It tries the condition first, since a goal of its own would need a meeting of its own.
+func (e *Evaluator) followNesting(c *checking, v visit, link *Link) {
+	if link.ExpiredAt(e.time) || e.sought(v.goal) == nil {
+		return
+	}
+	switch c.conditions.ofNesting(link) {
+	case Allowed:
+		e.enter(v)
+	case Undecided:
+		e.followGuarded(v, link.Payload)
+	case Denied:
+	}
 }
