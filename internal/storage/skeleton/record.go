@@ -41,8 +41,9 @@ type edit struct {
 
 // entry says where a vertex's links are:
 //
-//	bits of its ID 16 | edited 1 | long 1 | number of edges 10 | position 36
+//	bits of its ID 16 | edited 1 | long 1 | weight 10 | position 36
 //
+// The weight of a short record is its number of edges. That of any other is a copy, or zero if it does not fit.
 // A single edge stands in place of the position, if it fits. So a search passes most objects with one load. At the position is
 //
 //	short record: the edges
@@ -78,7 +79,7 @@ func (at entry) isEmpty() bool    { return at&^hashMask == 0 }
 // weight returns about how many links and edits reading the vertex takes.
 func (at entry) weight(words *slabTable) int {
 	switch {
-	case at.isShort():
+	case at.isShort() || at.shortLen() != 0:
 		return int(at.shortLen())
 	case at.edited():
 		return int(words.from(at.position())[4])
@@ -86,6 +87,14 @@ func (at entry) weight(words *slabTable) int {
 		header := words.from(at.position())
 		return int(header[0] + header[1])
 	}
+}
+
+// weighing returns the entry of an edit or a long record, with its weight. A search can then choose it without loading it.
+func (at entry) weighing(weight int) entry {
+	if weight > maxShort {
+		return at
+	}
+	return at | entry(weight)<<positionBits
 }
 
 // editCost is how many links can be followed in the time that an edit is sorted in.
@@ -105,7 +114,7 @@ func (at entry) cost(words *slabTable) int {
 
 // firstWords returns what reading the vertex begins with, without loading it.
 func (at entry) firstWords(words *slabTable) []uint32 {
-	const usualWords = 24
+	const usualWords, usualLinkWords = 24, 12
 	if at.isInline() {
 		return nil
 	}
@@ -113,7 +122,10 @@ func (at entry) firstWords(words *slabTable) []uint32 {
 	if at.isShort() {
 		return all[:at.shortWords(words)]
 	}
-	return all[:min(len(all), usualWords)]
+	if at.edited() {
+		return all[:min(len(all), usualWords)]
+	}
+	return all[:min(len(all), max(usualWords, usualLinkWords*int(at.shortLen())))]
 }
 
 func (at entry) prefetch(words *slabTable) {
@@ -209,7 +221,7 @@ func recordOf(old entry, l Links) (at entry, size int) {
 	for i := range l.Guarded {
 		size += linkWords(&l.Guarded[i])
 	}
-	return at | longFlag, size
+	return at.weighing(l.Len()) | longFlag, size
 }
 
 func appendRecord(room []uint32, at entry, l Links) {

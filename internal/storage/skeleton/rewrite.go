@@ -19,8 +19,9 @@ func (g *graph) edit(v Vertex, d direction, e edit, revision tuple.Revision) {
 
 func (g *graph) writeEdit(d direction, at entry, e *edit, revision tuple.Revision) entry {
 	room, position := g.allocate(&g.edits[partOf(d)], editHeader+linkWords(&e.Link))
-	appendEdit(room, g.table.Load(), at, e, revision)
-	return at&hashMask | editedFlag | entry(position)
+	words := g.table.Load()
+	appendEdit(room, words, at, e, revision)
+	return (at & hashMask).weighing(at.weight(words)+1) | editedFlag | entry(position)
 }
 
 func (g *graph) writeRecord(d direction, at entry, l Links) entry {
