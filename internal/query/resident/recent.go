@@ -7,6 +7,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/paged"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -33,7 +34,7 @@ type span struct {
 	after tuple.Revision
 	// last holds the newest edit of the lists that share a hash, as one more than its index in edits.
 	last     *[spanHashes]int32
-	edits    []pastEdit
+	edits    paged.Slice[pastEdit]
 	payloads []tuple.Payload
 	// newest is the index of the first edit of the last revision.
 	newest  int32
@@ -56,6 +57,9 @@ type pastEdit struct {
 	previous, payload int32
 	remove            bool
 }
+
+// edit takes one more than an index.
+func (s *span) edit(number int32) *pastEdit { return s.edits.At(int(number - 1)) }
 
 func (s *span) editOf(e *pastEdit) list.Edit {
 	edit := list.Edit{Entry: list.Entry{Tag: e.tag, ID: e.peer, Limit: e.limit}, Remove: e.remove}
@@ -91,19 +95,21 @@ func (r *recent) addImport(revision tuple.Revision, touched *list.Touched) {
 
 // age forgets the older span if the newer one is due to close. No edit is past applied.
 func (r *recent) age(applied tuple.Revision) {
-	if len(r.newer.edits) < r.mostEdits && time.Since(r.opened) < spanTime {
+	if r.newer.edits.Len() < r.mostEdits && time.Since(r.opened) < spanTime {
 		return
 	}
 	clear(r.older.last[:])
-	r.older, r.newer = r.newer, span{after: applied, last: r.older.last, edits: r.older.edits[:0]}
+	r.older.edits.Reset()
+	r.older, r.newer = r.newer, span{after: applied, last: r.older.last, edits: r.older.edits}
 	r.opened = time.Now()
 }
 
 // add notes an edit, and reports whether it is the list's first at that revision.
 func (r *recent) add(key list.Key, revision tuple.Revision, e list.Edit) bool {
 	s := &r.newer
-	if len(s.edits) == 0 || s.edits[len(s.edits)-1].revision != revision {
-		s.newest = int32(len(s.edits))
+	count := int32(s.edits.Len())
+	if count == 0 || s.edit(count).revision != revision {
+		s.newest = count
 	}
 	last := &s.last[key.Lo%spanHashes]
 	earlier := *last
@@ -112,10 +118,10 @@ func (r *recent) add(key list.Key, revision tuple.Revision, e list.Edit) bool {
 		s.payloads = append(s.payloads, e.Payload)
 		past.payload = int32(len(s.payloads))
 	}
-	s.edits = append(s.edits, past)
-	*last = int32(len(s.edits))
-	for earlier > s.newest && s.edits[earlier-1].key != key {
-		earlier = s.edits[earlier-1].previous
+	s.edits.Append(past)
+	*last = count + 1
+	for earlier > s.newest && s.edit(earlier).key != key {
+		earlier = s.edit(earlier).previous
 	}
 	return earlier <= s.newest
 }
@@ -124,8 +130,8 @@ func (r *recent) add(key list.Key, revision tuple.Revision, e list.Edit) bool {
 // It also returns the revision of the last, or zero.
 func (r *recent) between(edits []list.Edit, key list.Key, after, through tuple.Revision) (_ []list.Edit, last tuple.Revision) {
 	for _, s := range [...]*span{&r.newer, &r.older} {
-		for i := s.last[key.Lo%spanHashes]; i != 0 && s.edits[i-1].revision > after; i = s.edits[i-1].previous {
-			if e := &s.edits[i-1]; e.revision <= through && e.key == key {
+		for i := s.last[key.Lo%spanHashes]; i != 0 && s.edit(i).revision > after; i = s.edit(i).previous {
+			if e := s.edit(i); e.revision <= through && e.key == key {
 				edits, last = append(edits, s.editOf(e)), max(last, e.revision)
 			}
 		}

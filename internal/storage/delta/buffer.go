@@ -1,54 +1,73 @@
 package delta
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/paged"
 	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
 // buffer holds rows that no file has yet, end to end as they came, and chains those of each slot. So adding one
 // waits for no memory, as appending it to its own slot's would. The zero value is empty.
 type buffer struct {
-	data    []byte
-	entries []entry
-	slots   [ident.Slots]chain
-	idle    int
+	// No row crosses from one page to the next. Those after the current one are empty.
+	pages     [][]byte
+	current   int
+	sizeBytes int
+	entries   paged.Slice[entry]
+	slots     [ident.Slots]chain
+	idle      int
 }
+
+// pageBytes is the room that a page has, unless one row needs more.
+const pageBytes = 32 << 10
 
 // chain is a slot's rows in a buffer. Entries are numbered from one.
 type chain struct{ newest, rows uint32 }
 
 type entry struct {
 	fingerprint uint64
-	// end is where its row ends in the data.
-	end      int
-	previous uint32
-	slot     ident.Slot
+	// Its row is pages[page][start:end].
+	page, start, end uint32
+	previous         uint32
+	slot             ident.Slot
 }
 
 func (b *buffer) add(r *Row, slot ident.Slot, fingerprint uint64) {
 	c := &b.slots[slot]
-	b.data = r.appendTo(b.data)
-	b.entries = append(b.entries, entry{fingerprint: fingerprint, end: len(b.data), previous: c.newest, slot: slot})
-	c.newest, c.rows = uint32(len(b.entries)), c.rows+1
+	page := b.pageWithRoom(len(r.Position) + len(r.Value) + 3*binary.MaxVarintLen64)
+	start := len(*page)
+	*page = r.appendTo(*page)
+	b.sizeBytes += len(*page) - start
+	b.entries.Append(entry{fingerprint: fingerprint, page: uint32(b.current), start: uint32(start), end: uint32(len(*page)), previous: c.newest, slot: slot})
+	c.newest, c.rows = uint32(b.entries.Len()), c.rows+1
 }
 
-func (b *buffer) start(number uint32) int {
-	if number == 1 {
-		return 0
+func (b *buffer) pageWithRoom(sizeBytes int) *[]byte {
+	if b.sizeBytes > 0 && len(b.pages[b.current])+sizeBytes > cap(b.pages[b.current]) {
+		b.current++
 	}
-	return b.entries[number-2].end
+	if b.current == len(b.pages) {
+		b.pages = append(b.pages, make([]byte, 0, max(sizeBytes, pageBytes)))
+	}
+	return &b.pages[b.current]
 }
 
-func (b *buffer) row(number uint32) []byte { return b.data[b.start(number):b.entries[number-1].end] }
+func (b *buffer) entry(number uint32) *entry { return b.entries.At(int(number - 1)) }
+
+func (b *buffer) row(number uint32) []byte {
+	e := b.entry(number)
+	return b.pages[e.page][e.start:e.end]
+}
 
 // find returns, in the memory of numbers and in order, the slot's entries whose fingerprints have some bits.
 func (b *buffer) find(numbers []uint32, slot ident.Slot, bits, mask uint64) []uint32 {
 	numbers = numbers[:0]
-	for n := b.slots[slot].newest; n != 0; n = b.entries[n-1].previous {
-		if b.entries[n-1].fingerprint&mask == bits {
+	for n := b.slots[slot].newest; n != 0; n = b.entry(n).previous {
+		if b.entry(n).fingerprint&mask == bits {
 			numbers = append(numbers, n)
 		}
 	}
@@ -66,8 +85,8 @@ func (b *buffer) sort(numbers []uint32) []uint32 {
 		next[slot], ends[slot] = b.slots[slot].newest, count
 	}
 	numbers = slices.Grow(numbers[:0], int(count))[:count]
-	for n := uint32(len(b.entries)); n > 0; n-- {
-		if e := &b.entries[n-1]; next[e.slot] == n {
+	for n := uint32(b.entries.Len()); n > 0; n-- {
+		if e := b.entry(n); next[e.slot] == n {
 			ends[e.slot]--
 			numbers[ends[e.slot]], next[e.slot] = n, e.previous
 		}
@@ -79,8 +98,7 @@ func (b *buffer) sort(numbers []uint32) []uint32 {
 func (b *buffer) prefetch(numbers []uint32) {
 	const ahead = 8
 	if len(numbers) > 2*ahead {
-		n := numbers[2*ahead]
-		prefetch.Two(&b.entries[max(n, 2)-2], &b.entries[n-1])
+		prefetch.One(b.entry(numbers[2*ahead]))
 		prefetch.Slice(b.row(numbers[ahead]), 256)
 	}
 }
@@ -89,9 +107,9 @@ func (b *buffer) prefetch(numbers []uint32) {
 func (b *buffer) moveAfter(revision tuple.Revision, to *buffer) {
 	var moved []uint32
 	var r Row
-	for n := uint32(len(b.entries)); n > 0; n-- {
+	for n := uint32(b.entries.Len()); n > 0; n-- {
 		// The row of a slot that has been dropped is in no chain.
-		if e := &b.entries[n-1]; b.slots[e.slot].newest == n {
+		if e := b.entry(n); b.slots[e.slot].newest == n {
 			if r.cut(b.row(n)); r.Revision <= revision {
 				break
 			}
@@ -100,7 +118,7 @@ func (b *buffer) moveAfter(revision tuple.Revision, to *buffer) {
 	}
 	for _, n := range slices.Backward(moved) {
 		r.cut(b.row(n))
-		to.add(&r, b.entries[n-1].slot, b.entries[n-1].fingerprint)
+		to.add(&r, b.entry(n).slot, b.entry(n).fingerprint)
 	}
 }
 
@@ -110,11 +128,16 @@ const idleResets = 16
 // reset empties a buffer that has no chain left.
 func (b *buffer) reset() {
 	b.idle++
-	if cap(b.data) <= 4*len(b.data) {
+	if len(b.pages) <= 4*(b.current+1) {
 		b.idle = 0
 	}
 	if b.idle == idleResets {
-		b.data, b.entries, b.idle = nil, nil, 0
+		b.pages, b.entries, b.idle = nil, paged.Slice[entry]{}, 0
 	}
-	b.data, b.entries = b.data[:0], b.entries[:0]
+	b.pages = slices.DeleteFunc(b.pages, func(page []byte) bool { return cap(page) > pageBytes })
+	for i, page := range b.pages {
+		b.pages[i] = page[:0]
+	}
+	b.entries.Reset()
+	b.current, b.sizeBytes = 0, 0
 }

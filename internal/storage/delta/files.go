@@ -30,7 +30,7 @@ const (
 	// A piece ends with the row that takes it to pieceBytes.
 	pieceBytes = 4 << 10
 	// writeBytes are written at once, which takes about a tenth of a millisecond.
-	writeBytes = 256 << 10
+	writeBytes = 64 << 10
 )
 
 var le = binary.LittleEndian
@@ -181,7 +181,7 @@ func (f *Files) Write(rows *Rows, through tuple.Revision, pace func()) error {
 	rows.mu.Lock()
 	rows.filling, rows.draining = rows.draining, rows.filling
 	rows.draining.moveAfter(through, rows.filling)
-	rows.leftBytes = len(rows.filling.data)
+	rows.leftBytes = rows.filling.sizeBytes
 	rows.mu.Unlock()
 	f.numbers = rows.draining.sort(f.numbers)
 	for numbers := f.numbers; len(numbers) > 0; {
@@ -208,7 +208,7 @@ type cut struct {
 
 // encode cuts into pieces the rows of the slot that some sorted entries begin with, and returns the other entries.
 func (f *Files) encode(from *buffer, numbers []uint32) []uint32 {
-	slot := from.entries[numbers[0]-1].slot
+	slot := from.entry(numbers[0]).slot
 	others := len(numbers) - int(from.slots[slot].rows)
 	for len(numbers) > others {
 		start := f.beginPiece(slot)
@@ -216,7 +216,7 @@ func (f *Files) encode(from *buffer, numbers []uint32) []uint32 {
 		for ; len(numbers) > others && len(f.buffer)-start-headerBytes < pieceBytes; numbers = numbers[1:] {
 			from.prefetch(numbers)
 			f.buffer = append(f.buffer, from.row(numbers[0])...)
-			f.fingerprints = append(f.fingerprints, from.entries[numbers[0]-1].fingerprint)
+			f.fingerprints = append(f.fingerprints, from.entry(numbers[0]).fingerprint)
 			revision, _ := binary.Uvarint(from.row(numbers[0]))
 			p.rows, p.newest = p.rows+1, max(p.newest, tuple.Revision(revision))
 		}

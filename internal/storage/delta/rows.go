@@ -212,7 +212,7 @@ func (c *common) Tables() [][]byte { return *c.tables.Load() }
 func (c *common) UnwrittenBytes() int {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	return len(c.filling.data) - c.leftBytes
+	return c.filling.sizeBytes - c.leftBytes
 }
 
 // Occupied returns the slots that have rows.
