@@ -3,12 +3,11 @@ package hugepage
 import (
 	"bytes"
 	"os"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-const pageBytes = 2 << 20
 
 // setting is the kernel's policy, such as "always [madvise] never". It is empty if the kernel has no huge pages.
 var setting, _ = os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled")
@@ -22,14 +21,14 @@ func advise(start, sizeBytes, advice uintptr) error {
 	return nil
 }
 
-func back(zeros []byte) { backUnder(setting, zeros) }
+func back(zeros []byte, pace func()) { backUnder(setting, zeros, pace) }
 
 // backUnder faults a block of zeros in as huge pages, which may take in some of its neighbours in the heap.
 //
 // Advice cannot be withdrawn, only reversed. If MADV_HUGEPAGE stood, the kernel would fill the range again after the
 // collector had given it back, and MADV_NOHUGEPAGE bans huge pages from then on. So both are given only where huge
 // pages need advice, and the ban therefore changes nothing.
-func backUnder(setting, zeros []byte) {
+func backUnder(setting, zeros []byte, pace func()) {
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(zeros)))
 	if needsAdvice(setting) {
 		first, end := start/pageBytes*pageBytes, (start+uintptr(len(zeros))+pageBytes-1)/pageBytes*pageBytes
@@ -39,9 +38,14 @@ func backUnder(setting, zeros []byte) {
 		return
 	}
 	inside := zeros[min(-start%pageBytes, uintptr(len(zeros))):]
-	_ = unix.Madvise(inside[:len(inside)/pageBytes*pageBytes], unix.MADV_DONTNEED) // Small pages would stay small.
-	zeros[0] = 0
-	for i := 0; i < len(inside); i += pageBytes {
-		inside[i] = 0
+	newPages.take(func() { zeros[0] = 0 })
+	for page := range slices.Chunk(inside, pageBytes) {
+		pace()
+		newPages.take(func() {
+			if len(page) == pageBytes {
+				_ = unix.Madvise(page, unix.MADV_DONTNEED) // Small pages would stay small.
+			}
+			page[0] = 0
+		})
 	}
 }

@@ -13,7 +13,7 @@ import (
 func TestNoRangeIsBannedWhereHugePagesNeedNoAdvice(t *testing.T) {
 	block := make([]byte, 4*pageBytes)
 	defer runtime.KeepAlive(block)
-	backUnder([]byte("[always] madvise never"), block)
+	backUnder([]byte("[always] madvise never"), block, func() {})
 
 	maps, err := os.ReadFile("/proc/self/smaps")
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"time"
 	"unsafe"
@@ -28,6 +29,7 @@ const (
 // KeepCollapsing turns the process's small pages into huge ones wherever that takes no more memory, until ctx ends.
 // Make cannot serve a block of a few megabytes, whose neighbours in the heap have touched the pages at its ends.
 func KeepCollapsing(ctx context.Context, busy func() bool) {
+	newPages.apply(func() bool { return runtime.GOMAXPROCS(0) == 1 && busy() })
 	if !needsAdvice(setting) { // The kernel then does this itself, or the operator wants no huge pages.
 		return
 	}
@@ -52,8 +54,14 @@ func KeepCollapsing(ctx context.Context, busy func() bool) {
 // collapseAll reports false if the kernel is out of huge pages. Other errors are about one page, or come at once.
 func collapseAll(ctx context.Context, busy func() bool, pages []uintptr) bool {
 	for _, page := range pages {
+		var err error
 		began := time.Now()
-		if err := collapse(page); errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EBUSY) {
+		for ; !newPages.take(func() { err = collapse(page) }); began = time.Now() {
+			if !pause.For(ctx, searchInterval) {
+				return true
+			}
+		}
+		if errors.Is(err, unix.ENOMEM) || errors.Is(err, unix.EBUSY) {
 			return false
 		}
 		took := time.Since(began)

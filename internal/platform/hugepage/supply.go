@@ -1,6 +1,9 @@
 package hugepage
 
-import "unsafe"
+import (
+	"slices"
+	"unsafe"
+)
 
 // BlockBytes is the size of the blocks that a Supply has ready.
 const BlockBytes = 8 << 20
@@ -28,8 +31,12 @@ func Take[T any](s *Supply, n int) []T {
 func (s *Supply) prepare() {
 	const wordBytes = 8
 	block := Make[uint64](BlockBytes / wordBytes)
-	for i := 0; i < len(block); i += smallPageBytes / wordBytes {
-		block[i] = 0
+	for page := range slices.Chunk(block, pageBytes/wordBytes) {
+		newPages.take(func() {
+			for i := 0; i < len(page); i += smallPageBytes / wordBytes {
+				page[i] = 0
+			}
+		})
 	}
 	s.next <- block
 }

@@ -76,7 +76,7 @@ func (t *Table) Load(ctx context.Context, pace func()) error {
 	if t.ListBytes > MaxResidentBytes {
 		return errTooLarge
 	}
-	made := residentBuilder{records: hugepage.Make[byte](t.ListBytes)[:0]}
+	made := residentBuilder{records: hugepage.MakePaced[byte](t.ListBytes, pace)[:0]}
 	var c Cursor
 	var lists lister
 	if c.Reset(t.segment); t.Lists > 0 {
@@ -138,7 +138,7 @@ func (b *residentBuilder) finishTaken(pace func()) *Resident {
 		return nil
 	}
 	exact := *b
-	exact.records = hugepage.Make[byte](len(b.records))[:0]
+	exact.records = hugepage.MakePaced[byte](len(b.records), pace)[:0]
 	for part := range slices.Chunk(b.records, extentBytes) {
 		exact.records = append(exact.records, part...)
 		pace()
@@ -190,7 +190,7 @@ func (r *Resident) index(slots ident.SlotSet, lists int, pace func()) {
 		r.bases = nil
 	}
 	r.spareBits = uint32(32 - bits.Len(uint(len(r.records))))
-	r.directory = hugepage.Make[uint32](int(buckets) + 1)
+	r.directory = hugepage.MakePaced[uint32](int(buckets)+1, pace)
 	next := uint32(0) // The first bucket whose offset is not set.
 	setThrough := func(bucket uint32, offset int) {
 		for ; next <= bucket; next++ {
