@@ -124,7 +124,8 @@ func New(cfg Config) *Engine {
 	cfg.Replica.Observe(e.cache)
 	e.skeleton = skeleton.NewKeeper(skeleton.Config{
 		Source: cfg.Replica, MaxBytes: t.SkeletonBytes, Reserve: e.reserveSkeleton, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
-		SubjectRoom: e.subjectRoom, Counter: cfg.Replica, File: saved.File{FS: cfg.FS, Dir: cfg.Dir, Name: skeleton.FileName}, Version: cfg.Version,
+		SubjectRoom: e.subjectRoom, Counter: cfg.Replica, Version: cfg.Version,
+		File: saved.File{FS: cfg.FS, Dir: cfg.Dir, Name: skeleton.FileName, Busy: cfg.Replica.Store().Governor().Busy},
 	})
 	cfg.Replica.Observe(e.skeleton)
 	e.cache.Skeleton = e.skeleton

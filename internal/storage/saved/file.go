@@ -6,6 +6,8 @@ package saved
 import (
 	"errors"
 	"io"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -16,10 +18,20 @@ import (
 // written only if that leaves twice as much.
 const marginShare = 8
 
+// A burst of writes takes all of a core's spare time, new pages for the kernel's cache, and the disk's bandwidth.
+// So a busy node spreads a file over spreadTime, in writes of pieceBytes, and at no less than leastBytesPerSecond.
+const (
+	spreadTime          = time.Minute
+	pieceBytes          = 64 << 10
+	leastBytesPerSecond = 1 << 20
+)
+
 // File is one in a node's directory.
 type File struct {
 	FS        vfs.FS
 	Dir, Name string
+	// Busy reports whether the node is answering checks. It may be nil.
+	Busy func() bool
 }
 
 func (f File) path() string      { return f.FS.PathJoin(f.Dir, f.Name) }
@@ -39,7 +51,7 @@ func (f File) Write(sizeBytes int64, encode func(io.Writer) error) error {
 		return err
 	}
 	file = disk.Trickle(file)
-	if err := errors.Join(encode(&watchful{File: f, out: file, leaveBytes: sizeBytes / marginShare}), file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(encode(&watchful{File: f, out: file, sizeBytes: sizeBytes}), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, f.FS.Remove(f.temporary()))
 	}
 	return errors.Join(f.FS.Rename(f.temporary(), f.path()), disk.SyncDir(f.FS, f.Dir))
@@ -50,11 +62,13 @@ func (f File) checkRoom(sizeBytes int64) error {
 	return space.Leaves(sizeBytes + space.ReserveBytes())
 }
 
-// watchful stops writing if other uses of the disk take the room meanwhile.
+// watchful stops writing if other uses of the disk take the room meanwhile, and writes slowly beside checks.
 type watchful struct {
 	File
-	out        io.Writer
-	leaveBytes int64
+	out       io.Writer
+	sizeBytes int64
+	// dueAt is when a busy node may write next.
+	dueAt time.Time
 	// unseenBytes have been written since the last look at the disk.
 	unseenBytes int
 }
@@ -62,11 +76,30 @@ type watchful struct {
 func (w *watchful) Write(b []byte) (int, error) {
 	if w.unseenBytes += len(b); w.unseenBytes >= disk.LookBytes {
 		w.unseenBytes = 0
-		if err := w.checkRoom(w.leaveBytes); err != nil {
+		if err := w.checkRoom(w.sizeBytes / marginShare); err != nil {
 			return 0, err
 		}
 	}
-	return w.out.Write(b)
+	if w.Busy == nil || !w.Busy() {
+		return w.out.Write(b)
+	}
+	return w.writeSlowly(b)
+}
+
+func (w *watchful) writeSlowly(b []byte) (written int, _ error) {
+	const catchUpTime = 10 * time.Millisecond // A sleep may take longer than was asked.
+	bytesPerSecond := max(float64(w.sizeBytes)/spreadTime.Seconds(), leastBytesPerSecond)
+	for piece := range slices.Chunk(b, pieceBytes) {
+		now := time.Now()
+		wait := max(w.dueAt.Sub(now), -catchUpTime)
+		w.dueAt = now.Add(wait + time.Duration(float64(len(piece))/bytesPerSecond*float64(time.Second)))
+		time.Sleep(wait)
+		n, err := w.out.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 // GiveWay removes the file if the data may soon need its space, and reports whether it did.

@@ -5,6 +5,8 @@ import (
 	"io"
 	"io/fs"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,5 +57,22 @@ func TestWhatACrashLeftOfASaveIsRemoved(t *testing.T) {
 	must.Do(must.Get(file.FS.Create(file.temporary(), vfs.WriteCategoryUnspecified)).Close())
 	if err := file.Read(nil); !errors.Is(err, fs.ErrNotExist) || len(must.Get(file.FS.List(""))) > 0 {
 		t.Errorf("reading gave %v, and left %q", err, must.Get(file.FS.List("")))
+	}
+}
+
+func TestOnlyABusyNodeSpreadsItsWrites(t *testing.T) {
+	const sizeBytes = 100 << 20
+	for _, busyFor := range []time.Duration{0, spreadTime / 4, time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			began, piece := time.Now(), make([]byte, bufferBytes)
+			file := File{FS: &smallDisk{vfs.NewMem(), diskBytes}, Busy: func() bool { return time.Since(began) < busyFor }}
+			w := &watchful{File: file, out: io.Discard, sizeBytes: sizeBytes}
+			for written := 0; written < sizeBytes; {
+				written += must.Get(w.Write(piece))
+			}
+			if took, want := time.Since(began), min(busyFor, spreadTime); (took - want).Abs() > time.Second {
+				t.Errorf("a node that was busy for %v wrote for %v, want %v", busyFor, took, want)
+			}
+		})
 	}
 }
