@@ -113,8 +113,8 @@ type graph struct {
 	// next holds the next number of each type, by name.
 	next map[string]Vertex
 	Usage
-	// chains lists the vertices that have edits.
-	chains []chain
+	// chains lists the vertices that have edits. spareChains is empty, and has the memory of the last fold's list.
+	chains, spareChains []chain
 	labelling
 	// While importing is set, new nesting edges are only gathered. No reader can see them.
 	importing bool

@@ -126,13 +126,16 @@ func (g *graph) sweep(first Vertex, d direction, sparse map[int]bool) {
 	}
 }
 
-// forget gives up the revisions before oldest, and returns the chains for fold.
+// forget gives up the revisions before oldest, and returns the chains for fold. They last until its next call.
 func (g *graph) forget(oldest tuple.Revision, time tuple.Time) (chains []chain) {
 	for p := range parts {
 		g.raiseOldest(p, oldest)
 	}
 	g.oldestTime = max(g.oldestTime, time)
-	chains, g.chains = g.chains, nil
+	chains, g.chains, g.spareChains = g.chains, g.spareChains, nil
+	if cap(chains) <= 4*len(chains) {
+		g.spareChains = chains[:0]
+	}
 	return chains
 }
 
