@@ -121,16 +121,15 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 }
 
 // serveInline adds a message to a worker's batch without waiting for anything, or leaves it to read, which also makes every refusal.
-func (c *checkStream) serveInline(encoded string, batch front.Batch) (checks int, taken bool) {
+func (c *checkStream) serveInline(encoded []byte, batch front.Batch) (checks int, taken bool) {
 	if c.replies.inline.Overdue() {
 		c.replies.busy.Store(true)
 	}
-	message, ok := checkstream.Unwrap(encoded)
-	if !ok || c.ctx.Err() != nil || c.isFull() {
+	if c.ctx.Err() != nil || c.isFull() {
 		return 0, false
 	}
-	b, err := c.readBatch(message)
-	if err != nil {
+	b := newStreamBatch(len(encoded))
+	if message, ok := checkstream.Unwrap(b.hold(encoded)); !ok || c.readBatch(b, message) != nil {
 		return 0, false
 	}
 	if len(b.queries) > maxInlineQueries || c.grant.Spare(len(b.queries)*openCheckBytes) != nil {
@@ -163,8 +162,8 @@ func (c *checkStream) read() (err error) {
 }
 
 func (c *checkStream) serve(message string) error {
-	b, err := c.readBatch(message)
-	if err != nil {
+	b := newStreamBatch(len(message))
+	if err := c.readBatch(b, message); err != nil {
 		return err
 	}
 	if err := c.grant.Await(c.ctx, len(b.queries)*openCheckBytes); err != nil {

@@ -7,11 +7,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -30,6 +32,10 @@ type streamBatch struct {
 	// token names the snapshot of the checks that could start at once.
 	token   string
 	queries []checkstream.Query
+	// message may hold the bytes of the queries' strings. A check that is answered at once keeps none of them, so
+	// the next message may overwrite those. Any other check might keep one, in a hedged request or a report.
+	message  []byte
+	reported bool
 	// prompt holds the answers that came at once, until sendReady. They share its lock, clock and counters.
 	prompt []promptAnswer
 	// users counts the queries that have no reply yet, and whoever read the batch until it has started them all.
@@ -52,37 +58,48 @@ func newStreamBatch(sizeBytes int) *streamBatch {
 	return &streamBatch{pool: pool}
 }
 
+// hold returns a copy of a message, in the batch's own memory.
+func (b *streamBatch) hold(message []byte) string {
+	b.message = append(b.message[:0], message...)
+	return unsafe.String(unsafe.SliceData(b.message), len(b.message))
+}
+
 func (b *streamBatch) release() {
 	if b.users.Add(-1) == 0 {
+		if b.reported || len(b.prompt) < len(b.queries) {
+			b.message, b.reported = nil, false
+		}
+		if invariants.Enabled { // So that any test shows up a string that is kept.
+			clear(b.message)
+		}
 		clear(b.queries)
 		b.checkStream, b.key, b.queries, b.prompt = nil, nil, b.queries[:0], b.prompt[:0]
 		b.pool.Put(b)
 	}
 }
 
-// readBatch parses a message, under the stream's key as that is now.
-func (c *checkStream) readBatch(message string) (*streamBatch, error) {
+// readBatch parses a message into a new batch, under the stream's key as that is now.
+func (c *checkStream) readBatch(b *streamBatch, message string) error {
 	if len(message) > 2*checkstream.BatchBytes {
-		return nil, invalidf("a batch of checks is %d bytes, but the maximum is %d", len(message), 2*checkstream.BatchBytes)
+		return invalidf("a batch of checks is %d bytes, but the maximum is %d", len(message), 2*checkstream.BatchBytes)
 	}
 	key, err := c.caller.key()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	queries, err := c.checkClock(message)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	b := newStreamBatch(len(queries))
 	if b.queries, err = checkstream.ReadQueries(b.queries, queries); err != nil {
-		return nil, invalid(err)
+		return invalid(err)
 	}
 	if cap(b.queries) > 4*len(b.queries) { // A few checks that wait would keep room that nobody is charged for.
 		b.queries, b.prompt = append([]checkstream.Query(nil), b.queries...), nil
 	}
 	b.checkStream, b.key = c, key
 	b.users.Store(1)
-	return b, nil
+	return nil
 }
 
 // startChecks starts the valid checks that need not wait at the node's head, without a goroutine.
@@ -134,6 +151,7 @@ func (b *streamBatch) sendReady() {
 	b.checks.ObserveAll(codes.OK, took, len(b.prompt))
 	b.replies.endBatch(len(b.queries) == 0, b.promptReplies)
 	for i := 0; i < len(b.prompt) && b.isSlow(took); i++ {
+		b.reported = true
 		b.reportSlow(int(b.prompt[i].query), check.Outcome{Result: check.Result{Answer: b.prompt[i].answer}}, took)
 	}
 	b.users.Add(-int32(len(b.prompt)))

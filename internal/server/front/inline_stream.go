@@ -21,7 +21,8 @@ func InlineStream(ctx context.Context) *Stream {
 }
 
 // MessageHandler runs as an InlineHandler does, and returns how many calls' work the message held. It returns false to leave it to RecvMsg.
-type MessageHandler func(message string, batch Batch) (calls int, handled bool)
+// It must neither change nor keep the message.
+type MessageHandler func(message []byte, batch Batch) (calls int, handled bool)
 
 // Offer has each whole message go first to a function, if it arrives while the handler waits in RecvMsg. Messages stay in
 // order. The function, or its batch, may still be running when the end of the stream's context has made RecvMsg return.
@@ -80,7 +81,7 @@ func (s *stream) offerMessages(data []byte) []byte {
 			break
 		}
 		c.mu.Unlock()
-		calls, handled := handle(string(data[prefixBytes:end]), c.batch)
+		calls, handled := handle(data[prefixBytes:end], c.batch)
 		c.mu.Lock()
 		if !handled {
 			break

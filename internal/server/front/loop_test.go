@@ -454,8 +454,8 @@ func TestAnInlineStreamKeepsItsOrder(t *testing.T) {
 		server := newEchoServer()
 		server.methods[chatMethod].stream = func(_ any, stream grpc.ServerStream) error {
 			inline := InlineStream(stream.Context())
-			inline.Offer(func(message string, _ Batch) (int, bool) {
-				handled := !strings.HasSuffix(message, "7") && inline.TrySend([]byte(message))
+			inline.Offer(func(message []byte, _ Batch) (int, bool) {
+				handled := !strings.HasSuffix(string(message), "7") && inline.TrySend(message)
 				if handled {
 					inlined.Add(1)
 				}
@@ -492,9 +492,9 @@ func TestAMessageThatSpansFramesIsStillInline(t *testing.T) {
 		server := newEchoServer()
 		server.methods[chatMethod].stream = func(_ any, stream grpc.ServerStream) error {
 			inline := InlineStream(stream.Context())
-			inline.Offer(func(message string, _ Batch) (int, bool) {
+			inline.Offer(func(message []byte, _ Batch) (int, bool) {
 				var got text
-				must.Do(proto.Unmarshal([]byte(message), &got))
+				must.Do(proto.Unmarshal(message, &got))
 				return 1, inline.TrySend(must.Get(proto.Marshal(wrapperspb.String(fmt.Sprint("inline ", strings.Count(got.Value, "x"))))))
 			})
 			return chat(nil, stream)
