@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -24,6 +25,21 @@ func touchHeap(sizeBytes int) {
 		pages[i] = 1
 	}
 	runtime.GC()
+}
+
+// onOwnCore returns the prefix of a command that pins one of several children, if this process has exactly one core for each.
+// The kernel would otherwise often wake two of them on one core, while another is idle.
+func onOwnCore(index, children int) []string {
+	self, selfErr := procfs.Self()
+	taskset, pathErr := exec.LookPath("taskset")
+	if selfErr != nil || pathErr != nil {
+		return nil
+	}
+	status, err := self.NewStatus()
+	if err != nil || len(status.CpusAllowedList) != children {
+		return nil
+	}
+	return []string{taskset, "-c", fmt.Sprint(status.CpusAllowedList[index])}
 }
 
 // childCommand returns what makes each of --processes: `pemba bench run` on one thread, with this command's flags.
@@ -57,7 +73,8 @@ func (f *benchFlags) childCommand(cmd *cobra.Command) (func(context.Context, ben
 				own = append(own, "--proxy="+p.Addr)
 			}
 		}
-		child := exec.CommandContext(ctx, program, slices.Concat(shared, own)...)
+		command := slices.Concat(onOwnCore(part.Index, f.processes), []string{program}, shared, own)
+		child := exec.CommandContext(ctx, command[0], command[1:]...)
 		child.Env, child.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
 		return child
 	}, nil
