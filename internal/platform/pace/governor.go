@@ -28,6 +28,8 @@ type Processors interface {
 	Idle() bool
 	// Await waits for as long as a request that arrived now would wait to be read, and reports false if that is over the limit.
 	Await(limit time.Duration) bool
+	// AwaitRest waits, up to the limit, while checks that have arrived need every processor.
+	AwaitRest(limit time.Duration)
 }
 
 // Governor paces one node's work.
@@ -106,11 +108,16 @@ func (g *Governor) Run(ctx context.Context) error {
 	defer g.stop()
 	var delay delay
 	for admitted := g.clock(); ctx.Err() == nil; {
-		began, limit := g.clock(), g.mostWait()
+		began := g.clock()
+		limit, forSlice := g.mostWait()
 		idle := g.processors.Await(limit)
 		now := g.clock()
 		if late, ended := delay.observe(began, now, idle); ended {
 			g.adjust(late)
+		}
+		if forSlice {
+			g.processors.AwaitRest(limit - (now - began))
+			now = g.clock()
 		}
 		missed := slicesIn(now - admitted - limit)
 		if admitted = now; !g.admit(missed) {
@@ -122,13 +129,13 @@ func (g *Governor) Run(ctx context.Context) error {
 }
 
 // mostWait returns how long to wait for a free processor. After that a slice begins anyway, which gives the least share.
-func (g *Governor) mostWait() time.Duration {
+func (g *Governor) mostWait() (limit time.Duration, forSlice bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.queue.empty() {
-		return probeInterval
+		return probeInterval, false
 	}
-	return time.Duration(float64(g.queue.takeCost()) / leastShare / float64(runtime.GOMAXPROCS(0)))
+	return time.Duration(float64(g.queue.takeCost()) / leastShare / float64(runtime.GOMAXPROCS(0))), true
 }
 
 // slicesIn returns how many the least share comes to in a time by which the governor itself was late. On a crowded

@@ -17,7 +17,17 @@ import (
 const cores = 4
 
 // queueing is a process in which a request always waits so long to be read.
-type queueing struct{ delay atomic.Int64 }
+type queueing struct {
+	delay atomic.Int64
+	// behind is set if checks queue after they have been read.
+	behind atomic.Bool
+}
+
+func (q *queueing) AwaitRest(limit time.Duration) {
+	if q.behind.Load() {
+		time.Sleep(limit)
+	}
+}
 
 func (q *queueing) Idle() bool { return false }
 
@@ -93,6 +103,15 @@ func TestOwnersShareWhatChecksLeaveHoweverManyTheirWorkers(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPortThatIsBehindLeavesOnlyTheLeastShareThoughItYields(t *testing.T) {
+	simulate(t, slice, func(t *testing.T, g *Governor, q *queueing) {
+		q.behind.Store(true)
+		if used := coresUsed(g, []crew{{Owner{Class: Upkeep}, 8, slice}}); math.Abs(used[0]-leastShare*cores) > 0.01 {
+			t.Errorf("merges got %.3f cores", used)
+		}
+	})
 }
 
 func TestLongStepsEarnAKeyNoMoreTime(t *testing.T) {
@@ -290,3 +309,5 @@ func TestTheLeastShareHoldsWhereThreadsWakeLate(t *testing.T) {
 		}
 	})
 }
+
+func (drowsy) AwaitRest(time.Duration) {}

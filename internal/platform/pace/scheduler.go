@@ -60,3 +60,7 @@ func (s *Scheduler) Await(limit time.Duration) bool {
 		return err != nil
 	}) == nil
 }
+
+// AwaitRest asks the client port, since one that is behind lets Await return once a tick.
+// Timers are late by as much, so it sets its own a quarter early.
+func (s *Scheduler) AwaitRest(limit time.Duration) { s.Reserve.AwaitRest(limit * 3 / 4) }

@@ -27,6 +27,9 @@ const maxProcessors = 16
 type Reserve struct {
 	held    atomic.Int32
 	holders sync.WaitGroup
+	// caughtUp is signalled when behind is cleared.
+	behind   atomic.Bool
+	caughtUp chan struct{}
 
 	mu sync.Mutex // guards the fields below
 	// alarm is nil on a system that has none, and after Close.
@@ -41,7 +44,7 @@ func Open() (*Reserve, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reserve{alarm: a, samples: []metrics.Sample{
+	return &Reserve{alarm: a, caughtUp: make(chan struct{}, 1), samples: []metrics.Sample{
 		{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"},
 	}}, nil
 }

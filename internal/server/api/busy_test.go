@@ -21,6 +21,7 @@ type stallingReserve struct{ stall atomic.Int64 }
 
 func (r *stallingReserve) Rested(time.Time) { time.Sleep(time.Duration(r.stall.Swap(0))) }
 func (*stallingReserve) Spare() bool        { return true }
+func (*stallingReserve) SetBehind(bool)     {}
 
 // pinger is a check stream with a connection of its own.
 type pinger struct{ grpc.ClientStream }

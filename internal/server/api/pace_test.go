@@ -21,6 +21,8 @@ type flooded struct{ wait atomic.Int64 }
 
 func (*flooded) Idle() bool { return false }
 
+func (*flooded) AwaitRest(time.Duration) {}
+
 func (f *flooded) Await(limit time.Duration) bool {
 	time.Sleep(max(limit, time.Duration(f.wait.Load())))
 	return false

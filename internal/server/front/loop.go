@@ -58,6 +58,8 @@ type loop struct {
 	// watched is set while a worker is in the poller, and interrupted once that one has been told to return.
 	watched, interrupted bool
 	parked               sync.Cond
+	// behind is what the reserve was last told.
+	behind bool
 	// supervised is set while a call of supervise is due.
 	supervised bool
 	// 0 <= parkedWorkers <= workers <= maxWorkers.
@@ -145,6 +147,7 @@ func (l *loop) await(w *worker) bool {
 		untilTick := l.tickAt.Sub(now)
 		switch idle := l.ready.empty(); {
 		case idle && l.watched:
+			l.setBehind(false)
 			l.parkedWorkers++
 			l.parked.Wait()
 			w.rested(time.Now())
@@ -153,6 +156,7 @@ func (l *loop) await(w *worker) bool {
 		case idle && untilTick > 0:
 			l.poll(w, untilTick)
 		case now.Sub(w.yieldedAt) > tick:
+			l.setBehind(!l.hasSpareWorker())
 			l.mu.Unlock()
 			l.turns.yield()
 			l.mu.Lock()
@@ -167,7 +171,21 @@ func (l *loop) await(w *worker) bool {
 	return false
 }
 
+func (l *loop) hasSpareWorker() bool {
+	return l.watched || l.parkedWorkers > 0 || l.workers < l.maxWorkers
+}
+
+func (l *loop) setBehind(behind bool) {
+	if behind != l.behind && l.reserve != nil {
+		l.behind = behind
+		l.reserve.SetBehind(behind)
+	}
+}
+
 func (l *loop) poll(w *worker, delay time.Duration) {
+	if delay != 0 {
+		l.setBehind(false)
+	}
 	p := l.poller
 	l.watched = true
 	l.mu.Unlock()
@@ -196,7 +214,7 @@ func (l *loop) serveSlice(w *worker) {
 	began := time.Now()
 	w.ticking, w.gathered = l.ticker.on, false
 	l.superviseSoon()
-	spare := l.watched || l.parkedWorkers > 0 || l.workers < l.maxWorkers
+	spare := l.hasSpareWorker()
 	helped := false
 	for expected := time.Duration(0); !helped && !w.full() && !l.ready.empty(); {
 		if len(w.slice) > 0 && l.ready.nextIsHeavy() {

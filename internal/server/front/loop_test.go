@@ -319,7 +319,15 @@ func TestAConnectionThatEndsFirstAnswersWhatOtherWorkersHold(t *testing.T) {
 }
 
 // notedReserve counts what a Reserve is told.
-type notedReserve struct{ rests atomic.Int32 }
+type notedReserve struct {
+	rests             atomic.Int32
+	behind, wasBehind atomic.Bool
+}
+
+func (r *notedReserve) SetBehind(behind bool) {
+	r.behind.Store(behind)
+	r.wasBehind.CompareAndSwap(false, behind)
+}
 
 func (r *notedReserve) Rested(time.Time) { r.rests.Add(1) }
 func (*notedReserve) Spare() bool        { return true }
@@ -340,6 +348,29 @@ func TestALoopThatCannotKeepUpDoesNotSayThatItRests(t *testing.T) {
 		}
 		if light, heavy := restsBeside(tick/10), restsBeside(2*tick); light < 19 || heavy > 2 {
 			t.Errorf("it rested %d times beside light calls, and %d beside heavy ones", light, heavy)
+		}
+	})
+}
+
+func TestALoopSaysThatItIsBehindOnlyUntilItHasCaughtUp(t *testing.T) {
+	simulateEachDriver(t, func(t *testing.T, d driver) {
+		server, reserve := flushingSlowly(), new(notedReserve)
+		server.loop.maxWorkers, server.loop.reserve, server.loop.ticker = 1, reserve, ticker{on: true, since: time.Now().Add(time.Hour)}
+		p, stream := d.servePeers(t, server)(), uint32(1)
+		for _, cost := range []time.Duration{tick / 10, 2 * tick} {
+			for range 20 {
+				p.open(stream, echoMethod)
+				p.say(stream, cost.String(), true)
+				stream += 2
+				time.Sleep(tick)
+			}
+			if behind := reserve.wasBehind.Load(); behind != (cost > tick) {
+				t.Errorf("with %v of work in each tick, it was behind: %v", cost, behind)
+			}
+		}
+		time.Sleep(100 * tick)
+		if reserve.behind.Load() {
+			t.Error("it is behind with nothing to do")
 		}
 	})
 }

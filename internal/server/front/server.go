@@ -78,6 +78,8 @@ type Config struct {
 type Reserve interface {
 	// Rested says that the port had nothing to do until now.
 	Rested(now time.Time)
+	// SetBehind says whether the port has work waiting and no processor left for it.
+	SetBehind(behind bool)
 	// Spare frees a processor for another worker, and reports whether there was one.
 	Spare() bool
 }

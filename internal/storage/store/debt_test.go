@@ -55,6 +55,8 @@ type flooded struct{}
 
 func (flooded) Idle() bool { return false }
 
+func (flooded) AwaitRest(time.Duration) {}
+
 func (flooded) Await(limit time.Duration) bool {
 	time.Sleep(limit)
 	return false

@@ -64,6 +64,8 @@ type watchedProcessors struct{ asked atomic.Int32 }
 
 func (p *watchedProcessors) Idle() bool { return p.asked.Add(1) > 0 }
 
+func (*watchedProcessors) AwaitRest(time.Duration) {}
+
 func (*watchedProcessors) Await(time.Duration) bool { return true }
 
 func TestAStartGivesWayOnlyOnceListsAreReadFromTheDisk(t *testing.T) {

@@ -13,6 +13,8 @@ import (
 // stingy processors keep the governor waiting for a second at a time, once they have been told to.
 type stingy struct{ isSo atomic.Bool }
 
+func (*stingy) AwaitRest(time.Duration) {}
+
 func (s *stingy) Idle() bool { return !s.isSo.Load() }
 
 func (s *stingy) Await(time.Duration) bool {
