@@ -26,6 +26,8 @@ const (
 type rule struct {
 	// exempt work never waits.
 	exempt bool
+	// inSpells has exempt work take turns with checks, where there is one thread.
+	inSpells bool
 	// startsAtOnce spares a call the wait for its first slice.
 	startsAtOnce bool
 	// oldestFirst has long jobs end one after another. Otherwise they take turns.
@@ -41,7 +43,7 @@ type rule struct {
 // rules is the whole policy. The rest of the package is mechanism, and names no class.
 var rules = [classes]rule{
 	Checks:     {exempt: true},
-	Urgent:     {exempt: true},
+	Urgent:     {exempt: true, inSpells: true},
 	LongChecks: {},
 	Reads:      {oldestFirst: true},
 	Watches:    {inStep: true},

@@ -100,6 +100,9 @@ func (g *Governor) newJob(owner Owner, done <-chan struct{}) *job {
 
 // pacer goes on with the job's latest slice, so that many short pieces of work are paced like a long one.
 func (j *job) pacer() func() {
+	if j.owner.rule().inSpells {
+		return new(Spell).Step
+	}
 	if j.owner.rule().exempt {
 		return func() {}
 	}

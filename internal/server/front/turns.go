@@ -2,11 +2,12 @@ package front
 
 import (
 	"context"
-	"os"
 	"runtime"
 	"sync"
 
 	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // turns keeps a client that floods from starving other clients, and the log.
@@ -16,7 +17,7 @@ import (
 // help. So the worker yields once a tick, and the stream takes a turn before each slice of work. A client has one turn for each
 // processor, however many connections it opens. The pipes that are waited on are shared, since each takes two descriptors.
 type turns struct {
-	pipes chan *pipe
+	pipes chan *pause.Pipe
 
 	mu      sync.Mutex // Guards clients.
 	clients map[string]turn
@@ -25,13 +26,10 @@ type turns struct {
 // turn has an element for each of a client's turns that is taken.
 type turn chan struct{}
 
-// pipe has nil ends until it is first used.
-type pipe struct{ reader, writer *os.File }
-
 func newTurns() *turns {
-	t := &turns{pipes: make(chan *pipe, runtime.GOMAXPROCS(0)), clients: map[string]turn{}}
+	t := &turns{pipes: make(chan *pause.Pipe, runtime.GOMAXPROCS(0)), clients: map[string]turn{}}
 	for range cap(t.pipes) {
-		t.pipes <- new(pipe)
+		t.pipes <- new(pause.Pipe)
 	}
 	return t
 }
@@ -64,46 +62,17 @@ func (t *turns) take(client string) turn {
 // yield waits in the network poller, behind every socket that is ready.
 func (t *turns) yield() {
 	p := <-t.pipes
-	_ = p.wait() // Only fairness depends on it.
+	_ = p.Yield() // Only fairness depends on it.
 	t.pipes <- p
 }
 
 func (t turn) end() { <-t }
 
-func (p *pipe) wait() (err error) {
-	if p.reader == nil {
-		if p.reader, p.writer, err = os.Pipe(); err != nil {
-			return err
-		}
-	}
-	raw, err := p.reader.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var token [1]byte
-	written := false
-	// Returning false parks the goroutine until the poller reports the byte that it has just written.
-	pollErr := raw.Read(func(uintptr) bool {
-		if written {
-			return true
-		}
-		_, err = p.writer.Write(token[:])
-		written = true
-		return err != nil
-	})
-	if err == nil && pollErr == nil {
-		_, err = p.reader.Read(token[:])
-	}
-	return err
-}
-
 // close frees the pipes, once no connection is left.
 func (t *turns) close() {
 	for range cap(t.pipes) {
 		p := <-t.pipes
-		if p.reader != nil {
-			_, _ = p.reader.Close(), p.writer.Close()
-		}
+		p.Close()
 		defer func() { t.pipes <- p }() // A stream's goroutine may still be waiting.
 	}
 }

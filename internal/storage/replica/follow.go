@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 )
@@ -49,7 +51,13 @@ type follower struct {
 	at Snapshot
 	// updates counts those since the store was last asked for room.
 	updates int
+	// spell is the records that have come without a gap, and tookAt is when the last of them had been taken.
+	spell  pace.Spell
+	tookAt time.Time
 }
+
+// spellGap is longer than decoding the next records takes.
+const spellGap = 200 * time.Microsecond
 
 func (r *Replica) follow(ctx context.Context) error {
 	f := &follower{Replica: r, at: *r.Head()}
@@ -59,7 +67,12 @@ func (r *Replica) follow(ctx context.Context) error {
 	for {
 		var fatal error
 		err := r.log.Follow(ctx, f.at.Revision, func(records []change.Record) error {
+			if time.Since(f.tookAt) > spellGap {
+				f.spell = pace.Spell{}
+			}
+			f.spell.Step()
 			fatal = f.take(ctx, records)
+			f.tookAt = time.Now()
 			return fatal
 		})
 		if fatal == nil && errors.Is(err, change.ErrTrimmed) {

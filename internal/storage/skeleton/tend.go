@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -130,10 +131,11 @@ func (g *graph) isCluttered() bool { return len(g.chains) > max(g.Objects/urgent
 
 // pacer gives way to checks, unless the work is urgent or the labels are blurred.
 func (f *follower) pacer(urgent bool) func() {
-	giveWay := f.keeper.config.Pacer()
+	giveWay, spell := f.keeper.config.Pacer(), new(pace.Spell)
 	return func() {
 		if urgent || f.blurred.Load() {
 			runtime.Gosched()
+			spell.Step()
 		} else {
 			giveWay()
 		}

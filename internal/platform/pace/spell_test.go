@@ -1,0 +1,21 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+func TestASpellsTurnsLengthenWithItsWork(t *testing.T) {
+	const step = 50 * time.Microsecond
+	var s Spell
+	var turns []time.Duration
+	start := time.Unix(1, 0)
+	for at, last := time.Duration(0), time.Duration(0); at < time.Second; at += step {
+		if s.endsTurn(start.Add(at)) {
+			turns, last = append(turns, at-last), at
+		}
+	}
+	if turns[0] != leastTurn || turns[turnShare-1] != leastTurn || turns[len(turns)-1] != mostTurn {
+		t.Errorf("its turns took %v", turns)
+	}
+}
