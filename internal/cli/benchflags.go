@@ -155,7 +155,7 @@ func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) er
 	if f.child && f.rate/float64(f.part.Of) > busyChildRate {
 		touchHeap(generatorBudgetBytes)
 	}
-	go paceCollector(ctx, generatorBudgetBytes, alwaysBusy)
+	go paceCollector(ctx, generatorBudgetBytes, 0, alwaysBusy)
 	return use(session)
 }
 

@@ -17,7 +17,9 @@ const (
 	leastHeadroomBytes = 32 << 20
 	// A collection takes a core for about 50 ms, which shows in a busy node's p99 unless it is this rare.
 	collectionGap = 30 * time.Second
-	paceInterval  = time.Second
+	// New memory costs more than collections that are leastCollectionGap apart, since its first touch takes a virtual machine up to 10 ms a megabyte.
+	leastCollectionGap = 8 * time.Second
+	paceInterval       = time.Second
 	// A process that nobody is waiting for has quietHeadroomBytes at most, unless it would then collect more than once in paceInterval.
 	quietHeadroomBytes = 256 << 20
 )
@@ -28,7 +30,8 @@ const (
 // lists that need no scanning, would waste as much memory as it uses.
 //
 // Only a busy process needs that much. The garbage of a start would otherwise earn all the room, and keep it resident.
-func paceCollector(ctx context.Context, budgetBytes int64, busy func() bool) {
+// One whose garbage fits in the touchedBytes that its start has left does not need it either.
+func paceCollector(ctx context.Context, budgetBytes, touchedBytes int64, busy func() bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
@@ -36,17 +39,21 @@ func paceCollector(ctx context.Context, budgetBytes int64, busy func() bool) {
 	ticker, collected := time.NewTicker(paceInterval), make(chan struct{}, 1)
 	defer ticker.Stop()
 	afterEachCollection(ctx, collected)
-	var percent, allocated, lately, wanted int64
+	var percent, allocated, lately, usually, wanted int64
 	for ticked := true; ctx.Err() == nil; {
 		metrics.Read(samples)
 		live, total := max(int64(samples[0].Value.Uint64()), leastHeadroomBytes), int64(samples[1].Value.Uint64())
 		room := min(max(budgetBytes-live, budgetBytes/4), 2<<30)
 		if ticked {
 			lately, allocated = total-allocated, total
+			usually += (min(lately, touchedBytes/4) - usually) / 8
 			wanted = max(lately*int64(collectionGap/paceInterval), wanted-wanted/8)
 		}
 		if !busy() {
 			room = min(room, max(quietHeadroomBytes, lately))
+			usually = 0
+		} else if usually*int64(leastCollectionGap/paceInterval) < touchedBytes {
+			room = min(room, max(touchedBytes, 4*lately))
 		}
 		wanted = min(wanted, room)
 		// Setting it stops the world, so small changes are not worth it.

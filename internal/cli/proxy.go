@@ -86,7 +86,7 @@ func runProxy(ctx context.Context, c proxy.Config, listen, probes string, own co
 	if err != nil {
 		return err
 	}
-	go paceCollector(ctx, proxyGarbageBytes, alwaysBusy)
+	go paceCollector(ctx, proxyGarbageBytes, 0, alwaysBusy)
 	c.Logger.Info("listening for applications", "address", listener.Addr().String(), "tls", c.TLS != nil)
 	failed := make(chan error, 2)
 	if probes != "" {

@@ -101,7 +101,7 @@ func runNode(
 	c.History, c.LogTail, c.DeadAfter = time.Duration(file.History), time.Duration(file.LogTail), time.Duration(file.DeadAfter)
 	var governor atomic.Pointer[pace.Governor]
 	busy := func() bool { return governor.Load() != nil && governor.Load().Busy() }
-	go paceCollector(ctx, c.MemoryBytes, busy)
+	go paceCollector(ctx, c.MemoryBytes, quietHeadroomBytes, busy)
 	go hugepage.KeepCollapsing(ctx, busy)
 	n, err := start(c)
 	if err != nil {
