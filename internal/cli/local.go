@@ -61,6 +61,7 @@ func newLocalCommand() *cobra.Command {
 	flags.Var(&options.Memory, "memory", "memory for each node's caches (default a share of the machine's)")
 	flags.StringArrayVar(&pins, "pin", nil, "keep a process, a region or \"all\" others on some cores, as `TARGET=0-3,8` (needs taskset)")
 	flags.IntVar(&options.Threads, "threads", 0, "threads in each process (default its share of its cores)")
+	flags.StringVar(&options.Wrapper, "wrapper", "", "`PROGRAM` that gets each node's name and command, and execs that, as in a cgroup")
 	flags.BoolVar(&options.CarryAll, "carry-all", false, "send links between a region's nodes through the emulated network too, so that they can be cut")
 	flags.BoolVar(&options.SlowDisks, "slow-disks", false, "let orders to the emulated network slow the processes' disks")
 	return cmd

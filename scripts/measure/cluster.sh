@@ -21,15 +21,16 @@ else
 	pins=(--pin "us-east=$SERVER_CORES" --pin "us-east-log=$OTHER_CORES") regions=(--check-region us-east)
 fi
 if [[ -n ${SPREAD:-} ]] || ((REGIONS > 1)); then pins+=(--pin "all=$OTHER_CORES"); fi
+region_names=(us-east us-west eu-west eu-north asia-east) names=()
+for ((i = 0; i < REGIONS * NODES; i++)); do names+=("${region_names[i / NODES]}-$((i % NODES + 1))"); done
 if [[ -n ${OWN_CORES:-} ]]; then
 	mapfile -t cores < <(for span in ${SERVER_CORES//,/ }; do seq "${span%-*}" "${span#*-}"; done)
-	names=(us-east us-west eu-west eu-north asia-east)
-	for ((i = 0; i < REGIONS * NODES; i++)); do pins+=(--pin "${names[i / NODES]}-$((i % NODES + 1))=${cores[i % ${#cores[@]}]}"); done
+	for i in "${!names[@]}"; do pins+=(--pin "${names[i]}=${cores[i % ${#cores[@]}]}"); done
 fi
 if [[ -n ${THREADS:-} ]]; then pins+=(--threads "$THREADS"); fi
 if [[ -n ${CAP:-} ]]; then
 	cap us-east-1 $((TUPLES * CELLS / NODES))
-	pins+=(--memory "$memory")
+	cluster+=(--memory "$memory") pins+=(--wrapper "$scratch/wrapper")
 	echo "each node's memory is capped at $cap_mb MB"
 elif [[ -n ${MEMORY:-} ]]; then
 	cluster+=(--memory "$MEMORY")
@@ -65,38 +66,40 @@ start() {
 	await test -f "$manifest"
 }
 
-# relaunch NAME [PREFIX...] starts a process that has been killed.
+# relaunch NAME starts a process that has been killed.
 relaunch() {
 	local entry='.nodes[] | select(.name == $name)' command
 	mapfile -t command < <(jq -r --arg name "$1" "$entry.command[]" "$manifest")
-	launch "cluster/$1.log" "${@:2}" "${command[@]}"
+	launch "cluster/$1.log" "${command[@]}"
 	jq --arg name "$1" "($entry.pid) = $pid" "$manifest" >"$scratch/manifest" && cp "$scratch/manifest" "$manifest"
 }
 
-# confine_nodes kills the nodes, and starts each again under its cap with none of its files in the page cache.
-confine_nodes() {
-	local nodes='.nodes[] | select(.role == "node")' name api
-	kill -KILL $(jq "$nodes.pid" "$manifest")
-	sleep 1
-	uncache "$WORK/cluster"
-	since=$SECONDS
-	for name in $(jq -r "$nodes.name" "$manifest"); do
+# write_wrapper makes each node's cap, and the program that starts the node under it.
+write_wrapper() {
+	local name
+	echo '#!/bin/bash' >"$scratch/wrapper"
+	for name in "${names[@]}"; do
 		cap "$name" $((TUPLES * CELLS / NODES))
-		relaunch "$name" "${confine[@]}"
+		echo "[[ \$1 == $name ]] && shift && exec ${confine[*]@Q} \"\$@\"" >>"$scratch/wrapper"
 	done
-	for api in $(jq -r "$nodes.api" "$manifest"); do await curl -sf "http://$api/healthz"; done
+	chmod +x "$scratch/wrapper"
 }
 
 if ! loaded; then
 	start "${cluster[@]}"
 	GENERATOR_CORES=$(taskset -cp $$ | cut -d: -f2 | xargs) bench load --cluster "$WORK/cluster" ${SCENARIOS:+--scenario "$SCENARIOS"}
 	sleep "${SETTLE:-90}"
+	while compgen -G "$WORK/cluster/*/skeleton.new" >/dev/null; do sleep 1; done # The next start would have to read these again.
 	stop
 fi
 for flags in "$@"; do
 	if [[ ${#started[@]} == 0 || $flags == *cold* ]]; then
+		if [[ -n ${CAP:-} ]]; then
+			stop
+			write_wrapper
+			uncache "$WORK/cluster"
+		fi
 		start taskset -c "${LINK_CORES:-$OTHER_CORES}" "${cluster[@]}" "${pins[@]}"
-		if [[ -n ${CAP:-} ]]; then confine_nodes; fi
 		if [[ -n ${PROXY_CORES:-} ]]; then start_proxy; fi
 		echo "serving after $((SECONDS - since)) s"
 	fi

@@ -52,6 +52,8 @@ type Options struct {
 	Pins map[string]string
 	// Threads is each process's number of threads. Zero derives it from its cores.
 	Threads int
+	// Wrapper, unless it is empty, is a program that is given each node's name and command, and must exec that.
+	Wrapper string
 	// CarryAll is netem.Config.CarryAll.
 	CarryAll bool
 	// History, LogTail and DeadAfter go into the config file. Zero means the default.

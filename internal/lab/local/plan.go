@@ -160,6 +160,9 @@ func (o Options) assignCores(all []Process, nodesPerRegion int) error {
 		}
 		threads := cmp.Or(o.Threads, max(2, (cores+sharers-1)/sharers))
 		p.Command = append(p.Command, "--threads", strconv.Itoa(min(threads, cores)))
+		if o.Wrapper != "" && p.Role == RoleNode {
+			p.Command = append([]string{o.Wrapper, p.Name}, p.Command...)
+		}
 	}
 	delete(unused, pinRest)
 	if len(unused) > 0 {
