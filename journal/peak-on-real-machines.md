@@ -13,6 +13,16 @@ their own, and its disks never lose power. [The last attempt](unshipped/five-reg
 
 A rehearsal in one region with remote voters comes first. It answers the first three for a fifth of the checks and all of the writes, on a fifth of the machines.
 
+### For the second cluster
+
+These too were written first. Since the first cluster, 200 million tuples have come to fit the cap on one machine, and a local cell fails no check beside `onboarding`. But on one machine the tunnels take no cores,
+and no connection has to gather speed.
+
+1. Is the whole peak answered under the cap of 2.59 GB for five minutes, through proxies and directly? How far above its floor is each?
+2. How much of a check's time is spent between the proxy's message and the node's answer? The proxy now counts that.
+3. Does `onboarding` now fail no check?
+4. Do fresh tokens still wait after the leader's death, now that [a new leader starts slowly](voter-failover.md#the-new-leaders-links-are-cold)? Do the other three faults still fail no check?
+
 ## The answers
 
 **10 ms was missed, and so was the cap on memory.** The whole peak was answered only with 12% more memory than the cap allows, and not beside `onboarding`. No answer was wrong, and no acknowledged write was lost.
