@@ -70,6 +70,16 @@ By then evaluation was 58% of a node and Go's scheduler 5%, so we did not build 
 On another such machine, with a quicker evaluator and client, a million checks/s took the nodes 12.3 and 13.0 cores with ticks for streams, and 13.5 and 13.1 without. The median was 2.1 ms against 1.6, and p99 6.3 to 6.6 against 5.6 to 5.8.
 Ticks began at 1,000 messages a second in those runs. At 1.5 million all servers took 18.2 cores, p99 was 33 ms, and the generator shed 41,287 checks. **So the target of 2 million on 16 cores is missed.**
 
+### Streams at a node with time to spare
+
+At 500,000 checks/s in the table above, ticks for streams added 0.5 ms and saved nothing. So gathered messages now wait for ticks only if there are over 8,000 a second, or if the loop uses 30% of its workers' time.
+One node with four processors had 50,000 checks/s from four Go clients, on a busy machine, in alternate runs of 6 s:
+
+| | Median, ms | Thousand checks a CPU-second |
+|---|---|---|
+| With ticks | 1.99, 1.91, 1.52 | 100, 97, 122 |
+| Without | 1.41, 1.45, 1.29 | 88, 99, 96 |
+
 ## The tail
 
 One node's tail gave way with a core free. We logged each slice that took over 4 ms, with its thread's CPU time and switches, and read the runtime's traces.

@@ -226,3 +226,31 @@ The last was kept, since it still gets round one congested link.
 
 At 50,000 checks a second, `perf` puts 49% of the proxy's time in system calls. It sends eight packets in a millisecond, four to the nodes and four to the application, and those are 27%. Waking up is 11%. None of its own functions has over 1.5%.
 Sleeping through the nodes' replies until the next tick could save most of that 11%, but would delay every call that is not a check. It was not built.
+
+## Where a check waits
+
+[On real machines](peak-on-real-machines.md) the median was 4.3 ms above the floor's. To account for that, we put a relay with a round trip of 3 ms between a proxy and four nodes, and timed each wait inside the proxy.
+These are means at 50,000 checks a second, from single unverified runs of 5 s on a busy machine. The median was 5.5 ms, and the floor's 3.4.
+
+| Wait | ms |
+|---|---|
+| For the proxy's next look at its sockets | 0.46 |
+| From that read until the message is handed to gRPC. This holds the rest of the slice, the pacer and a hand-off | 0.19 |
+| Beyond the floor: gRPC's two hand-offs, and the node, which had one client and so no ticks | About 0.1 |
+| For the proxy's next tick, and its reads, before the reply is written | 0.75 |
+| The generator's own sending and receiving, by subtraction | 0.5 |
+
+No limit on messages in flight was reached. The floor times each frame from when it is due, so it leaves out the half millisecond that any gathering must cost a check.
+
+| Option | Median, ms | µs a check | Verdict |
+|---|---|---|---|
+| As it was | 5.47 | 6.9 | |
+| **Write the replies that have come, and then read** | 5.31 | 6.7 | Kept. The rows below add to it |
+| No pacer | 5.47 | 7.5 | The pacer holds nothing back at this rate |
+| Ticks of half the length | 5.00 | 9.9 | Too costly |
+| Write each reply as it comes | 4.61 | 11.0 | Too costly: each node's message makes a packet for each of the application's connections |
+
+Those three were one-line trials, and were not committed. A node with several proxies added half a tick of its own, [which is gone](one-tick.md#streams-at-a-node-with-time-to-spare) while it has time to spare.
+
+We then gave each packet a random delay, of 0.5 ms plus a log-normal part with a median of 0.75, and kept each connection in order. That looked like the real machines: a median of 6.4 ms, 16 checks in a packet, and 11% hedged.
+The proxy's own waits stayed as above. Its p99 was 17 ms and the floor's 22, so with such a network the tail is the network's.

@@ -201,7 +201,9 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 	if delay == untilReady || !now.Before(l.tickAt) {
 		l.tickAt = now.Add(tick)
 	}
-	l.usage.update(now)
+	if l.usage.update(now) {
+		l.ticker.noteLoad(l.usage.cores / float64(l.maxWorkers))
+	}
 	if slept {
 		w.rested(now)
 	}
@@ -315,10 +317,14 @@ type usage struct {
 	since time.Time
 }
 
-func (u *usage) update(now time.Time) {
-	if elapsed := now.Sub(u.since); elapsed >= sampleTime {
-		*u = usage{cores: float64(u.busy) / float64(elapsed), since: now}
+// update reports whether it has taken a new sample.
+func (u *usage) update(now time.Time) bool {
+	elapsed := now.Sub(u.since)
+	if elapsed < sampleTime {
+		return false
 	}
+	*u = usage{cores: float64(u.busy) / float64(elapsed), since: now}
+	return true
 }
 
 // adopt moves a connection's socket from Go's poller to the loop's own, and reports whether it could.

@@ -11,6 +11,10 @@ const (
 	minTickRate = 4000
 	// Below minMessageRate, a tick finds hardly more than one message, and so saves nothing. One client that gathers its own calls stays below it.
 	minMessageRate = 1250
+	// Messages of gatheredCalls or more have been gathered once already. Up to maxGatheredRate of them
+	// a second, ticks save so little that only a loop which is busy for busyShare of its time needs them.
+	gatheredCalls, maxGatheredRate = 4, 8000
+	busyShare                      = 0.3
 	// The rate is measured without ticks for at least sampleTime. Ticks are then on trial for trialTime, and last for trustTime.
 	sampleTime = 20 * time.Millisecond
 	trialTime  = 100 * time.Millisecond
@@ -42,7 +46,12 @@ type ticker struct {
 	// After a trial that failed, the next waits for backoff, until retryAt. One that passes may have been lucky, so it only shortens backoff.
 	backoff time.Duration
 	retryAt time.Time
+	// slack is the share of its workers' time that the loop has lately been seen to spare.
+	slack float64
 }
+
+// noteLoad takes the share that it used in one sampleTime. It is smoothed, so that one stall does not bring trustTime of ticks.
+func (t *ticker) noteLoad(load float64) { t.slack += (max(1-load, 0) - t.slack) / 8 }
 
 // update takes all that had arrived by a time.
 func (t *ticker) update(now time.Time, total arrivals) {
@@ -54,7 +63,8 @@ func (t *ticker) update(now time.Time, total arrivals) {
 	switch {
 	case !t.on && elapsed >= sampleTime:
 		t.freeRate, t.callsEach = calls/elapsed.Seconds(), calls/max(messages, 1)
-		t.on = t.freeRate >= minTickRate && !fewMessages && !now.Before(t.retryAt)
+		needless := t.callsEach >= gatheredCalls && messages <= maxGatheredRate*elapsed.Seconds() && 1-t.slack < busyShare
+		t.on = t.freeRate >= minTickRate && !fewMessages && !needless && !now.Before(t.retryAt)
 		t.onTrial = t.on
 	case t.onTrial && (clearlySlowed || fewMessages || elapsed >= trialTime):
 		t.onTrial = false
