@@ -252,5 +252,8 @@ No limit on messages in flight was reached. The floor times each frame from when
 
 Those three were one-line trials, and were not committed. A node with several proxies added half a tick of its own, [which is gone](one-tick.md#streams-at-a-node-with-time-to-spare) while it has time to spare.
 
+Where the round trip is shorter than a tick, the reply's wait can go for nothing. Once all of a connection's calls are answered, no other reply can join their packet, so the proxy now writes it at once.
+With no relay, three alternate runs had medians of 2.23, 2.15 and 2.11 ms before, and 1.60, 1.64 and 1.72 after. A check took 7.8, 8.3 and 7.5 µs before, and 7.8, 8.2 and 7.3 after.
+
 We then gave each packet a random delay, of 0.5 ms plus a log-normal part with a median of 0.75, and kept each connection in order. That looked like the real machines: a median of 6.4 ms, 16 checks in a packet, and 11% hedged.
 The proxy's own waits stayed as above. Its p99 was 17 ms and the floor's 22, so with such a network the tail is the network's.

@@ -35,3 +35,31 @@ func TestAPortThatForwardsSendsItsRepliesBeforeItReadsMoreCalls(t *testing.T) {
 		(<-calls).Reply(nil)
 	})
 }
+
+func TestAPortThatForwardsSendsAConnectionsLastReplyWithoutATick(t *testing.T) {
+	simulateEachDriver(t, func(t *testing.T, d driver) {
+		server, calls := newEchoServer(), make(chan *Call, 2)
+		server.config.Forwards, server.loop.ticker = true, ticker{on: true, since: time.Now().Add(time.Hour)}
+		server.RegisterInline(echoMethod, func(call *Call, _ string) bool {
+			calls <- call
+			return true
+		})
+		caller := d.servePeers(t, server)()
+		for _, stream := range []uint32{1, 3} {
+			caller.open(stream, echoMethod)
+			caller.say(stream, "", true)
+		}
+		first, last := <-calls, <-calls
+		synctest.Wait()
+		c := first.conn
+		first.Reply(nil)
+		synctest.Wait()
+		c.mu.Lock()
+		if len(c.pending) == 0 {
+			t.Error("the first reply did not wait for the second")
+		}
+		c.mu.Unlock()
+		last.Reply(nil)
+		caller.expect(tick/4, "grpc-status: 0")
+	})
+}

@@ -30,7 +30,11 @@ func (call *Call) Reply(message []byte) {
 		c.headers(call.id, call.echo(okEnd), true)
 	}
 	call.release()
-	c.flushSoon()
+	// Once a forwarding port has answered all of a connection's calls, no other reply could share the packet by waiting for the tick.
+	isLast := c.server.config.Forwards && c.calls.count == 0 && c.slices == 0
+	if !isLast || !c.flush() {
+		c.flushSoon()
+	}
 }
 
 // fits reports whether a message can be sent now, in one frame.
