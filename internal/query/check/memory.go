@@ -32,7 +32,7 @@ func (e *Engine) keepSparing() {
 		var spared store.Spared
 		if at := e.skeleton.Newest(); at != nil {
 			view := e.skeleton.View(at)
-			spared = store.Spared{Tables: view.Spares(at.Plan), SchemaRevision: at.SchemaRevision, Solved: e.halo.Types()}
+			spared = store.Spared{Tables: view.Spares(at.Plan), SchemaRevision: at.SchemaRevision, Plan: at.Plan, Solved: e.halo.Types()}
 		}
 		numbers = e.nextNumbers(numbers)
 		spared.Numbers = numbers

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -51,6 +52,8 @@ type Spared struct {
 	// Tables is indexed by list.Ref.Table, under the plan of one schema. They are the last to be kept in memory.
 	Tables         []bool
 	SchemaRevision tuple.Revision
+	// Plan is that schema's. With it, Tables also serves under a later schema, until the store is told again.
+	Plan *plan.Plan
 	// Solved names the types that the skeleton lacks. Every subproblem begins with one of their lists, so those are the first to be kept.
 	Solved []string
 	// Numbers are the skeleton's. They stand in for IDs in the lists that only start a check.
@@ -59,6 +62,25 @@ type Spared struct {
 
 func (s *Spared) equal(other *Spared) bool {
 	return s.SchemaRevision == other.SchemaRevision && s.Numbers == other.Numbers && slices.Equal(s.Tables, other.Tables) && slices.Equal(s.Solved, other.Solved)
+}
+
+// under returns what is spared of some layers' tables. A new schema seldom changes that, and lists that left memory in the
+// moment before the store is told so would take far longer to come back.
+func (s *Spared) under(v *Layers) *Spared {
+	if s != nil && s.Tables != nil && s.SchemaRevision == v.schemaRevision {
+		return s
+	}
+	carried := &Spared{Tables: make([]bool, 2*len(v.plan.Types))}
+	if s == nil || s.Plan == nil {
+		return carried
+	}
+	carried.Solved = s.Solved
+	for _, t := range v.plan.Types {
+		if old := s.Plan.Type(t.Name); old != nil {
+			copy(carried.Tables[2*t.Index:], s.Tables[2*old.Index:][:2])
+		}
+	}
+	return carried
 }
 
 // balanced is the outcome of choosing the lists in memory.
@@ -364,9 +386,7 @@ func (s *Store) borrowedDeltaBytes() int {
 // Within each of those, the types that take least come first.
 func (v *Layers) chooseResident(room listRoom, skeletonBytes int, spared *Spared) (wanted, unwanted []candidate) {
 	isNumbered := spared != nil && spared.Numbers.Numbering != nil
-	if spared == nil || spared.SchemaRevision != v.schemaRevision || spared.Tables == nil {
-		spared = &Spared{Tables: make([]bool, 2*len(v.plan.Types))}
-	}
+	spared = spared.under(v)
 	var all []candidate
 	sizes := make([]int, 2*len(v.plan.Types))
 	for _, l := range v.all {

@@ -123,3 +123,22 @@ func TestNumberedListsBorrowFromTheDeltaWhichIsThenMergedSooner(t *testing.T) {
 		}
 	}
 }
+
+func TestSparedListsDoNotPushOthersOutAtAChangeOfSchema(t *testing.T) {
+	s := groupsStore(t)
+	writeRange(s, viewer, 0, 50, false)
+	writeRange(s, "group:staff#member@user:0", 0, 10, false)
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	v := s.Layers()
+	spared := Spared{Tables: slices.Repeat([]bool{true}, 2*len(v.plan.Types)), SchemaRevision: v.schemaRevision, Plan: v.plan}
+	spared.Tables[refOf(s, "doc", "plan").Table] = false
+	s.Spare(spared)
+	s.listBytes = v.Memory().ListBytes - 1
+	for _, text := range []string{groupsSchema + "\ndefinition zone {}", "definition area {}\n" + groupsSchema} {
+		applyOne(s, change.Body{Kind: change.Schema, Text: text})
+		must.Do(s.balance(t.Context(), needed))
+		if _, ok := s.Layers().InPlace(refOf(s, "doc", "plan"), s.Applied()); !ok {
+			t.Errorf("the document's list has left memory, under the schema %s", text)
+		}
+	}
+}
