@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/query/fetch"
 	"quillhouse.example/pemba/internal/query/home"
@@ -17,13 +19,19 @@ type homeSearch struct {
 	held list.List
 }
 
-// refer notes where a set is to be searched, if the next pass still wants it.
-func (t *task) refer(set subproblem.Set, to ident.Slot) {
+// refer notes where a set is to be searched, if the next pass still wants it. Another cell may have homes where this one needs
+// none, and a search here would make this one give up its halos for good. The check then goes on by lists.
+func (t *task) refer(a *fetch.Arrival) {
+	set := a.Result.Set
+	if !a.ByOwnCell && !slices.Contains(t.engine.homes.State().Tangled, set.Relation.Type.Name) {
+		t.fansOut = true
+		return
+	}
 	if t.afford(nil) {
 		if t.referrals == nil {
 			t.referrals = map[subproblem.Set]ident.Slot{}
 		}
-		t.referrals[set] = to
+		t.referrals[set] = a.Home
 	}
 }
 

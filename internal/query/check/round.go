@@ -134,7 +134,7 @@ func (t *task) take(a *fetch.Arrival) {
 		return
 	}
 	if a.Referred {
-		t.refer(a.Result.Set, a.Home)
+		t.refer(a)
 		return
 	}
 	if a.Result.Body != nil {

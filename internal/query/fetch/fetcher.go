@@ -54,6 +54,8 @@ type Arrival struct {
 	// If Referred is set, there is neither. The result's set is to be searched by the owner of the slot Home.
 	Referred bool
 	Home     ident.Slot
+	// ByOwnCell is set if the referral is from a node of this cell.
+	ByOwnCell bool
 	// Trips counts the round trips to a peer that it took.
 	Trips int
 	Err   error

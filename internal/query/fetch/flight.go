@@ -160,7 +160,7 @@ func (f *Fetcher) judge(from *source, r *reply) (err error) {
 		case solved:
 			return f.judgeResult(r)
 		case referred:
-			return judgeReferral(r)
+			return judgeReferral(r, from.peer)
 		}
 		if fl.Widening > 0 {
 			a.List = slices.Clone(a.List) // Its waiters share it, and it outlasts the frame.
@@ -173,12 +173,12 @@ func (f *Fetcher) judge(from *source, r *reply) (err error) {
 	return err
 }
 
-func judgeReferral(r *reply) error {
+func judgeReferral(r *reply, from *peer) error {
 	q, a := r.question, &r.arrival
 	if q.relation == nil || len(a.List) != 2 || le.Uint16(a.List) >= ident.Slots {
 		return errMalformed
 	}
-	*a = Arrival{Result: subproblem.Result{Set: q.set()}, Referred: true, Home: ident.Slot(le.Uint16(a.List)), Trips: a.Trips}
+	*a = Arrival{Result: subproblem.Result{Set: q.set()}, Referred: true, Home: ident.Slot(le.Uint16(a.List)), ByOwnCell: from.inCell, Trips: a.Trips}
 	return nil
 }
 

@@ -35,7 +35,8 @@ func idOf(m *placement.Member) peerID { return peerID{m.Name, m.Addr} }
 type peer struct {
 	source
 	peerID
-	far bool
+	// far is set if it is in another region, and inCell if it is in this node's cell.
+	far, inCell bool
 	// last is its health at its last answer or failure.
 	last health
 
@@ -75,6 +76,7 @@ func (d *dispatcher) peerOf(m *placement.Member) *peer {
 	p := d.peers[idOf(m)]
 	if p == nil {
 		p = &peer{peerID: idOf(m), far: m.Region != d.self.Region, usualGap: 2 * gatherTime}
+		p.inCell = !p.far && m.Cell == d.self.Cell
 		p.peer = p
 		d.peers[idOf(m)], d.order = p, append(d.order, p)
 	}

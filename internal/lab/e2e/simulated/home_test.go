@@ -22,6 +22,20 @@ func latticeGroup(lattice, level, i int) string {
 	return fmt.Sprintf("team:%d-%d-%d", lattice, level, i%latticeWidth)
 }
 
+func (m *meshed) writeLattices() {
+	var rows []string
+	for n := range lattices * latticeLevels * latticeWidth {
+		lattice, level, i := n/(latticeLevels*latticeWidth), n/latticeWidth%latticeLevels, n%latticeWidth
+		rows = append(rows, fmt.Sprintf("%s#member@user:%d-%d-%d", latticeGroup(lattice, level, i), lattice, level, i))
+		for j := 0; j < 3 && level < latticeLevels-1; j++ {
+			rows = append(rows, fmt.Sprintf("%s#member@%s#within", latticeGroup(lattice, level, i), latticeGroup(lattice, level+1, i+j)))
+		}
+	}
+	for some := range slices.Chunk(rows, 1000) {
+		m.write(testcluster.Touch(some...))
+	}
+}
+
 // tangled is a mesh beside so many lattices that no node's halo can have them all.
 type tangled struct {
 	*meshed
@@ -34,17 +48,7 @@ func inTangle(t *testing.T, test func(tangled)) { inChangingTangle(t, 1, func(*m
 func inChangingTangle(t *testing.T, cells int, change func(*meshed), test func(tangled)) {
 	small := func(c *node.Config) { c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes = 1, 62<<10 }
 	inMesh(t, testcluster.Options{Nodes: 8 * cells, Cells: cells, MemoryBytes: 1 << 20, Configure: small}, func(m *meshed) {
-		var rows []string
-		for n := range lattices * latticeLevels * latticeWidth {
-			lattice, level, i := n/(latticeLevels*latticeWidth), n/latticeWidth%latticeLevels, n%latticeWidth
-			rows = append(rows, fmt.Sprintf("%s#member@user:%d-%d-%d", latticeGroup(lattice, level, i), lattice, level, i))
-			for j := 0; j < 3 && level < latticeLevels-1; j++ {
-				rows = append(rows, fmt.Sprintf("%s#member@%s#within", latticeGroup(lattice, level, i), latticeGroup(lattice, level+1, i+j)))
-			}
-		}
-		for some := range slices.Chunk(rows, 1000) {
-			m.write(testcluster.Touch(some...))
-		}
+		m.writeLattices()
 		for _, p := range m.Nodes {
 			m.Await(p.Name+" to have labels", func() bool {
 				s := p.Node.Engine.Stats().Homes
@@ -202,6 +206,28 @@ func TestLabelsSettleThoughNewGroupsNeverStopComing(t *testing.T) {
 		m.compareLattices(m.asker.Node.Replica.Head())
 		if answered, _ := m.searches(); answered == 0 {
 			m.Error("no home has answered")
+		}
+	})
+}
+
+func TestACellWhoseHalosFitTakesNoHomesFromAnother(t *testing.T) {
+	configure := func(c *node.Config) {
+		c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes, c.Thresholds.AlwaysHomes = 1, 1<<20, c.Self.Region != "us-east"
+	}
+	inMesh(t, testcluster.Options{Regions: 2, Nodes: 4, Cells: 1, Configure: configure}, func(m *meshed) {
+		m.writeLattices()
+		near, far := m.Nodes[:4], m.Nodes[4:]
+		for _, p := range far {
+			m.Await(p.Name+" to have labels", func() bool { s := p.Node.Engine.Stats().Homes; return s.Tangled != nil && !s.Labelling })
+		}
+		m.asker = near[0]
+		at := m.edit()
+		near[3].Crash()
+		tangled{m, rand.New(rand.NewPCG(1, 1))}.compareLattices(at)
+		for _, p := range near[:3] {
+			if s := p.Node.Engine.Stats().Homes; s.Tangled != nil {
+				m.Errorf("%s has given up its halo for homes: %+v", p.Name, s)
+			}
 		}
 	})
 }
