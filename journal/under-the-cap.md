@@ -52,6 +52,23 @@ Three smaller changes came with them:
 | One byte for a numbered entry's tag | 27 MB | Another table on every check's path |
 | Differences in place of subjects' links | About 60 MB | Numbers follow hashes, so the gaps are wide, and a check could no longer search them in place |
 
+## Results
+
+These have seed 90211, which nothing was tuned to, and offer 100,000 checks/s. Other work had first claim on the servers' cores, so p99 was 15 to 16 ms and says little. All four nodes kept their subjects, and none was killed.
+
+| Run | Outcome |
+|---|---|
+| From saved skeletons, with 20,000 writes/s for 60 s | No check failed, and 100,986 answers were verified. In the warm-up the lagging node refused 5,282 writes |
+| Then `onboarding` for 130 s, under the same cap | The nodes refused no check. Not verified: we stopped the verifier after five minutes of reading the imports |
+| A restart with those 219 million tuples and the default `--memory`. Three nodes read their skeletons afresh | All fitted, with 1,124 to 1,135 MB of skeleton and 336 of lists |
+| Then `onboarding` for 30 s | No check failed. Not verified. At 225 million tuples a few tables no longer fitted, so the slack is about a tenth |
+
+The first `onboarding` run showed a fifth cause. At a change of schema nothing was spared for up to a second, so subjects' lists pushed the documents' out, and one node read 87,000 lists from disk in the next half minute.
+What is spared now carries over to the new schema. The second run read 6,800, all but four of them from its large import on.
+
+**Evaluation may be 3% slower.** `BenchmarkEvaluation` ran at 8 million tuples, with both builds at once on one core. The new one took 1.06 to 1.07 times as long in four runs, and 0.99 to 1.00 in two with the copies of the data swapped.
+The old build differed from itself by 4% between those copies. We did not find a cause.
+
 ## Still open: a cell without subjects
 
 A cell of four nodes shared one core, with 10 million tuples and 64 MiB each, so that half of its checks took a round. These are single runs of 6 s through the Go client.
