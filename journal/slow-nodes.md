@@ -17,6 +17,7 @@ The figures are from the simulated clock, with five regions and one follower slo
 | Also race an overdue proposal against the next voter | A link of 30 KB/s from the node to its voter no longer has writes refused |
 | End the link that has lost a race, so that the proposals in it go to the new voter | On that link the slowest write fell from 3.2 to 3.5 s, which now and then failed its test, to 1.8 s. A voter that still answered had kept them |
 | Also return at once if the new voter is the slower | With a leader on a narrow link, the slowest write went from 3.5 s or more to 2.9 to 3.2 s |
+| End the link to any voter that was found slow 1.5 s after the recall, although it still answers | One on a link of 64 KB/s had kept a write for over 3.5 s in 9 of 24 runs of seed 910044 of `TestSlowNodeSeeds`. In 24 runs since, the slowest took 2.6 s. With 0.5 s it took 1.6 s, but a voter that was only a second late had too many writes copied |
 
 With real processes and an uplink of 1.2 Mbit/s, the region had refused every check. It now refused 0 of 873.
 When every stream trails, no node moves, and nodes have a second stream for 13% of the first minute.

@@ -14,6 +14,9 @@ import (
 // goneAfter is how long a voter whose proposals have been recalled may be silent before its link is ended.
 var goneAfter = [voter.Lanes]time.Duration{voter.Small: 500 * time.Millisecond, voter.Medium: time.Second, voter.Large: 5 * time.Second}
 
+// slowVoterGrace lets a voter that is a second late finish its proposals, and leaves time to commit the rest elsewhere within 3.5 s.
+const slowVoterGrace = time.Second
+
 // link carries one lane's proposals to one voter, and their outcomes back. One goroutine may use each direction.
 type link interface {
 	// send does not keep the slice.
@@ -96,7 +99,7 @@ func (l *lane) receive(k link, f *flight) (err error) {
 }
 
 // drain waits for the answers of a link that takes no more proposals. A voter that still answers has lost none of
-// them, so it keeps them for a while even after their recall.
+// them, so it keeps them for a while even after their recall, but for less if another has proved much faster.
 func (l *lane) drain(ctx context.Context, f *flight, entrusted choice) {
 	trustedAt, longest := time.Now(), goneAfter[l.door.lane]
 	for {
@@ -105,7 +108,11 @@ func (l *lane) drain(ctx context.Context, f *flight, entrusted choice) {
 		if trusted {
 			trustedAt = time.Now()
 		}
-		waitedEnough := silence >= longest || time.Since(trustedAt) >= longest+recallGap
+		allowance := longest + recallGap
+		if l.client.voters.foundSlow(entrusted.addr) {
+			allowance = longest + slowVoterGrace
+		}
+		waitedEnough := silence >= longest || time.Since(trustedAt) >= allowance
 		gone := !trusted && waitedEnough
 		if !owed || gone || !pause.For(ctx, reliefPoll) {
 			return

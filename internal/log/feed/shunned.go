@@ -61,6 +61,13 @@ func (v *voters) shuns(addr string) bool {
 	return v.lags.Slow(addr) || slices.Contains(v.shunnedByRelay, addr)
 }
 
+// foundSlow is shuns, for a caller that does not hold the lock.
+func (v *voters) foundSlow(addr string) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.shuns(addr)
+}
+
 // SlowVoters returns the addresses of the voters that this node has left, and that still answer too slowly.
 func (c *Client) SlowVoters() (addrs []string) {
 	v := c.voters

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/log/feed/lag"
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -249,4 +251,29 @@ func TestSlownessThatNoOtherVoterWouldMendMovesNoNode(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The voter answers often enough to seem alive, but would take seconds to pass on the writes that it holds.
+func TestNoWriteIsLeftWithAVoterThatWasFoundSlow(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		n := c.nodeIn("eu-north")
+		left, small := n.voters.entrust(), n.lanes[voter.Small]
+		f := &flight{sent: []*proposal{{}}, owedSince: time.Now()}
+		ctx, cancel := context.WithCancel(context.Background())
+		defer cancel()
+		go func() {
+			for pause.For(ctx, loadInterval) {
+				c.must(small.settle(f, message.Answers{}))
+			}
+		}()
+		n.voters.measure(func(lags *lag.Judge, now time.Time) { lags.Outrun(now, left.addr) })
+		if n.voters.note(n.voters.next(), healthy, true); left.ctx.Err() == nil {
+			c.Fatal("the node has not recalled its writes")
+		}
+		recalledAt := time.Now()
+		small.drain(ctx, f, left)
+		if kept := time.Since(recalledAt); kept > 2*time.Second {
+			c.Errorf("the slow voter kept the writes for %v after their recall", kept)
+		}
+	})
 }
