@@ -25,6 +25,10 @@ Not built:
 - **Backing off when the voters answer late, in a region of any size.** A node cannot tell that from a fault of its own link, after which it must search at full pace. So a few nodes still change voters often while all of them are erratic, but they are too few to overload one.
 - **Bounding the handshakes that a voter does at once.** The voters' own connections would wait in the same line.
 
+On a quiet machine, with 28 cores for the nodes and 3 for the voters, `scripts/measure/many-nodes.sh 96` then started 960 nodes in 9.7 s. The one voter whose log we read saw a single term in the run's 285 s.
+The run reached no other measurement. Loading 50,000 relationships took 159 s, and from then on the nodes' cores were full and nodes lapsed 9,316 times. Each node has 3% of a core there.
+In a profile of one region of 192 nodes during and after that load, 44% of the nodes' time went to TLS handshakes.
+
 ## The cost
 
 A node of a large region can take 2 s longer to leave a voter that fails just after a search, and 1.5 s longer to leave one that it has just chosen. It still pings the next voter while it has writes under way, so those are hedged.
