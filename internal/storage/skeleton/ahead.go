@@ -15,8 +15,13 @@ import (
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// editBytes is what an edit without a condition takes.
-const editBytes = (editHeader + linkHeader) * wordBytes
+const (
+	// editBytes is what an edit without a condition takes.
+	editBytes = (editHeader + linkHeader) * wordBytes
+	// A commit yields after each turnLinks edits, which take some 4 ms. On a node that has one thread and no time to spare,
+	// each yield can cost it 10 ms, while checks with fresh tokens do without the skeleton.
+	turnLinks = 1 << 15
+)
 
 // ahead is the links of an import that has yet to be committed. Its objects have numbers, and no reader can see the rest.
 //
@@ -273,7 +278,7 @@ func (f *follower) editAhead(a *ahead, in directionSet, revision tuple.Revision)
 			if err != nil {
 				return err
 			}
-			if links += len(block[d].plain) + len(block[d].guarded); links > sliceLinks {
+			if links += len(block[d].plain) + len(block[d].guarded); links > turnLinks {
 				links = 0
 				runtime.Gosched()
 			}

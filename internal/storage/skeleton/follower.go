@@ -316,8 +316,11 @@ func (f *follower) nextBatch() (b batch, ok bool) {
 }
 
 func (f *follower) applyAll(changes []stamped, in directionSet) error {
+	made := 0
 	for some := range slices.Chunk(changes, sliceLinks/8) {
-		runtime.Gosched()
+		if made += len(some); made%sliceLinks == 0 { // The log may add as much as one chunk during each yield.
+			runtime.Gosched()
+		}
 		err := f.locked(func() error {
 			defer f.graph.flood(sliceLinks, false)
 			return f.apply(some, in)
