@@ -17,8 +17,10 @@ const (
 	// Only a meeting of longMeeting steps or more asks for a hub.
 	longMeeting = 10
 	// A hub is made once meetings have marked a group for each link that the last one took, or firstHubPrice in all.
-	// That doubles, up to mostHubDoublings times, for each hub in a row that served fewer meetings than it failed.
+	// That doubles, up to mostHubDoublings times, for each hub in a row that did not repay its making.
 	firstHubPrice, mostHubDoublings = 1 << 12, 6
+	// A meeting that a hub serves is taken to be spared as much time as sparedLinks of its making took.
+	sparedLinks = 128
 	// A meeting looks in a hub for hubTries of the groups at each of its ends.
 	hubTries = 8
 )
@@ -163,18 +165,24 @@ func (f *follower) keepHubs() error {
 	}
 }
 
-// nextCentre closes the account of a place's hub. One that has served well is made again.
+// nextCentre closes the account of a place's hub. One that has served most of the meetings there is made again.
+// It may still not have repaid its making, if cuts void it soon.
 func (p *hubPlace) nextCentre() state {
 	p.credit.Store(0)
-	old, nominee := p.hub.Load(), p.nominee.Load()
-	if p.served.Swap(0) > p.failed.Swap(0) && old != nil {
-		p.doublings = 0
-		return old.centre
+	old, nominee, served, failed := p.hub.Load(), p.nominee.Load(), p.served.Swap(0), p.failed.Swap(0)
+	centre := state{Vertex(nominee), setIndex(nominee >> wordBits)}
+	if old == nil {
+		return centre
 	}
-	if old != nil {
+	if served > failed {
+		centre = old.centre
+	}
+	if served > failed && served*sparedLinks >= int64(old.links) {
+		p.doublings = 0
+	} else {
 		p.doublings = min(p.doublings+1, mostHubDoublings)
 	}
-	return state{Vertex(nominee), setIndex(nominee >> wordBits)}
+	return centre
 }
 
 // replaceHub does not give way to checks, since it costs a small part of what they have spent for want of it.
