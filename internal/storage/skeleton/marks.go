@@ -72,14 +72,12 @@ func (m *marks) mark(s state, side direction) markResult {
 // grow keeps the marks beyond the end of the larger table meanwhile.
 func (m *marks) grow() {
 	size := 4 * len(m.cells)
-	if cap(m.cells) < size+m.count {
-		m.cells = append(make([]uint64, 0, size+m.count), m.cells...)
+	if room := size + m.count + 1; cap(m.cells) < room {
+		m.cells = append(make([]uint64, 0, room), m.cells...)
 	}
 	moved := m.cells[size:size]
-	for _, c := range m.cells {
-		if c != 0 {
-			moved = append(moved, c)
-		}
+	for _, c := range m.cells { // Half are empty, so a branch would often be mispredicted.
+		moved = append(moved, c)[:len(moved)+int(bit(c != 0))]
 	}
 	m.cells = m.cells[:size]
 	clear(m.cells)

@@ -66,7 +66,6 @@ type meeting struct {
 	sown    []reached
 	chosen  [2][]chosenGroup
 	scratch scratch
-	next    []membership
 	// conditions is nil unless it is in a batch.
 	conditions *conditions
 
@@ -141,20 +140,25 @@ func (m *meeting) release() {
 	m.begun = false
 	clear(m.chosen[down][:cap(m.chosen[down])])
 	clear(m.chosen[up][:cap(m.chosen[up])])
-	if m.marks.count > keptMeeting || max(cap(m.next), cap(m.roots), cap(m.seeds)) > keptMeeting {
+	if m.marks.count > keptMeeting || max(cap(m.roots), cap(m.seeds)) > keptMeeting {
 		*m = meeting{outcome: m.outcome, labelled: m.labelled}
 	}
 }
 
 const keptMeeting = 1 << 11
 
+// mark reports whether a group is new. If the other side has been there, the two have met.
+func (m *meeting) mark(s state, side direction) bool {
+	result := m.marks.mark(s, side)
+	if result == markedOpposite {
+		m.outcome = met
+	}
+	return result == unmarked
+}
+
 func (m *meeting) descendTo(stack *[]state, s state) {
-	switch m.marks.mark(s, down) {
-	case unmarked:
+	if m.mark(s, down) {
 		*stack = append(*stack, s)
-	case markedOpposite:
-		m.end(met)
-	case markedAlready:
 	}
 }
 
@@ -165,12 +169,8 @@ func (m *meeting) climbTo(g *graph, to membership, bound label) {
 		}
 		return
 	}
-	switch m.marks.mark(to.state, up) {
-	case unmarked:
+	if m.mark(to.state, up) {
 		m.climbed = append(m.climbed, reached{to.state, bound})
-	case markedOpposite:
-		m.end(met)
-	case markedAlready:
 	}
 }
 
@@ -339,27 +339,11 @@ func (m *meeting) take(g *graph, s state, l label, d direction) bool {
 
 // follow reads the links of the groups that were chosen.
 func (m *meeting) follow(v *View) {
-	g := v.graph
-	for _, from := range m.chosen[up] {
-		for _, parent := range m.nested(v, &from, up) {
-			m.climbTo(g, parent, from.label)
-		}
+	for i := range m.chosen[up] {
+		m.climbFrom(v, &m.chosen[up][i])
 	}
-	for _, from := range m.chosen[down] {
-		if level := from.label.level(); m.middle.bound.level() < level && level <= m.middleLevel {
-			m.middle = reached{from.state, from.label}
-		}
-		stack := &m.below
-		if m.isBeside(from.label.deeper()) {
-			stack = &m.beside
-		}
-		for _, child := range m.nested(v, &from, down) {
-			if child.conditional {
-				m.passedCondition = true
-			} else {
-				m.descendTo(stack, child.state)
-			}
-		}
+	for i := range m.chosen[down] {
+		m.descendFrom(v, &m.chosen[down][i])
 	}
 	m.step = min(firstStep+m.allowed/stepGrowth, maxStep)
 	if m.outcome == met {
@@ -367,22 +351,57 @@ func (m *meeting) follow(v *View) {
 	}
 }
 
-// nested returns the groups directly above or below one, until the next call.
-func (m *meeting) nested(v *View, from *chosenGroup, d direction) []membership {
-	g, moves := v.graph, v.layout.sets[from.set].moves[d]
-	m.next = m.next[:0]
-	if isSimple := from.at.isShort() && len(moves) == 1 && len(moves[0].to) == 1; !isSimple {
-		v.eachNested(from.set, d, m.scratch.read(from.words, from.at, v.revision), m.conditions, func(to membership) { m.next = append(m.next, to) })
-		m.scratch.reset()
-		return m.next
+func (m *meeting) climbFrom(v *View, from *chosenGroup) {
+	g := v.graph
+	only := from.onlyMove(v, up)
+	if only == nil {
+		m.eachNested(v, from, up, func(parent membership) { m.climbTo(g, parent, from.label) })
+		return
 	}
-	edges, along, to := from.at.shortEdges(from.words, new([2]uint32)), moves[0].lane, moves[0].to[0]
-	for i := range edges.Len() {
-		if e := edges.At(i); g.lane(e) == along {
-			m.next = append(m.next, membership{state: state{g.target(e), to}})
+	for e := range from.at.shortEdges(from.words, new([2]uint32)).all {
+		if parent := (state{g.target(e), only.to[0]}); g.lane(e) == only.lane && m.mark(parent, up) {
+			m.climbed = append(m.climbed, reached{parent, from.label})
 		}
 	}
-	return m.next
+}
+
+func (m *meeting) descendFrom(v *View, from *chosenGroup) {
+	if level := from.label.level(); m.middle.bound.level() < level && level <= m.middleLevel {
+		m.middle = reached{from.state, from.label}
+	}
+	g, stack := v.graph, &m.below
+	if m.isBeside(from.label.deeper()) {
+		stack = &m.beside
+	}
+	only := from.onlyMove(v, down)
+	if only == nil {
+		m.eachNested(v, from, down, func(child membership) {
+			if child.conditional {
+				m.passedCondition = true
+			} else {
+				m.descendTo(stack, child.state)
+			}
+		})
+		return
+	}
+	for e := range from.at.shortEdges(from.words, new([2]uint32)).all {
+		if child := (state{g.target(e), only.to[0]}); g.lane(e) == only.lane && m.mark(child, down) {
+			*stack = append(*stack, child)
+		}
+	}
+}
+
+// onlyMove returns the one by which a group's links lead to one other set, if it has only that and a short record, as most have.
+func (c *chosenGroup) onlyMove(v *View, d direction) *move {
+	if moves := v.layout.sets[c.set].moves[d]; c.at.isShort() && len(moves) == 1 && len(moves[0].to) == 1 {
+		return &moves[0]
+	}
+	return nil
+}
+
+func (m *meeting) eachNested(v *View, from *chosenGroup, d direction, each func(membership)) {
+	v.eachNested(from.set, d, m.scratch.read(from.words, from.at, v.revision), m.conditions, each)
+	m.scratch.reset()
 }
 
 // eachNested visits the groups directly above or below one, given its links that way.
