@@ -16,7 +16,7 @@ const BatchSize = 64
 const (
 	// A check is left undecided at a record of over longRecord links that may matter to its subject, or after
 	// descentLinks in all. The exact walk solves cycles through negations and can give way, so it does better with those.
-	longRecord, descentLinks = 256, 2048
+	longRecord, descentLinks = 256, 4096
 	// A check remembers where it has been only after forgottenLinks, which few pass unless they go round or through diamonds.
 	// A second visit to a gate costs more, so it remembers those sooner.
 	forgottenLinks, forgottenGatedLinks = 96, 16
@@ -261,7 +261,7 @@ func (e *Evaluator) readSubjects() {
 			e.readSubjectList(c)
 		}
 		s.fillFilter(e.graph, &e.filters)
-		c.done, c.effort = s.overflowed != 0 || c.LacksSubject, min(effortGrowth*s.count, descentLinks/2)
+		c.done, c.effort = s.overflowed != 0 || c.LacksSubject, min(effortGrowth*s.count, descentLinks/4)
 	}
 }
 
