@@ -116,14 +116,17 @@ func (e *Evaluator) isEmpty(c *checking, o *opened, a action, links *Links) bool
 	if isDirect || a&(gated|lacks|undecidable) != 0 {
 		return false
 	}
+	u := &e.table.unions[a.index()]
+	return !e.leadsOn(a, links.Plain) && !slices.ContainsFunc(links.Guarded, func(l Link) bool { return u.along(e.graph.lane(l.Edge)) != 0 })
+}
+
+// leadsOn reports whether any of an object's edges matters to a union.
+func (e *Evaluator) leadsOn(a action, edges Edges) bool {
 	u, found := &e.table.unions[a.index()], action(0)
-	for edge := range links.Plain.all {
+	for edge := range edges.all {
 		found |= u.along(e.graph.lane(edge))
 	}
-	for i := range links.Guarded {
-		found |= u.along(e.graph.lane(links.Guarded[i].Edge))
-	}
-	return found == 0
+	return found != 0
 }
 
 // isDirectlyIn reports whether one of the subject's own relationships puts it in a union, on whatever terms.

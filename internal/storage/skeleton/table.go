@@ -50,6 +50,8 @@ type union struct {
 	// held are the kinds that the subject's side is tested for.
 	held  []heldKind
 	gates []gate
+	// isExclusion is set if it is nothing but one, whose operands have no gates and lack no links. It then equals the first on most objects.
+	isExclusion bool
 	// byTag has the actions for the runs of the object's list. One that names subjects may lead to a union as well.
 	byTag tagActions
 	// group is the set that a search from both ends begins with.
@@ -313,6 +315,10 @@ func (t *table) build(p *unionParts) (u union) {
 		} else {
 			u.gates = append(u.gates, gate{g.expr.Op, t.ofExpr(p.subject, g.expr.Args[g.skipped]), t.ofOperands(p.subject, g.expr, g.skipped+1)})
 		}
+	}
+	if len(u.gates) == 1 && len(p.direct)+len(p.walked) == 0 {
+		g := u.gates[0]
+		u.isExclusion = g.operator == schema.OpExclude && (g.first|g.second)&(gated|lacks|undecidable) == 0 && g.first&meets == 0
 	}
 	if p.group != nil {
 		u.group = setIndex(p.group.Index)

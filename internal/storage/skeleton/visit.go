@@ -99,7 +99,7 @@ func (e *Evaluator) advance() {
 		}
 		hasLinks := v.action&descends != 0 && !at.isEmpty()
 		if c != nil && (hasLinks || v.action&gated != 0) {
-			e.follow(c, &opened{visit: v, words: words, at: at})
+			e.follow(c, v, words, at)
 		}
 		if !at.isShort() {
 			e.brief.reset()
@@ -129,19 +129,37 @@ func bit(set bool) uint64 {
 	return 0
 }
 
-// follow enters what an object's links lead to. It overwrites the visit.
-func (e *Evaluator) follow(c *checking, o *opened) {
-	weight := o.at.weight(o.words)
-	if (c.hasProofs || c.budget < descentLinks-forgottenGatedLinks) && e.hasVisited(c, o.visit) {
+// follow enters what an object's links lead to.
+func (e *Evaluator) follow(c *checking, v visit, words *slabTable, at entry) {
+	remembers := c.hasProofs || c.budget < descentLinks-forgottenGatedLinks
+	if remembers && e.hasVisited(c, v) {
 		return
 	}
-	if o.action&meets != 0 {
+	weight := at.weight(words)
+	if v.action&meets != 0 {
 		if weight > min(c.effort, longRecord) {
-			c.deferred = append(c.deferred, o.visit)
+			c.deferred = append(c.deferred, v)
 			return
 		}
 		c.effort -= weight
 	}
+	if at.isShort() && weight <= longRecord { // Nearly always, so it is spared putting Links together.
+		u, edges := &e.table.unions[v.action.index()], at.shortEdges(words, new([2]uint32))
+		if u.isExclusion && !c.subject.mayBeAt(v.vertex, at) && !e.leadsOn(u.gates[0].second, edges) {
+			u = &e.table.unions[u.gates[0].first.index()]
+		}
+		if len(u.gates) == 0 {
+			if c.spend(max(weight, 1)) {
+				e.followPlain(c, v.goal, u, edges)
+			}
+			return
+		}
+	}
+	e.followAny(c, &opened{visit: v, words: words, at: at}, weight)
+}
+
+// followAny is the rest of follow, for any record and any union. It overwrites the visit.
+func (e *Evaluator) followAny(c *checking, o *opened, weight int) {
 	u := &e.table.unions[o.action.index()]
 	var links Links
 	switch {
@@ -195,7 +213,7 @@ func (e *Evaluator) followOperand(c *checking, o *opened, links *Links) {
 	switch {
 	case o.action&descends == 0 || e.sought(o.goal) == nil:
 	case o.action&(meets|gated) != 0: // It may have to be deferred, or lead back to itself.
-		e.follow(c, o)
+		e.follow(c, o.visit, o.words, o.at)
 	case c.spend(links.Len()):
 		e.followLinks(c, o, links)
 	}
