@@ -1,6 +1,6 @@
 # A narrowed list could lose a group that had just been numbered
 
-State: fixed.
+State: fixed. No release had it.
 
 **Found by** reading, while batches were being taught to narrow lists. No run had shown it.
 
