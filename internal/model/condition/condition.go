@@ -6,7 +6,6 @@ package condition
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 
@@ -16,9 +15,7 @@ import (
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 	"cel.dev/cel-go/common/types/traits"
-	fast "github.com/planetscale/vtprotobuf/types/known/structpb"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/fault"
 )
@@ -159,17 +156,6 @@ func (c *Compiled) parameterError(p Parameter, cause error) error {
 	return fault.New(codes.InvalidArgument, "CAVEAT_PARAMETER_TYPE_ERROR",
 		"parameter `%s` of caveat `%s`: %v", p.Name, c.name, cause).
 		With("caveat_name", c.name).With("parameter_name", p.Name).With("expected_type", p.Type.String())
-}
-
-func decode(stored string) (map[string]*structpb.Value, error) {
-	if stored == "" {
-		return nil, nil
-	}
-	var context structpb.Struct
-	if err := (*fast.Struct)(&context).UnmarshalVT([]byte(stored)); err != nil {
-		return nil, fmt.Errorf("decode a stored caveat context: %w", err)
-	}
-	return context.Fields, nil
 }
 
 // arguments is a cel.Activation that costs no map.
