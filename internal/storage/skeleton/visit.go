@@ -253,6 +253,9 @@ func (e *Evaluator) hasVisited(c *checking, v visit) bool {
 		e.prove(v.goal)
 		return true
 	}
+	if v.action&meets != 0 { // Its effort bounds the descent of groups.
+		return false
+	}
 	forgotten := forgottenLinks
 	if v.action&gated != 0 {
 		forgotten = forgottenGatedLinks
