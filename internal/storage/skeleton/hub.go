@@ -7,6 +7,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
 const (
@@ -257,7 +258,11 @@ func (v *View) reachPlainly(first state, d direction, links *int) (reached []uin
 	}
 	seen.reset()
 	reach(membership{state: first})
-	for i := 0; i < len(reached); i++ {
+	for i, warmed := 0, 0; i < len(reached); i++ {
+		if i == warmed {
+			warmed = min(i+overlap, len(reached))
+			v.graph.warmCells(reached[i:warmed], d)
+		}
 		from = Vertex(reached[i] >> wordBits)
 		if words, at := v.graph.entry(from, d); *links+at.weight(words) <= limit {
 			*links += at.weight(words)
@@ -266,4 +271,18 @@ func (v *View) reachPlainly(first state, d direction, links *int) (reached []uin
 		}
 	}
 	return reached
+}
+
+// warmCells overlaps the waits for the links of some of a hubSide's groups.
+func (g *graph) warmCells(cells []uint64, d direction) {
+	b := make(prefetch.Burst, 0, 2*overlap)
+	for _, cell := range cells {
+		b = prefetch.Append(b, g.entryPlace(Vertex(cell>>wordBits), d))
+	}
+	b = b.Start()
+	for _, cell := range cells {
+		words, at := g.entry(Vertex(cell>>wordBits), d)
+		b = prefetch.AppendSlice(b, at.firstWords(words), recordBytes)
+	}
+	b.Start()
 }
