@@ -3,16 +3,10 @@ package lookup
 import (
 	"context"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
-	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -25,18 +19,13 @@ import (
 type ascent struct {
 	frontier
 	levels
-	plan  *plan
-	query ResourcesQuery
-	// seen holds the usersets whose probes are queued. Objects that nothing points to, which most
+	judge
+	// seen holds the usersets whose probes are queued, and how the walk came to each. Objects that nothing points to, which most
 	// documents are, are never in it.
-	seen     map[tuple.Subject]struct{}
+	seen     map[tuple.Subject]*origin
 	distinct *distinct
 	// doubtful holds the usersets that await their checks.
 	doubtful []question
-	// known holds the outcomes of the usersets that the walk has passed, at its snapshot. A check ends at those.
-	// Otherwise each check down a chain would pass through all that is above it.
-	known   *eval.Known
-	cluster *ident.Cluster
 
 	// pending holds the candidates that are found but not yet taken; position counts those taken.
 	pending  []candidate
@@ -47,9 +36,8 @@ type candidate struct {
 	id   string
 	role role
 	// held is as in question.
-	held operand
-	// arrow is the list that it was found in, if that has a from.
-	arrow *list
+	held   operand
+	origin *origin
 }
 
 // order is a way to walk. It starts every position among resources.
@@ -82,16 +70,14 @@ func memberOf(set tuple.Subject) schema.Member {
 }
 
 func (c *call) newAscent(q ResourcesQuery) *ascent {
-	a := &ascent{
-		plan:  newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}, orderAt(c.snapshot), c.hasMany),
-		query: q, distinct: newDistinct(c.sizes.distinct), known: new(eval.Known), cluster: c.graph.Cluster(),
-	}
+	p := newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}, orderAt(c.snapshot), c.hasMany)
+	a := &ascent{judge: newJudge(p, q, c.graph.Cluster()), distinct: newDistinct(c.sizes.distinct)}
 	a.start()
 	return a
 }
 
 func (a *ascent) start() {
-	a.frontier, a.levels, a.seen = frontier{}, levels{}, map[tuple.Subject]struct{}{}
+	a.frontier, a.levels, a.seen = frontier{}, levels{}, map[tuple.Subject]*origin{}
 	subject := a.query.Subject
 	a.reach(subject.Object, subject.Relation, wholeAnswer, operand{}, nil)
 	a.refill(1)
@@ -101,7 +87,7 @@ func (a *ascent) start() {
 }
 
 // reach notes that the subject may be in object#name. The other arguments are as in candidate.
-func (a *ascent) reach(object tuple.Object, name string, r role, held operand, arrow *list) {
+func (a *ascent) reach(object tuple.Object, name string, r role, held operand, o *origin) {
 	if _, seen := a.seen[tuple.Subject{Object: object, Relation: name}]; seen {
 		return // So is all that it leads to.
 	}
@@ -109,13 +95,13 @@ func (a *ascent) reach(object tuple.Object, name string, r role, held operand, a
 		held = operand{name: name}
 	}
 	if object == a.query.Subject.Object {
-		held = operand{} // A userset is in itself whatever its expression says, which only a whole check knows.
+		held, o = operand{}, nil // A userset is in itself whatever its expression says, which only a whole check knows.
 	}
 	var onward []reached
 	for _, implied := range a.plan.closure(schema.Member{Type: object.Type, Name: name}) {
 		member, r := schema.Member{Type: object.Type, Name: implied.leads}, r&implied.role
 		if member == a.plan.goal && a.distinct.first(object.ID) {
-			a.pending = append(a.pending, candidate{object.ID, r, held, arrow})
+			a.pending = append(a.pending, candidate{object.ID, r, held, o})
 		}
 		if a.plan.probes[member] == nil {
 			continue
@@ -124,7 +110,7 @@ func (a *ascent) reach(object tuple.Object, name string, r role, held operand, a
 		if _, seen := a.seen[set]; seen {
 			continue
 		}
-		a.seen[set] = struct{}{}
+		a.seen[set] = o
 		if a.heldBytes += seenBytes + len(object.ID); r&sufficient == 0 && a.plan.order >= pruned {
 			a.doubtful = append(a.doubtful, question{set, held})
 		} else {
@@ -147,15 +133,17 @@ func appendLists(lists []*list, probes []rule, subjectID string, r role) []*list
 }
 
 func (a *ascent) read(ctx context.Context, c *call, l *list) error {
-	var arrow *list
-	if l.from != "" {
-		arrow = l
-	}
+	o, seen := originOf(l), len(a.seen)
+	defer func() {
+		if len(a.seen) > seen {
+			a.heldBytes += originBytes
+		}
+	}()
 	return a.follow(l, func(far tuple.Object, conditional bool) error {
 		if conditional {
-			a.reach(far, l.leads, l.role&^sufficient, operand{}, arrow)
+			a.reach(far, l.leads, l.role&^sufficient, operand{}, o)
 		} else {
-			a.reach(far, l.leads, l.role, l.held, arrow)
+			a.reach(far, l.leads, l.role, l.held, o)
 		}
 		return c.keepUp(ctx, a.sizeBytes())
 	})
@@ -165,50 +153,25 @@ func (a *ascent) read(ctx context.Context, c *call, l *list) error {
 func (a *ascent) settle(ctx context.Context, c *call) error {
 	questions := a.doubtful[:min(len(a.doubtful), c.sizes.chunk)]
 	a.doubtful = a.doubtful[len(questions):]
-	outcomes, err := a.answer(ctx, c, c.snapshot, questions)
+	outcomes, err := a.answer(ctx, c, questions)
 	if err != nil {
 		return err
 	}
 	for i, outcome := range outcomes {
-		set, r := questions[i].set, wholeAnswer&^sufficient
+		set := questions[i].set
 		switch {
 		case outcome.Err != nil && !undefined(outcome.Err):
 			return outcome.Err
-		case status.Code(outcome.Err) == codes.InvalidArgument:
-			a.learn(set, eval.Fact{Verdict: eval.Open, Err: outcome.Err})
-		case outcome.Err != nil: // It depends on its own negation.
-		case outcome.Answer == check.Conditional:
-			a.learn(set, eval.Fact{Verdict: eval.Open, Missing: outcome.Missing})
-		case outcome.Answer == check.No:
-			a.learn(set, eval.Fact{Verdict: eval.No})
-			continue
-		case outcome.Answer == check.Yes:
-			r = wholeAnswer
+		case isAnswer(outcome, check.Yes):
+			a.enqueue(reached{set, wholeAnswer})
+		case isAnswer(outcome, check.No):
+			a.learn(set, outcome)
+		default:
+			a.learn(set, outcome)
+			a.enqueue(reached{set, wholeAnswer &^ sufficient})
 		}
-		a.enqueue(reached{set, r})
 	}
 	return nil
-}
-
-func (a *ascent) learn(set tuple.Subject, f eval.Fact) {
-	a.known.Add(a.cluster.Of(set.Object), set.Relation, f)
-}
-
-// request returns the check of a userset at a snapshot, with what the walk knows if that is the walk's own.
-// A check with facts cannot be decided in a batch, so it gets them only if it could use them.
-func (a *ascent) request(c *call, at *replica.Snapshot, set tuple.Subject) check.Request {
-	r := a.query.request(set)
-	if at.Revision == c.snapshot.Revision && a.plan.meetsWalk(memberOf(set)) {
-		r.Known = a.known
-	}
-	return r
-}
-
-// undefined reports whether a check failed as it would on any node, in a way that need not fail the checks above it:
-// on a condition, or on its own negation.
-func undefined(err error) bool {
-	s := status.Convert(err)
-	return s.Code() == codes.InvalidArgument || s.Code() == codes.FailedPrecondition && fault.ReasonOf(s) == ""
 }
 
 // advance reads until some candidate is pending, or none is left.

@@ -131,12 +131,17 @@ func (c *call) scan(ctx context.Context, r *read) {
 	}
 }
 
-// checkAll stores the result of each request, or returns the first failure.
-func (c *call) checkAll(ctx context.Context, at *replica.Snapshot, requests []check.Request, results []*check.Result) error {
+// outcomesOf makes some checks at the call's snapshot.
+func (c *call) outcomesOf(ctx context.Context, requests []check.Request) ([]check.Outcome, error) {
 	if len(requests) == 0 {
-		return ctx.Err()
+		return nil, ctx.Err()
 	}
-	outcomes, err := c.checker.CheckAll(ctx, at, requests)
+	return c.checker.CheckAll(ctx, c.snapshot, requests)
+}
+
+// checkAll stores the result of each request, or returns the first failure.
+func (c *call) checkAll(ctx context.Context, requests []check.Request, results []*check.Result) error {
+	outcomes, err := c.outcomesOf(ctx, requests)
 	return storeResults(outcomes, err, results)
 }
 

@@ -1,9 +1,6 @@
 package lookup
 
-import (
-	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/query/eval"
-)
+import "quillhouse.example/pemba/internal/model/tuple"
 
 // reached is a userset from which an ascent has yet to go on.
 type reached struct {
@@ -23,7 +20,7 @@ type levels struct {
 func (a *ascent) enqueue(sets ...reached) {
 	for _, s := range sets {
 		if s.role&sufficient != 0 {
-			a.learn(s.set, eval.Fact{Verdict: eval.Yes})
+			a.learn(s.set, outcomeOf(True))
 		}
 	}
 	if a.plan.order < byLevel {

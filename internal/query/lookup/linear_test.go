@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -80,17 +79,18 @@ func TestTangledLookupsTakeNoCheckForEachResult(t *testing.T) {
 	}
 }
 
+var tangledPatterns = strings.Fields(`org:o?#staff@user:u? org:o?#staff@user:u?! group:g?#direct@user:u? group:g?#direct@user:u? group:g?#direct@user:u?!
+	group:g?#direct@group:g?#member group:g?#direct@group:g?#member! group:g?#banned@user:u? group:g?#banned@user:u?! group:g0#banned@user:*
+	group:g?#banned@group:g?#direct group:g?#pardoned@user:u? folder:f?#parent@folder:f? folder:f?#parent@folder:f?! folder:f?#child@folder:f?
+	folder:f?#org@org:o? folder:f?#org@org:o? folder:f?#org@org:o?! folder:f?#viewer@user:u? folder:f?#viewer@group:g?#member
+	folder:f?#banned@user:u? folder:f?#banned@user:u?! folder:f0#banned@folder:f?#view`)
+
 func TestTangledLookupsAgreeWithTheReference(t *testing.T) {
-	patterns := strings.Fields(`org:o?#staff@user:u? org:o?#staff@user:u?! group:g?#direct@user:u? group:g?#direct@user:u? group:g?#direct@user:u?!
-		group:g?#direct@group:g?#member group:g?#direct@group:g?#member! group:g?#banned@user:u? group:g?#banned@user:u?! group:g0#banned@user:*
-		group:g?#banned@group:g?#direct group:g?#pardoned@user:u? folder:f?#parent@folder:f? folder:f?#parent@folder:f?! folder:f?#child@folder:f?
-		folder:f?#org@org:o? folder:f?#org@org:o? folder:f?#org@org:o?! folder:f?#viewer@user:u? folder:f?#viewer@group:g?#member
-		folder:f?#banned@user:u? folder:f?#banned@user:u?! folder:f0#banned@folder:f?#view`)
 	// paths holds, for each kind of lookup, whether it has had a result without a check of the permission, and one with.
 	paths := map[string]bool{}
 	for seed := range uint64(400) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		step := randomUpdates(random, patterns, 15+random.IntN(40), 0)
+		step := randomUpdates(random, tangledPatterns, 15+random.IntN(40), 0)
 		w := tangled(step)
 		for _, text := range []string{"folder:f1#view", "folder:f1#enter", "group:g1#member"} {
 			q := query(fmt.Sprintf("%s@user:u%d", text, seed%4))
@@ -120,21 +120,19 @@ func TestAnArrowThatIsTooLongToReadIsLeftToTheCheck(t *testing.T) {
 }
 
 func TestALaterPageOfATangledLookupTakesNoCheckForEachResult(t *testing.T) {
-	knownbug.Expect(t, "lookups-grow-as-the-square", "checks of the permission", func(t *testing.T) {
-		const n = 50
-		c := &randomcase.Case{Steps: []randomcase.Step{
-			{Schema: tangledSchema}, touch([]string{"folder:top#viewer@user:ana"}, n, "folder:f%d#parent@folder:top", "folder:top#child@folder:f%d"),
-			touch([]string{"org:o#staff@user:bo"}, 0),
-		}}
-		first, later := worldOf(c, 2), worldOf(c, 3)
-		whole, lookup := later.wholeChecks(), later.resources(t, query("folder:any#view@user:ana"))
-		if err := lookup(timeline{first, later}.engine(), Page{First: first.snapshot}, func(Found) error { return nil }); err != nil {
-			t.Fatal(err)
-		}
-		if len(whole) > n/10 {
-			t.Errorf("%d ids were in checks of the permission", len(whole))
-		}
-	})
+	const n = 50
+	c := &randomcase.Case{Steps: []randomcase.Step{
+		{Schema: tangledSchema}, touch([]string{"folder:top#viewer@user:ana"}, n, "folder:f%d#parent@folder:top", "folder:top#child@folder:f%d"),
+		touch([]string{"org:o#staff@user:bo"}, 0),
+	}}
+	first, later := worldOf(c, 2), worldOf(c, 3)
+	whole, lookup := later.wholeChecks(), later.resources(t, query("folder:any#view@user:ana"))
+	if err := lookup(timeline{first, later}.engine(), Page{First: first.snapshot}, func(Found) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	if len(whole) > n/10 {
+		t.Errorf("%d ids were in checks of the permission", len(whole))
+	}
 }
 
 func TestAUsersetIsInItselfWhateverItsPermissionSays(t *testing.T) {

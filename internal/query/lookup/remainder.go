@@ -10,7 +10,6 @@ import (
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
-	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // operand is a relation or permission of an object, or with a target an arrow from it.
@@ -152,55 +151,25 @@ func (r *remainder) evaluate(e *schema.Expr, operands []Truth) Truth {
 	return t
 }
 
-// answer returns the questions' outcomes at a snapshot, which must be the walk's if any of them has an operand that holds.
-// It checks the whole permission only where the remainder leaves it unknown.
-func (a *ascent) answer(ctx context.Context, c *call, at *replica.Snapshot, questions []question) ([]check.Outcome, error) {
-	truths, err := a.checkRemainders(ctx, c, questions)
-	if err != nil {
-		return nil, err
-	}
-	outcomes := make([]check.Outcome, len(questions))
-	var requests []check.Request
-	var unknown []int
-	for i, q := range questions {
-		switch truths[i] {
-		case True:
-			outcomes[i].Answer = check.Yes
-		case False:
-			outcomes[i].Answer = check.No
-		case Unknown:
-			requests, unknown = append(requests, a.request(c, at, q.set)), append(unknown, i)
-		}
-	}
-	if len(requests) == 0 {
-		return outcomes, ctx.Err()
-	}
-	checked, err := c.checker.CheckAll(ctx, at, requests)
-	for i, outcome := range checked {
-		outcomes[unknown[i]] = outcome
-	}
-	return outcomes, err
-}
-
 // checkRemainders returns the truth of each question's remainder, with one round of reads and one of checks.
-func (a *ascent) checkRemainders(ctx context.Context, c *call, questions []question) ([]Truth, error) {
+func (j *judge) checkRemainders(ctx context.Context, c *call, questions []question) ([]Truth, error) {
 	var u unions
 	// operands has, for each question, where its operands' truths begin.
 	operands := make([]int, len(questions))
 	for i, q := range questions {
 		operands[i] = len(u.truths)
-		if r := a.plan.remainderOf(q); r != nil {
+		if r := j.plan.remainderOf(q); r != nil {
 			for _, e := range r.operands {
-				u.add(a.plan.schema, q.set.Object, e)
+				u.add(j.plan.schema, q.set.Object, e)
 			}
 		}
 	}
-	if err := u.resolve(ctx, c, a); err != nil {
+	if err := u.resolve(ctx, c, j); err != nil {
 		return nil, err
 	}
 	truths := make([]Truth, len(questions))
 	for i, q := range questions {
-		if r := a.plan.remainderOf(q); r != nil {
+		if r := j.plan.remainderOf(q); r != nil {
 			truths[i] = r.evaluate(r.expr, u.truths[operands[i]:])
 		}
 	}
@@ -235,7 +204,7 @@ func (u *unions) add(s *schema.Schema, object tuple.Object, e *schema.Expr) {
 	}
 }
 
-func (u *unions) resolve(ctx context.Context, c *call, a *ascent) error {
+func (u *unions) resolve(ctx context.Context, c *call, j *judge) error {
 	if err := c.fill(ctx, u.arrows, func(*list) int { return arrowRows }); err != nil {
 		return err
 	}
@@ -258,7 +227,7 @@ func (u *unions) resolve(ctx context.Context, c *call, a *ascent) error {
 	requestOf := make(map[tuple.Subject]int, len(u.terms))
 	for _, t := range u.terms {
 		if _, asked := requestOf[t.set]; !asked {
-			requestOf[t.set], requests = len(requests), append(requests, a.request(c, c.snapshot, t.set))
+			requestOf[t.set], requests = len(requests), append(requests, j.request(t.set))
 		}
 	}
 	outcomes, err := c.checker.CheckAll(ctx, c.snapshot, requests)

@@ -25,6 +25,11 @@ func (q ResourcesQuery) request(set tuple.Subject) check.Request {
 	return check.Request{Resource: set.Object, Permission: set.Relation, Subject: q.Subject, Context: q.Context}
 }
 
+// setOf returns the userset of those who have the permission on one resource.
+func (q ResourcesQuery) setOf(id string) tuple.Subject {
+	return tuple.Subject{Object: tuple.Object{Type: q.Type, ID: id}, Relation: q.Permission}
+}
+
 // spareChecks is how many candidates beyond a limit are checked, in case some are refused.
 const spareChecks = 8
 
@@ -32,7 +37,7 @@ const spareChecks = 8
 // it has emitted Limit ids or all that are left. The query must be valid under the snapshot's schema.
 //
 // The order is that of a walk, and a write would shift it. So every page walks the first page's snapshot,
-// and a page at another snapshot checks each candidate at its own.
+// and a page at another snapshot decides each candidate again at its own.
 func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, page Page, emit func(Found) error) error {
 	c := &call{Engine: e, snapshot: cmp.Or(page.First, at)}
 	position, err := decodePosition(page.After, orderAt(c.snapshot))
@@ -49,6 +54,10 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 	if err := c.charge(ctx, a.sizeBytes()); err != nil {
 		return err
 	}
+	confirm := func(ctx context.Context, some []candidate) ([]check.Result, error) { return a.confirm(ctx, c, some) }
+	if at.Revision != c.snapshot.Revision {
+		confirm = newRetrace(c, a, at).confirm
+	}
 	var encoded []byte
 	for emitted := 0; !page.full(emitted); {
 		if err := a.advance(ctx, c); err != nil || len(a.pending) == 0 {
@@ -63,7 +72,7 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 			candidates = candidates[:min(len(candidates), page.Limit-emitted+spareChecks)]
 		}
 		err := c.page(ctx, func() error {
-			results, err := c.confirm(ctx, at, a, candidates)
+			results, err := confirm(ctx, candidates)
 			for i := 0; err == nil && i < len(results) && !page.full(emitted); i++ {
 				if a.take(1); results[i].Answer != check.No {
 					encoded, emitted = appendPosition(encoded[:0], a.plan.order, a.position, at.Revision-c.snapshot.Revision), emitted+1
@@ -80,72 +89,20 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 	return nil
 }
 
-// confirm returns the candidates' results at a snapshot.
-func (c *call) confirm(ctx context.Context, at *replica.Snapshot, a *ascent, candidates []candidate) ([]check.Result, error) {
-	q, results := a.query, make([]check.Result, len(candidates))
-	for i, candidate := range candidates {
-		if candidate.role&sufficient != 0 && at.Revision == c.snapshot.Revision {
-			results[i].Answer = check.Yes
-		}
-	}
-	if at.Revision != c.snapshot.Revision && at.SchemaRevision == c.snapshot.SchemaRevision {
-		if err := c.retrace(ctx, at, q, candidates, results); err != nil {
-			return nil, err
-		}
-	}
+// confirm returns the candidates' results at the walk's snapshot.
+func (a *ascent) confirm(ctx context.Context, c *call, candidates []candidate) ([]check.Result, error) {
+	results := make([]check.Result, len(candidates))
 	var questions []question
 	var doubtful []*check.Result
 	for i, candidate := range candidates {
-		if results[i].Answer == check.Yes {
-			continue
+		if candidate.role&sufficient != 0 {
+			results[i].Answer = check.Yes
+		} else {
+			questions, doubtful = append(questions, question{a.query.setOf(candidate.id), candidate.held}), append(doubtful, &results[i])
 		}
-		asked := question{set: tuple.Subject{Object: tuple.Object{Type: q.Type, ID: candidate.id}, Relation: q.Permission}}
-		if at.Revision == c.snapshot.Revision {
-			asked.held = candidate.held
-		}
-		questions, doubtful = append(questions, asked), append(doubtful, &results[i])
 	}
-	outcomes, err := a.answer(ctx, c, at, questions)
+	outcomes, err := a.answer(ctx, c, questions)
 	return results, storeResults(outcomes, err, doubtful)
-}
-
-// retrace allows, at a later snapshot, the candidates that are still in a folder that the subject is still in. That takes one
-// whole check for each folder, where each resource's own could pass through thousands of grants.
-func (c *call) retrace(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, candidates []candidate, results []check.Result) error {
-	// A step is a candidate, with the indexes of the checks of its folder and of its being in that.
-	type step struct{ candidate, folder, inside int }
-	var steps []step
-	var requests []check.Request
-	var last *list
-	folderCheck := 0
-	for i, candidate := range candidates {
-		l := candidate.arrow
-		if l == nil || candidate.role&sufficient == 0 {
-			continue
-		}
-		folder := tuple.Object{Type: l.filter.SubjectType, ID: l.filter.SubjectID}
-		if l != last {
-			last, folderCheck, requests = l, len(requests), append(requests, q.request(tuple.Subject{Object: folder, Relation: l.from}))
-		}
-		steps = append(steps, step{i, folderCheck, len(requests)})
-		requests = append(requests, check.Request{
-			Resource: tuple.Object{Type: q.Type, ID: candidate.id}, Permission: l.filter.Relation, Subject: tuple.Subject{Object: folder}, Context: q.Context,
-		})
-	}
-	if len(requests) == 0 {
-		return nil
-	}
-	outcomes, err := c.checker.CheckAll(ctx, at, requests)
-	if err != nil {
-		return err
-	}
-	holds := func(i int) bool { return outcomes[i].Err == nil && outcomes[i].Answer == check.Yes }
-	for _, s := range steps {
-		if holds(s.folder) && holds(s.inside) {
-			results[s.candidate].Answer = check.Yes
-		}
-	}
-	return nil
 }
 
 // appendPosition ends with the revisions between the first page and the position's own. Earlier releases neither write nor read those.

@@ -115,7 +115,7 @@ func (s *sifter) request(id string) check.Request {
 // can have less than that subject does.
 func (s *sifter) wildcard(ctx context.Context, emit func(Found) error) error {
 	var everyone check.Result
-	err := s.checkAll(ctx, s.snapshot, []check.Request{s.request(unnamedID)}, []*check.Result{&everyone})
+	err := s.checkAll(ctx, []check.Request{s.request(unnamedID)}, []*check.Result{&everyone})
 	if err != nil || everyone.Answer == check.No {
 		return err
 	}
@@ -210,5 +210,5 @@ func (s *sifter) nextBatch(ctx context.Context, m *merge, batch []sifted, size i
 		}
 		batch = append(batch, item)
 	}
-	return batch, s.checkAll(ctx, s.snapshot, requests, unchecked)
+	return batch, s.checkAll(ctx, requests, unchecked)
 }
