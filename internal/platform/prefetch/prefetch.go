@@ -19,3 +19,9 @@ func Whole[T any](p *T) { span(unsafe.Pointer(p), int(unsafe.Sizeof(*p))) }
 func Slice[T any](s []T, maxBytes int) {
 	span(unsafe.Pointer(unsafe.SliceData(s)), min(len(s)*int(unsafe.Sizeof(*new(T))), maxBytes))
 }
+
+// String prefetches the start and the end of a string.
+func String(s string) {
+	start := unsafe.Pointer(unsafe.StringData(s))
+	lines(start, unsafe.Add(start, max(len(s)-1, 0)))
+}

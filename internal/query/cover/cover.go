@@ -34,7 +34,6 @@ type Engine struct {
 	graph   Graph
 	checker lookup.Checker
 	cache   *Cache
-	busy    func() bool
 	sizes   sizes
 	// background is nil until WorkAhead.
 	background context.Context
@@ -54,9 +53,9 @@ type sizes struct {
 	fewSeeks, rowsPerSeek, maxSweptRows int
 }
 
-// New returns an engine. busy reports whether the node has checks to leave its cores to.
-func New(graph Graph, checker lookup.Checker, cache *Cache, busy func() bool) *Engine {
-	return &Engine{graph: graph, checker: checker, cache: cache, busy: busy, sizes: sizes{
+// New returns an engine.
+func New(graph Graph, checker lookup.Checker, cache *Cache) *Engine {
+	return &Engine{graph: graph, checker: checker, cache: cache, sizes: sizes{
 		memoryBytes: 512 << 20, maxBans: 100_000, fewDoubts: 64, linksPerCheck: 4, fewSeeks: 256, rowsPerSeek: 256, maxSweptRows: 8 << 20,
 	}}
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxWorkers read at once on a node that is not busy.
+	// maxWorkers read at once. The governor gives each only the time that checks leave.
 	maxWorkers = 4
 	// subjectsPerRead bounds one request to the holders.
 	subjectsPerRead = 256
@@ -95,7 +95,7 @@ func (c *call) seek(ctx context.Context, filter tuple.Filter, subjects []string,
 	read := func(ctx context.Context, share int, take replica.LinkVisitor) error {
 		return c.graph.LinksTo(ctx, c.at, filter, shares[share], take)
 	}
-	return c.readShares(ctx, len(shares), read, func(links []replica.Link, _ int) error {
+	return readShares(ctx, len(shares), read, func(links []replica.Link, _ int) error {
 		for i := range links {
 			if err := visit(&links[i]); err != nil {
 				return err
@@ -177,11 +177,12 @@ func (c *call) sweep(ctx context.Context, filter tuple.Filter, r *relation, maxR
 		return err
 	}
 	var pages [][]replica.Link
-	rows, sizeBytes, shares := 0, 0, c.workers()
+	const shares = maxWorkers
+	rows, sizeBytes := 0, 0
 	read := func(ctx context.Context, share int, take replica.LinkVisitor) error {
 		return c.graph.LinksIn(ctx, c.at, filter, slotRange(ident.Slots*share/shares, ident.Slots*(share+1)/shares), take)
 	}
-	err = c.readShares(ctx, shares, read, func(links []replica.Link, examined int) error {
+	err = readShares(ctx, shares, read, func(links []replica.Link, examined int) error {
 		pages = append(pages, links)
 		rows, sizeBytes = rows+examined, sizeBytes+sizeInSweep(links)
 		if rows > maxRows || sizeBytes > c.sweepBytes() || !c.memory.TryGrow(c.heldBytes+sizeBytes) {
@@ -198,20 +199,10 @@ func (c *call) sweep(ctx context.Context, filter tuple.Filter, r *relation, maxR
 	return c.charge(ctx, t.sizeBytes)
 }
 
-func (c *call) workers() int {
-	if c.busy() {
-		return 1
-	}
-	return maxWorkers
-}
-
-// readShares makes so many reads, several at once if the node has cores to spare. It takes one page at a time.
-func (c *call) readShares(ctx context.Context, shares int, read func(context.Context, int, replica.LinkVisitor) error, take replica.LinkVisitor) (err error) {
-	if shares == 1 || c.workers() == 1 {
-		for share := 0; share < shares && err == nil; share++ {
-			err = read(ctx, share, take)
-		}
-		return err
+// readShares makes so many reads, several at once. It takes one page at a time.
+func readShares(ctx context.Context, shares int, read func(context.Context, int, replica.LinkVisitor) error, take replica.LinkVisitor) error {
+	if shares == 1 {
+		return read(ctx, 0, take)
 	}
 	turn := make(chan struct{}, 1) // Its holder may sleep, which under a mutex would stop a simulated clock.
 	readers, ctx := errgroup.WithContext(ctx)

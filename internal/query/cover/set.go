@@ -2,8 +2,10 @@ package cover
 
 import (
 	"hash/maphash"
+	"iter"
 	"slices"
 
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/query/lookup"
 )
 
@@ -113,6 +115,13 @@ func (c *chains) add(hash uint32) {
 
 func (c *chains) head(hash uint32) *int32 { return &c.heads[hash&uint32(len(c.heads)-1)] }
 
+// prefetchHead returns an id's hash, and starts to fetch the head of its chain.
+func (c *chains) prefetchHead(id string) uint32 {
+	hash := hashOf(id)
+	prefetch.One(c.head(hash))
+	return hash
+}
+
 func (c *chains) link(item int) {
 	head := c.head(c.items[item].hash)
 	c.items[item].previous, *head = *head, int32(item+1)
@@ -134,4 +143,43 @@ func (c *chains) seek(from int32, hash uint32) int {
 		from = c.items[from-1].previous
 	}
 	return int(from) - 1
+}
+
+// match is an item that has the hash of an id. Both are indexes.
+type match struct{ id, item int32 }
+
+// findAll yields the matches of up to subjectsPerGroup ids, a few at a time. It goes down all their chains in step.
+func (c *chains) findAll(ids []string) iter.Seq[[]match] {
+	return func(yield func([]match) bool) {
+		var hashes [subjectsPerGroup]uint32
+		for i, id := range ids {
+			hashes[i] = c.prefetchHead(id)
+		}
+		open, found := make([]match, 0, subjectsPerGroup), make([]match, 0, 2*subjectsPerGroup)
+		goOn := func(id, link int32) {
+			if link > 0 {
+				open = append(open, match{id, link - 1})
+				prefetch.One(&c.items[link-1])
+			}
+		}
+		for i := range ids {
+			goOn(int32(i), *c.head(hashes[i]))
+		}
+		for len(open) > 0 {
+			reached := open
+			open = open[:0]
+			for _, m := range reached {
+				if c.items[m.item].hash == hashes[m.id] {
+					found = append(found, m)
+				}
+				goOn(m.id, c.items[m.item].previous)
+			}
+			if len(found) >= subjectsPerGroup || len(open) == 0 {
+				if !yield(found) {
+					return
+				}
+				found = found[:0]
+			}
+		}
+	}
 }

@@ -1,7 +1,11 @@
 package cover
 
 import (
+	"slices"
+	"strings"
+
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -12,10 +16,13 @@ type swept struct {
 	bySubject
 }
 
+// subjectsPerGroup are looked for together, so that their waits for memory overlap.
+const subjectsPerGroup = 64
+
 // bySubject finds relationships by their subjects.
 type bySubject interface {
-	// eachLink visits those of one subject. It is given what it returned for the subject before, or 0.
-	eachLink(subject string, hint int, visit func(replica.Link)) (nextHint int)
+	// eachLink visits those of up to subjectsPerGroup subjects, in any order.
+	eachLink(subjects []string, visit func(replica.Link))
 }
 
 // pagedLinks is a sweep's pages, indexed where they lie. That takes a tenth of the time of making a table, and so
@@ -33,20 +40,45 @@ func indexPages(revision tuple.Revision, pages [][]replica.Link, tick func()) *s
 	p := &pagedLinks{links: make([]*replica.Link, 0, count)}
 	p.chains.grow(count)
 	for _, page := range pages {
-		for i := range page {
-			tick()
-			p.links = append(p.links, &page[i])
-			p.chains.add(hashOf(page[i].SubjectID))
+		for group := range slices.Chunk(page, subjectsPerGroup) {
+			var hashes [subjectsPerGroup]uint32
+			for i := range group {
+				hashes[i] = p.chains.prefetchHead(group[i].SubjectID)
+			}
+			for i := range group {
+				tick()
+				p.links = append(p.links, &group[i])
+				p.chains.add(hashes[i])
+			}
 		}
 	}
 	return &swept{revision, sizeBytes, p}
 }
 
-func (p *pagedLinks) eachLink(subject string, _ int, visit func(replica.Link)) int {
-	for i := p.chains.first(hashOf(subject)); i >= 0; i = p.chains.next(i) {
-		if p.links[i].SubjectID == subject {
-			visit(*p.links[i])
+// eachLink would miss the processor's cache five times for a link. So it takes each step for all the subjects before the next step for any.
+func (p *pagedLinks) eachLink(subjects []string, visit func(replica.Link)) {
+	for matches := range p.chains.findAll(subjects) {
+		for _, m := range matches {
+			prefetch.One(&p.links[m.item])
+		}
+		for _, m := range matches {
+			prefetch.Whole(p.links[m.item])
+		}
+		idBytes := 0
+		for _, m := range matches {
+			l := p.links[m.item]
+			prefetch.String(l.SubjectID)
+			prefetch.String(l.ResourceID)
+			idBytes += len(l.ResourceID)
+		}
+		// The walk reads each resource's id several times, so it gets copies that lie together.
+		var ids strings.Builder
+		ids.Grow(idBytes)
+		for _, m := range matches {
+			if l, start := p.links[m.item], ids.Len(); l.SubjectID == subjects[m.id] {
+				ids.WriteString(l.ResourceID)
+				visit(replica.Link{ResourceID: ids.String()[start:], SubjectID: l.SubjectID, Payload: l.Payload})
+			}
 		}
 	}
-	return 0
 }

@@ -73,15 +73,16 @@ func clonePayload(p tuple.Payload) *tuple.Payload {
 
 func (t *table) name(n int) string { return t.text[t.nameEnds[n]:t.nameEnds[n+1]] }
 
-func (t *table) eachLink(subject string, hint int, visit func(replica.Link)) int {
-	n := t.find(subject, hint)
-	if n < 0 {
-		return 0
+func (t *table) eachLink(subjects []string, visit func(replica.Link)) {
+	n := -1
+	for _, subject := range subjects {
+		if n = t.find(subject, n+1); n < 0 {
+			continue
+		}
+		for at := t.linkEnds[n]; at < t.linkEnds[n+1]; at++ {
+			visit(replica.Link{ResourceID: t.name(int(t.resources[at])), SubjectID: subject, Payload: t.payloads[at]})
+		}
 	}
-	for at := t.linkEnds[n]; at < t.linkEnds[n+1]; at++ {
-		visit(replica.Link{ResourceID: t.name(int(t.resources[at])), SubjectID: subject, Payload: t.payloads[at]})
-	}
-	return n + 1
 }
 
 // find returns an object's number, or -1. It tries a guess first.

@@ -1,6 +1,8 @@
 package cover
 
 import (
+	"slices"
+
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -53,14 +55,19 @@ func (v *view) read(subjects []string, tick func(), visit func(*replica.Link) er
 			offer(&link)
 		}
 	}
-	for i, hint := 0, 0; i < len(subjects) && err == nil; i++ {
-		tick()
-		var written []*replica.Link
-		written, hasEdits = v.written[subjects[i]]
-		for _, l := range written {
-			offer(l)
+	for group := range slices.Chunk(subjects, subjectsPerGroup) {
+		hasEdits = false
+		for _, subject := range group {
+			tick()
+			written, isEdited := v.written[subject]
+			hasEdits = hasEdits || isEdited
+			for _, l := range written {
+				offer(l)
+			}
 		}
-		hint = v.eachLink(subjects[i], hint, offerUnedited)
+		if v.eachLink(group, offerUnedited); err != nil {
+			break
+		}
 	}
 	return err
 }

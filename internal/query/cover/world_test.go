@@ -60,7 +60,7 @@ func caseOf(text string, rows []string) *randomcase.Case {
 	return c
 }
 
-func (w *world) engine() *Engine { return New(w, w, NewCache(nil), func() bool { return false }) }
+func (w *world) engine() *Engine { return New(w, w, NewCache(nil)) }
 
 // engines returns the usual engine, one that lists and sweeps at once, and one that soon gives up listing.
 func (w *world) engines() []*Engine {

@@ -113,7 +113,7 @@ func New(cfg Config) *Server {
 	s.lookups = lookup.New(cfg.Replica, cfg.Checker, cfg.Replica.Store().Governor().Busy)
 	tables := cover.NewCache(cfg.Budget.Open("all covers", budget.Lookups))
 	cfg.Replica.Observe(tables)
-	s.covers = cover.New(cfg.Replica, cfg.Checker, tables, cfg.Replica.Store().Governor().Busy)
+	s.covers = cover.New(cfg.Replica, cfg.Checker, tables)
 	s.slow.lines = rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.covers.WorkAhead(cfg.Replica.Store().Governor().Context(s.draining, pace.Owner{Class: pace.Reads, Key: "all covers"}))
