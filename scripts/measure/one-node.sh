@@ -2,7 +2,8 @@
 # One node on four cores. It is restarted before a run of the cold scenario.
 # The kernel caps its memory and page cache: with CAP=memory at 512 MiB plus 40 B a tuple, and with CAP=disk at 256 MiB
 # plus 5 B. Each start is then after a SIGKILL, with none of its files in the page cache.
-# Flags that begin with FLOOD=RATE have a second key send that many checks a second, for 8 s from 3 s in.
+# Flags that begin with FLOOD=RATE have a second key send that many checks a second from FLOOD_CORES, for 8 s from 3 s in.
+# With FLOOD=RATE:SIZE it sends them in bulk calls of that size. The key quota-of-the-benchmark has a quota that no run reaches.
 # Flags that begin with CROWD=KIND:CLIENTS have a second key run tools/crowd throughout, on what the generator leaves of its cores.
 #
 #   scripts/measure/one-node.sh "--top --rate 100000" "--top --rate 400000 --bulk 50"
@@ -10,7 +11,11 @@ source "$(dirname "$0")/common.sh"
 : "${SERVER_CORES:=0-3}" "${GENERATOR_CORES:=4-$last_core}"
 serve=("$PEMBA" serve --data "$WORK/node" --listen "127.0.0.1:$PORT" --key "$PEMBA_KEY" --keys "$WORK/keys")
 prefix=(taskset -c "$SERVER_CORES")
-printf "flood read-only flood-of-benchmark-checks\ncrowd read-write crowd-beside-the-benchmark\n" >"$WORK/keys"
+cat >"$WORK/keys" <<END
+flood read-only flood-of-benchmark-checks
+crowd read-write crowd-beside-the-benchmark
+quota read-write,rate=10000000,concurrency=10000 quota-of-the-benchmark
+END
 
 restart() {
 	if [[ -n ${CAP:-} && ${#started[@]} != 0 ]]; then kill -KILL "$pid"; fi
@@ -48,10 +53,10 @@ for flags in "$@"; do
 		crowd=$!
 		pid=$crowd await grep -q ready "$scratch/crowd.out"
 	fi
-	if [[ $flags =~ ^FLOOD=([0-9]+)(.*) ]]; then
-		flags=${BASH_REMATCH[2]}
-		sleep 3 && WORK=$scratch/flood bench --endpoint "127.0.0.1:$PORT" --key flood-of-benchmark-checks --pid "$pid" --brief \
-			--rate "${BASH_REMATCH[1]}" --write-rate 0 --sample 0 --warmup 0s --duration 8s &
+	if [[ $flags =~ ^FLOOD=([0-9]+):?([0-9]*)(.*) ]]; then
+		flags=${BASH_REMATCH[3]}
+		sleep 3 && WORK=$scratch/flood GENERATOR_CORES=${FLOOD_CORES:-$GENERATOR_CORES} bench --endpoint "127.0.0.1:$PORT" --key flood-of-benchmark-checks \
+			--pid "$pid" --brief --rate "${BASH_REMATCH[1]}" --bulk "${BASH_REMATCH[2]:-0}" --write-rate 0 --sample 0 --warmup 0s --duration 8s &
 		flood=$!
 	fi
 	bench --endpoint "127.0.0.1:$PORT" --pid "$pid" $flags

@@ -46,8 +46,9 @@ const (
 	// A costly check visits a tree with so many branches, each of updatesPerWrite leaves.
 	branches     = 20
 	importedRows = 10_010
-	// A bulk call has so many checks, which is too many to be answered inline, and so long for its answer.
-	bulkChecks, bulkTimeout = 300, 3 * time.Second
+	// A bulk call has too many checks to be answered inline, and a large one has all that a call may.
+	bulkChecks, largeBulkChecks = 300, 10_000
+	bulkTimeout                 = 3 * time.Second
 )
 
 var kinds = map[string]struct {
@@ -61,7 +62,8 @@ var kinds = map[string]struct {
 	"watchers":      {prepareWatchers, "checkpoints"},
 	"importers":     {plain(importRows), "rows"},
 	"writers":       {plain(writeRows), "rows"},
-	"bulk":          {prepareBulk, "checks in time"},
+	"bulk":          {bulkOf(bulkChecks).prepare, "checks in time"},
+	"largebulk":     {bulkOf(largeBulkChecks).prepare, "checks in time"},
 	"costly":        {prepareCostly, "checks"},
 	"arrow":         {plain(addArrow), "looks at the schema"},
 }
@@ -221,8 +223,11 @@ func prepareCostly(conn *grpc.ClientConn) (call, error) {
 	}, err
 }
 
-// prepareBulk has each client ask about the last of a chain of 30, each link of which has a ban.
-func prepareBulk(conn *grpc.ClientConn) (call, error) {
+// bulkOf is the number of checks in each call.
+type bulkOf int
+
+// prepare has each client ask about the last of a chain of 30, each link of which has a ban.
+func (checks bulkOf) prepare(conn *grpc.ClientConn) (call, error) {
 	const depth = 30
 	chain := rows(depth, "crowd:c%d#banned@user:other")
 	for i := range depth {
@@ -234,12 +239,12 @@ func prepareBulk(conn *grpc.ClientConn) (call, error) {
 		Subject: &v1.SubjectReference{Object: &v1.ObjectReference{ObjectType: "user", ObjectId: "asked"}},
 	}
 	// Encoding and decoding would cost the client more than the checks cost the node, so both messages are left as bytes.
-	encoded, encodeErr := proto.Marshal(&v1.CheckBulkPermissionsRequest{Items: slices.Repeat([]*v1.CheckBulkPermissionsRequestItem{item}, bulkChecks)})
+	encoded, encodeErr := proto.Marshal(&v1.CheckBulkPermissionsRequest{Items: slices.Repeat([]*v1.CheckBulkPermissionsRequestItem{item}, int(checks))})
 	request := new(emptypb.Empty)
 	request.ProtoReflect().SetUnknown(encoded)
 	return func(ctx context.Context, conn *grpc.ClientConn, progress *atomic.Int64) error {
 		ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 		defer cancel()
-		return count(progress, bulkChecks, conn.Invoke(ctx, v1.PermissionsService_CheckBulkPermissions_FullMethodName, request, new(emptypb.Empty)))
+		return count(progress, int64(checks), conn.Invoke(ctx, v1.PermissionsService_CheckBulkPermissions_FullMethodName, request, new(emptypb.Empty)))
 	}, errors.Join(err, encodeErr)
 }

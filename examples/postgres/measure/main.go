@@ -23,8 +23,11 @@ var (
 	documents = flag.Int("documents", 2_000_000, "must be the same as at the load")
 	rounds    = flag.Int("rounds", 30, "how often each page and cover is timed")
 	checkRate = flag.Int("checks", 2000, "checks a second beside the lists")
-	only      = flag.String("users", "", "time only these users, such as manager,director")
+	users     = flag.String("users", "", "time only these users, such as manager,director")
+	calls     = flag.String("calls", "", "time only these of pause, page, search, cover and filter")
 )
+
+func isChosen(list, name string) bool { return list == "" || strings.Contains(list, name) }
 
 func run(ctx context.Context) error {
 	pemba, err := client.New(client.Config{Endpoints: []string{*endpoint}, Key: os.Getenv("PEMBA_KEY")})
@@ -40,7 +43,7 @@ func run(ctx context.Context) error {
 		return c.load(ctx, l)
 	}
 	for _, u := range c.users {
-		if chosen := *only == "" || strings.Contains(*only, u.name); chosen && err == nil {
+		if isChosen(*users, u.name) && err == nil {
 			err = newTrial(l, c, u).run(ctx)
 		}
 	}

@@ -38,17 +38,17 @@ func newTrial(l library.Library, c *company, u *user) *trial {
 	return t
 }
 
-func (t *trial) run(ctx context.Context) error {
-	first, err := t.cover(ctx) // The node may not have the folders in memory yet.
-	if err != nil {
-		return err
-	}
-	fmt.Printf("%s sees %d documents and %d folders; the first cover took %d ms\n", t.viewable.Subject.ID, len(t.visible), len(t.folders), first.Milliseconds())
+// run warms nothing up, so its slowest times include a node's first cover.
+func (t *trial) run(ctx context.Context) (err error) {
+	fmt.Printf("%s sees %d documents and %d folders\n", t.viewable.Subject.ID, len(t.visible), len(t.folders))
 	for _, call := range []struct {
 		name   string
 		rounds int
 		time   func(context.Context) (time.Duration, error)
 	}{{"pause", *rounds, pause}, {"page", *rounds, t.page}, {"search", *rounds, t.search}, {"cover", *rounds, t.cover}, {"filter", 10 * *rounds, t.filter}} {
+		if !isChosen(*calls, call.name) {
+			continue
+		}
 		stop := t.keepChecking(ctx)
 		times := make([]time.Duration, call.rounds)
 		for i := 0; i < len(times) && err == nil; i++ {
