@@ -132,6 +132,8 @@ func parseUntil(text string, given bool) (until archive.Until, err error) {
 		return until, errors.New("it is empty")
 	case token.RevisionOf(token.Newest(text)) != 0:
 		return archive.Until{Token: strings.TrimSpace(token.Newest(text))}, nil
+	case token.BeginsAsOne(text):
+		return until, fmt.Errorf("%.60q begins as a token does, but is cut short or garbled; copy the whole token, as `pemba audit` shows it", text)
 	}
 	until.Time, err = parseMoment(text)
 	return until, err

@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/status"
 )
 
 // version is replaced by the linker in a release build. Any other adds its commit, if Go has recorded that.
@@ -65,17 +66,29 @@ func Main(args []string, stdout, stderr io.Writer) int {
 		profileOnSignal(ctx, command.Name())
 	}
 	if err := root.ExecuteContext(ctx); err != nil {
-		if status, ok := errors.AsType[exitStatus](err); ok {
-			return int(status)
+		if code, ok := errors.AsType[exitStatus](err); ok {
+			return int(code)
 		}
 		if _, json := slog.Default().Handler().(*slog.JSONHandler); json {
 			slog.Error("exiting", "error", err)
 		} else {
-			fmt.Fprintln(stderr, "pemba:", err)
+			fmt.Fprintln(stderr, "pemba:", explain(err))
 		}
 		return 1
 	}
 	return 0
+}
+
+// explain returns an error's text, without the preamble that gRPC gives a server's message.
+func explain(err error) string {
+	type refusal interface {
+		error
+		GRPCStatus() *status.Status
+	}
+	if cause, ok := errors.AsType[refusal](err); ok && cause.Error() == cause.GRPCStatus().String() {
+		return strings.Replace(err.Error(), cause.Error(), cause.GRPCStatus().Message(), 1)
+	}
+	return err.Error()
 }
 
 func newRoot() *cobra.Command {

@@ -103,8 +103,11 @@ func (f *Follower) claim() (io.Closer, error) {
 		return nil, fmt.Errorf("%s holds other files; a continuous backup needs a directory of its own", f.Dir)
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(f.Dir, lockFile))
+	if _, cannotCreate := errors.AsType[*fs.PathError](err); cannotCreate {
+		return nil, err
+	}
 	if err != nil {
-		return nil, fmt.Errorf("another backup is following into %s: %w", f.Dir, err)
+		return nil, fmt.Errorf("another backup is following into %s; stop it first, or give this one a directory of its own", f.Dir)
 	}
 	if slices.ContainsFunc(entries, has) {
 		return lock, nil

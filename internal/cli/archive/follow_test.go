@@ -498,3 +498,18 @@ func FuzzChanges(f *testing.F) {
 		}
 	})
 }
+
+func TestASecondFollowerOfOneDirectoryIsToldWhatToDo(t *testing.T) {
+	f := &Follower{Dir: t.TempDir()}
+	first := must.Get(f.claim())
+	if _, err := f.claim(); err == nil || !strings.HasSuffix(err.Error(), "stop it first, or give this one a directory of its own") {
+		t.Errorf("beside the first: %v", err)
+	}
+	lock := filepath.Join(f.Dir, lockFile)
+	if err := errors.Join(first.Close(), os.Remove(lock), os.Mkdir(lock, 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := f.claim(); err == nil || strings.Contains(err.Error(), "another") {
+		t.Errorf("alone, with a lock that cannot be made: %v", err)
+	}
+}

@@ -86,6 +86,11 @@ func RevisionOf(text string) tuple.Revision {
 	return tuple.Revision(binary.BigEndian.Uint64(raw[1:]))
 }
 
+// BeginsAsOne reports whether a text starts with a token's format, and the leading zeros of its revision.
+func BeginsAsOne(text string) bool {
+	return strings.HasPrefix(strings.TrimSpace(text), encoding.EncodeToString([]byte{tokenFormat}))
+}
+
 // unpack decodes a text that has the length of a token, without allocating.
 func unpack(raw *[tokenBytes]byte, text string) bool {
 	if len(text) != tokenChars {

@@ -108,15 +108,21 @@ type SyntaxError struct {
 }
 
 const (
-	idRule       = "use 1 to 1024 of the characters a-z A-Z 0-9 / _ | - = +"
-	extendedRule = idRule + ", or put `use extended_ids` at the top of the schema"
+	plainIDRule  = "use 1 to 1024 of the characters a-z A-Z 0-9 / _ | - = +"
+	idRule       = plainIDRule + ", and under `use extended_ids` also @ . ~ { } and, after the first, % '"
+	mangledRule  = "a spreadsheet has probably cut this number's digits; export the column again, as text"
+	extendedRule = plainIDRule + ", or put `use extended_ids` at the top of the schema"
 	relationRule = "use 3 to 64 of the characters a-z 0-9 _, starting with a letter and not ending with _"
 	typeRule     = relationRule + ", after optional prefix/ parts of the same form, up to 128 in all"
 	caveatRule   = "use 1 to 128 of the characters a-z A-Z 0-9 / _ | -, not starting with / | or -"
 )
 
 func (e *SyntaxError) Error() string {
-	return fmt.Sprintf("invalid %s %.80q: %s", e.Field, e.Value, e.Rule)
+	rule := e.Rule
+	if rule == idRule && mangledNumber.MatchString(e.Value) {
+		rule = mangledRule
+	}
+	return fmt.Sprintf("invalid %s %.80q: %s", e.Field, e.Value, rule)
 }
 
 // ValidateType checks a type's name. The field says what to call it in the error.

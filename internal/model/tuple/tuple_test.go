@@ -58,6 +58,8 @@ func TestParseNamesTheCause(t *testing.T) {
 		"doc:plan#viewer@user:a,b":            "subject id",
 		"doc:plan#viewer@user:'007":           "subject id",
 		"doc:1.23E+15#viewer@user:ana":        "resource id",
+		"doc:plan#viewer@user:1.2E+11":        "a spreadsheet",
+		"doc:plan#viewer@user:ana@a,b.com":    "also @ . ~",
 		"doc:plan#viewer@user:ana#":           "subject relation",
 		"doc:plan#viewer@user:*#member":       "wildcard",
 		"doc:plan#viewer@user:ana[office":     "expected ]",
