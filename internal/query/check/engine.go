@@ -176,12 +176,9 @@ func (e *Engine) Check(ctx context.Context, snapshot *replica.Snapshot, r Reques
 	return outcomes[0].Result, outcomes[0].Err
 }
 
-// checkWindow is how many checks of one CheckAll are under way at once.
-const checkWindow = 128
-
 // CheckAll answers many checks at one snapshot, in order. It fails only if the context ends.
 func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
-	if len(requests) > checkWindow { // Fewer end before their snapshot can be removed.
+	if len(requests) > firstWindow { // Fewer end before their snapshot can be removed.
 		defer e.Replica.Pin(snapshot.Revision)()
 	}
 	outcomes, err := e.checkTogether(ctx, snapshot, requests)
@@ -206,20 +203,20 @@ func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, reque
 }
 
 func (e *Engine) checkTogether(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
-	all := &collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan struct{}, min(len(requests), checkWindow))}
+	all := &collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan int, min(len(requests), maxWindow))}
 	batch := Batch{engine: e, paced: true}
-	for started, ended := 0, 0; ended < len(requests); ended++ {
-		if started-ended <= checkWindow/2 {
-			for ; started < len(requests) && started-ended < checkWindow; started++ {
-				batch.Start(snapshot, &requests[started], all, started)
-			}
-			batch.Flush()
-			if started < len(requests) {
+	for w := newWindow(len(requests)); !w.isDone(); {
+		for i, end := w.advance(); i < end; i++ {
+			if i > 0 && i%skeleton.BatchSize == 0 {
+				batch.Flush()
 				pace.Step(ctx)
 			}
+			batch.Start(snapshot, &requests[i], all, i)
 		}
+		batch.Flush()
 		select {
-		case <-all.done:
+		case i := <-all.done:
+			w.end(all.outcomes[i].Rounds)
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-e.ctx.Done():
@@ -235,14 +232,14 @@ func (e *Engine) checkTogether(ctx context.Context, snapshot *replica.Snapshot, 
 type collector struct {
 	ctx      context.Context
 	outcomes []Outcome
-	done     chan struct{}
+	done     chan int
 }
 
 func (c *collector) Context() context.Context { return c.ctx }
 
 func (c *collector) Checked(tag int, o Outcome) {
 	c.outcomes[tag] = o
-	c.done <- struct{}{}
+	c.done <- tag
 }
 
 // Stats describes an engine's memory and traffic.
