@@ -33,11 +33,13 @@ func main() {
 	only := flag.String("only", "", "time only the calls that match this regular expression")
 	budget := flag.Duration("time", 2*time.Second, "how long to repeat each call for")
 	office := flag.Bool("office", false, "use 2 million documents, and repeat one request of each kind")
+	runs := flag.Uint("runs", 1, "how often to go through the calls")
 	flag.Parse()
 	chosen := suite{data: slices.Values(dataSet()), calls: calls()}
 	if *office {
 		chosen = suite{officeData(), 30 * time.Second, officeCalls()}
 	}
+	chosen.calls = slices.Repeat(chosen.calls, int(*runs))
 	if err := chosen.run(context.Background(), [2]addresses{{*pemba, *pemba}, {*spicedb, *spicedbHTTP}}, *key, *only, *budget); err != nil {
 		fmt.Fprintln(os.Stderr, "calltime:", err)
 		os.Exit(1)

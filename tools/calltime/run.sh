@@ -33,8 +33,11 @@ as_postgres "$pg_bin/pg_ctl" -s -w -D "$dir/pg/data" -l "$dir/pg/log" start -o \
 uri="postgres://postgres@127.0.0.1:$((port + 3))/postgres?sslmode=disable"
 spicedb datastore migrate head --datastore-engine postgres --datastore-conn-uri "$uri" --skip-release-check >"$dir/migrate.log" 2>&1
 # SpiceDB gets prepared statements and a rare collector, as in scripts/measure/spicedb.sh.
+# Generic plans suit its checks, but make its reads by filter a hundred times slower on the office's data.
+plans=force_generic_plan
+if [[ $* == *-office* ]]; then plans=auto; fi
 GOGC=1600 GOMEMLIMIT=6GiB spicedb serve --datastore-engine postgres \
-	--datastore-conn-uri "$uri&default_query_exec_mode=cache_statement&plan_cache_mode=force_generic_plan" \
+	--datastore-conn-uri "$uri&default_query_exec_mode=cache_statement&plan_cache_mode=$plans" \
 	--grpc-preshared-key $key --grpc-addr "127.0.0.1:$((port + 1))" \
 	--http-enabled --http-addr "127.0.0.1:$((port + 2))" --metrics-enabled=false \
 	--telemetry-endpoint "" --skip-release-check --log-level error >"$dir/spicedb.log" 2>&1 &
