@@ -2,6 +2,8 @@ package cover
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -10,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -17,9 +20,8 @@ import (
 const (
 	maxCachedRelations = 16
 	maxCachedBytes     = 64 << 20
-	cacheIdleTime      = time.Hour
-	// warmingInterval bounds the sweeps of a relation that no cover has needed, and that may never stay in the cache.
-	warmingInterval = 5 * time.Minute
+	// cacheIdleTime outlasts a long weekend.
+	cacheIdleTime = 5 * 24 * time.Hour
 	// maxEditBytes bounds one relation's edits, to about 8,000, since each cover goes through them all.
 	maxEditBytes, editBytes = 1 << 20, 96
 )
@@ -29,10 +31,13 @@ const (
 //
 // Invariant: an entry has every edit of its relation after its floor and up to applied. Its table's revision is in that range.
 type Cache struct {
-	grant *budget.Grant
+	grant       *budget.Grant
+	newlyWanted chan struct{}
 
-	mu        sync.Mutex // guards the fields below
-	entries   map[tuple.Filter]*entry
+	mu      sync.Mutex // guards the fields below
+	entries map[tuple.Filter]*entry
+	// wantedAt holds the relations that are worth keeping warm, and when a cover last went through each.
+	wantedAt  map[tuple.Filter]time.Time
 	applied   tuple.Revision
 	sizeBytes int
 }
@@ -44,13 +49,13 @@ type entry struct {
 	// table is nil until a cover has made one.
 	table                 *swept
 	tableBytes, editBytes int
-	usedAt, warmedAt      time.Time
+	usedAt                time.Time
 	sweeping              chan struct{}
 }
 
 // NewCache returns a cache that takes only memory that the grant can spare.
 func NewCache(grant *budget.Grant) *Cache {
-	return &Cache{grant: grant, entries: map[tuple.Filter]*entry{}}
+	return &Cache{grant: grant, newlyWanted: make(chan struct{}, 1), entries: map[tuple.Filter]*entry{}, wantedAt: map[tuple.Filter]time.Time{}}
 }
 
 // entryOf returns a relation's entry. From now on the cache follows that relation.
@@ -67,19 +72,32 @@ func (c *Cache) entryOf(filter tuple.Filter) *entry {
 	return e
 }
 
-// claimWarming reports whether its caller is to sweep a relation in the background.
-func (c *Cache) claimWarming(filter tuple.Filter) bool {
+// want notes that a relation is worth keeping warm, unless too many others are.
+func (c *Cache) want(filter tuple.Filter) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.entries[filter] == nil && len(c.entries) == maxCachedRelations {
-		return false
+	if _, known := c.wantedAt[filter]; known || len(c.wantedAt) < maxCachedRelations {
+		c.wantedAt[filter] = time.Now()
+		pause.Wake(c.newlyWanted)
 	}
-	e := c.entryOf(filter)
-	isDue := e.table == nil && time.Since(e.warmedAt) > warmingInterval
-	if isDue {
-		e.warmedAt = time.Now()
+}
+
+// wanted returns the relations that are still worth keeping warm.
+func (c *Cache) wanted() []tuple.Filter {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.wantedAt, func(_ tuple.Filter, at time.Time) bool { return time.Since(at) > cacheIdleTime })
+	return slices.Collect(maps.Keys(c.wantedAt))
+}
+
+// hasOrdered reports whether the cache has a relation in its fastest form.
+func (c *Cache) hasOrdered(filter tuple.Filter) (has bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.entries[filter]; e != nil && e.table != nil {
+		_, has = e.table.bySubject.(*table)
 	}
-	return isDue
+	return has
 }
 
 // awaitTurn lets one cover at a time sweep a relation, so that those behind it can use its table.
@@ -110,18 +128,23 @@ func (c *Cache) get(filter tuple.Filter, at tuple.Revision) (*swept, []edit) {
 }
 
 // offer keeps a table, if there is room and every edit since its revision is known. It replaces a larger one of the same revision.
-func (c *Cache) offer(filter tuple.Filter, t *swept) {
+// It reports false only for want of room.
+func (c *Cache) offer(filter tuple.Filter, t *swept) (fits bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e := c.entries[filter]
 	switch follows := e != nil && e.floor <= t.revision && t.revision <= c.applied; {
 	case !follows:
-	case e.table == nil && c.take(t.sizeBytes):
+	case e.table == nil:
+		if !c.take(t.sizeBytes) {
+			return false
+		}
 		e.table, e.tableBytes = t, t.sizeBytes
 	case e.table != nil && e.table.revision == t.revision && t.sizeBytes <= e.tableBytes:
 		c.give(e.tableBytes - t.sizeBytes)
 		e.table, e.tableBytes = t, t.sizeBytes
 	}
+	return true
 }
 
 func (c *Cache) take(sizeBytes int) bool {
@@ -140,7 +163,7 @@ func (c *Cache) give(sizeBytes int) {
 // empty has an entry begin again after what has been applied.
 func (c *Cache) empty(e *entry) {
 	c.give(e.tableBytes + e.editBytes)
-	*e = entry{floor: c.applied, usedAt: e.usedAt, warmedAt: e.warmedAt, sweeping: e.sweeping}
+	*e = entry{floor: c.applied, usedAt: e.usedAt, sweeping: e.sweeping}
 }
 
 func (c *Cache) drop(filter tuple.Filter) {

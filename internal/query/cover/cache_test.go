@@ -1,6 +1,7 @@
 package cover
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,12 +10,15 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/saved"
 )
 
 func recordOf(revision tuple.Revision, kind change.Kind, updates ...tuple.Update) []list.Resolved {
@@ -65,6 +69,9 @@ func TestACachedCoverEqualsOneThatSeeks(t *testing.T) {
 			if got := describe(must.Get(cached.Cover(t.Context(), w.snapshot, anaViews("parent")))); got != want {
 				t.Fatalf("seed %d: got %s, want %s\n%s", seed, got, want, c.Describe(int(w.snapshot.Revision)))
 			}
+			if seed%4 != 0 { // Other seeds keep the pages of each sweep.
+				cached.warm(t.Context(), w.snapshot, folderParents)
+			}
 			if _, edits := cache.get(folderParents, w.snapshot.Revision); len(edits) > 0 {
 				edited++
 			}
@@ -103,7 +110,7 @@ func TestANarrowCoverSparesTheFirstWideOneItsSweep(t *testing.T) {
 		w := treeOf(2000)
 		want, e := describe(must.Get(w.engine().Cover(t.Context(), w.snapshot, anaViews("parent")))), w.engine()
 		e.cache.Reset(w.snapshot)
-		e.WorkAhead(t.Context())
+		go e.KeepWarm(t.Context(), w, saved.File{FS: vfs.NewMem(), Name: FileName})
 		narrow := anaViews("parent")
 		narrow.Subject = must.Get(tuple.ParseSubject("folder:1000#view"))
 		must.Get(e.Cover(t.Context(), w.snapshot, narrow))
@@ -116,6 +123,58 @@ func TestANarrowCoverSparesTheFirstWideOneItsSweep(t *testing.T) {
 		synctest.Wait() // What it reads in the background counts too.
 		if got != want || w.read["folder#parent"] > 2*e.sizes.fewSeeks {
 			t.Errorf("after reading %v, the wide cover is %.200s", w.read, got)
+		}
+	})
+}
+
+func (w *world) Ready() bool { return true }
+
+func (w *world) Head() *replica.Snapshot { return w.snapshot }
+
+func TestALostTableIsSweptAgainBeforeACoverNeedsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, file := treeOf(2000), saved.File{FS: vfs.NewMem(), Name: FileName}
+		var e *Engine
+		stop := func() {}
+		restart := func() {
+			stop()
+			ctx, cancel := context.WithCancel(t.Context())
+			e, stop = w.engine(), cancel
+			e.cache.Reset(w.snapshot)
+			go e.KeepWarm(ctx, w, file)
+		}
+		readIn := func(d time.Duration) int {
+			synctest.Wait()
+			w.mu.Lock()
+			clear(w.read)
+			w.mu.Unlock()
+			time.Sleep(d)
+			synctest.Wait()
+			return w.read["folder#parent"]
+		}
+		if restart(); readIn(time.Minute) > 0 {
+			t.Error("a node that had made no cover swept")
+		}
+		want := describe(must.Get(e.Cover(t.Context(), w.snapshot, anaViews("parent"))))
+		for name, lose := range map[string]func(){
+			"a restart": restart, "a gap in the log": func() { e.cache.Reset(w.snapshot) },
+			"an import": func() { e.cache.Apply(recordOf(w.snapshot.Revision, change.Import), w.snapshot) },
+		} {
+			synctest.Wait()
+			lose()
+			time.Sleep(time.Minute)
+			readIn(0)
+			got := describe(must.Get(e.Cover(t.Context(), w.snapshot, anaViews("parent"))))
+			if got != want || w.read["folder#parent"] > 2*e.sizes.fewSeeks {
+				t.Errorf("after %s, a cover read %v, and is %.200s", name, w.read, got)
+			}
+		}
+		e.cache.mu.Lock()
+		e.cache.wantedAt[folderParents] = time.Now().Add(-cacheIdleTime)
+		e.cache.mu.Unlock()
+		readIn(time.Minute)
+		if restart(); readIn(time.Minute) > 0 {
+			t.Error("a relation that covers had stopped using was swept")
 		}
 	})
 }

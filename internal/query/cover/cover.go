@@ -35,8 +35,6 @@ type Engine struct {
 	checker lookup.Checker
 	cache   *Cache
 	sizes   sizes
-	// background is nil until WorkAhead.
-	background context.Context
 	// assumed holds relationships that the graph lacks, and that the checker takes as stored.
 	assumed []tuple.Key
 }
@@ -103,8 +101,9 @@ func (e *Engine) Cover(ctx context.Context, at *replica.Snapshot, q Query) (*Cov
 		return nil, c.countErr
 	}
 	for filter, r := range c.relations {
-		if r.view == nil {
-			c.warm(filter)
+		// A hierarchy that a narrow cover has gone through is worth having for the first wide one.
+		if isHierarchy := filter.ResourceType == filter.SubjectType; isHierarchy || r.view != nil {
+			c.cache.want(filter)
 		}
 	}
 	return &d.cover, nil

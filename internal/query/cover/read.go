@@ -194,7 +194,7 @@ func (c *call) sweep(ctx context.Context, filter tuple.Filter, r *relation, maxR
 		return err
 	}
 	t := indexPages(c.at.Revision, pages, c.tick)
-	defer c.keep(filter, t, pages, sizeBytes) // By then the call has given up the memory for making the table.
+	c.cache.offer(filter, t)
 	r.view = newView(t, nil, c.at.Time, c.tick)
 	return c.charge(ctx, t.sizeBytes)
 }

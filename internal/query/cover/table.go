@@ -26,12 +26,12 @@ type table struct {
 const buildingBytes, payloadBytes = 160, 96
 
 // newTable calls tick for each small piece of its work.
-func newTable(revision tuple.Revision, pages [][]replica.Link, tick func()) *swept {
-	g := linkedGraph{tick: tick}
-	for _, page := range pages {
-		for i := range page {
-			g.add(&page[i])
-		}
+func newTable(revision tuple.Revision, links []*replica.Link, tick func()) *swept {
+	objects := len(links) + len(links)/16 // A hierarchy has one for each link, and its roots.
+	g := linkedGraph{tick: tick, vertices: make([]vertex, 0, objects), links: make([]chainedLink, 0, len(links))}
+	g.names.grow(objects)
+	for _, l := range links {
+		g.add(l)
 	}
 	order, numbers := g.breadthFirst()
 	t := &table{

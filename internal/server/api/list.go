@@ -13,12 +13,14 @@ import (
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/query/cover"
 	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/storage/saved"
 )
 
 const (
@@ -102,6 +104,11 @@ func (s *Server) Cover(req *listing.CoverRequest, stream grpc.ServerStreamingSer
 		err = stream.Send(part)
 	}
 	return err
+}
+
+// KeepCoversWarm reads ahead what covers are likely to need, until the context ends. The file remembers what that is.
+func (s *Server) KeepCoversWarm(ctx context.Context, file saved.File) {
+	s.covers.KeepWarm(s.Replica.Store().Governor().Context(ctx, pace.Owner{Class: pace.Reads, Key: "all covers"}), s.Replica, file)
 }
 
 // checkThrough refuses to go through anything but a relation, or to types that the key lacks, whose ids a cover would show.

@@ -29,7 +29,6 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/meter"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
@@ -116,7 +115,6 @@ func New(cfg Config) *Server {
 	s.covers = cover.New(cfg.Replica, cfg.Checker, tables)
 	s.slow.lines = rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)
 	s.draining, s.drain = context.WithCancel(context.Background())
-	s.covers.WorkAhead(cfg.Replica.Store().Governor().Context(s.draining, pace.Owner{Class: pace.Reads, Key: "all covers"}))
 	mesh.Handle(cfg.Endpoint, handoverMethod, s.takeOver)
 	return s
 }

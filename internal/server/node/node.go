@@ -30,11 +30,13 @@ import (
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/cover"
 	"quillhouse.example/pemba/internal/server/api"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/console"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/saved"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -173,6 +175,7 @@ func (n *Node) assemble(c Config) error {
 	n.parts.Go(func() { c.keepIntroduced(n.ctx, n.Feed.Voters) })
 	n.parts.Go(func() { n.Status.StayConnected(n.ctx) })
 	n.parts.Go(func() { n.tend(c.Logger) })
+	n.parts.Go(func() { n.API.KeepCoversWarm(n.ctx, saved.File{FS: c.FS, Dir: c.Dir, Name: cover.FileName}) })
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil
 }
