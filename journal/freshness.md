@@ -26,7 +26,7 @@ Three details each close a hole:
   newest proof before another replaces it, so it would refuse for ever while only 300 ms behind.
 - **An asker joins only a probe that has not been sent.** Sharing one in flight, as `singleflight` does, returns an
   index read before the asker came. Waiting for it and then sending another would double the latency of
-  `fully_consistent`. So probes overlap, at least 2 ms apart.
+  `fully_consistent`. So probes overlap, at least 2 ms apart. That gap once applied when none was in flight too, and made a lone caller [slower than on SpiceDB](call-timings.md#two-million-documents). It is then 0.5 ms.
 - **Both clocks must agree that the proof stands.** Linux's monotonic clock stops while a machine is suspended. Reading
   the wall clock too makes `Fresh` cost 62 ns where one clock takes 31 ns. A jump of the wall clock can only cause a refusal.
 

@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// probeGap is the least time between two merged probes.
-	probeGap = 2 * time.Millisecond
+	// probeGap is the least time between two merged probes. Once all have been answered it is only idleGap, so that
+	// a lone asker near the log does not wait for company that is not coming.
+	probeGap, idleGap = 2 * time.Millisecond, 500 * time.Microsecond
 	// ProbeTimeout is how long a probe is worth waiting for: after it, the proof would have lapsed.
 	ProbeTimeout = lease
 )
@@ -22,9 +23,10 @@ type Merger[T any] struct {
 	ctx  context.Context
 	send func(context.Context) (T, error)
 
-	mu     sync.Mutex // guards unsent, its due time, and sentAt
-	unsent *sharedProbe[T]
-	sentAt time.Time
+	mu       sync.Mutex // guards unsent, its due time, and the fields below
+	unsent   *sharedProbe[T]
+	sentAt   time.Time
+	inFlight int
 }
 
 // NewMerger returns a merger whose probes are made by a function, and end with a context.
@@ -55,8 +57,11 @@ func (m *Merger[T]) Ask(ctx context.Context, maxDelay time.Duration) (T, error) 
 func (m *Merger[T]) join(maxDelay time.Duration) *sharedProbe[T] {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	now := time.Now()
-	wait := max(maxDelay, probeGap-now.Sub(m.sentAt))
+	now, gap := time.Now(), probeGap
+	if m.inFlight == 0 {
+		gap = idleGap
+	}
+	wait := max(maxDelay, gap-now.Sub(m.sentAt))
 	switch due := now.Add(wait); {
 	case m.unsent == nil:
 		m.unsent = &sharedProbe[T]{due: due, timer: time.AfterFunc(wait, m.fire), answered: make(chan struct{})}
@@ -71,10 +76,14 @@ func (m *Merger[T]) fire() {
 	m.mu.Lock()
 	p := m.unsent
 	m.unsent, m.sentAt = nil, time.Now()
+	m.inFlight++
 	m.mu.Unlock()
 
 	ctx, cancel := context.WithTimeout(m.ctx, ProbeTimeout)
 	defer cancel()
 	p.answer, p.err = m.send(ctx)
+	m.mu.Lock()
+	m.inFlight--
+	m.mu.Unlock()
 	close(p.answered)
 }
