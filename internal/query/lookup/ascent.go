@@ -133,7 +133,7 @@ func appendLists(lists []*list, probes []rule, subjectID string, r role) []*list
 }
 
 func (a *ascent) read(ctx context.Context, c *call, l *list) error {
-	o, seen := originOf(l), len(a.seen)
+	o, seen := a.originOf(l), len(a.seen)
 	defer func() {
 		if len(a.seen) > seen {
 			a.heldBytes += originBytes

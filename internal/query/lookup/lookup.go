@@ -50,6 +50,7 @@ type sizes struct {
 	laterRows int // in each later read of a list
 	distinct  int // ids remembered in order to drop duplicates
 	chunk     int // reads or checks in flight
+	shortPath int // relationships on a path that is not worth retracing
 	// memoryBytes bounds what one lookup holds.
 	memoryBytes int
 }
@@ -58,7 +59,7 @@ type sizes struct {
 func New(graph Graph, checker Checker, busy func() bool) *Engine {
 	return &Engine{
 		graph: graph, checker: checker, busy: busy,
-		sizes: sizes{firstRows: 128, laterRows: 1024, distinct: 1 << 20, chunk: 128, memoryBytes: 512 << 20},
+		sizes: sizes{firstRows: 128, laterRows: 1024, distinct: 1 << 20, chunk: 128, shortPath: 32, memoryBytes: 512 << 20},
 	}
 }
 

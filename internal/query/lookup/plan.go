@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"maps"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/schema"
@@ -118,6 +119,38 @@ func (p *plan) meetsWalk(m schema.Member) bool {
 		p.meets[m] = isWalked(m) || slices.ContainsFunc(p.schema.Sources(m), isWalked)
 	}
 	return p.meets[m]
+}
+
+// mayTurnBack reports whether a check may go down a hierarchy as well as up, as through parent and child. That takes two
+// relations from a type to itself, or a cycle of types.
+func (p *plan) mayTurnBack() bool {
+	loops := map[string]string{}
+	// leadsTo holds the types that each other type's usersets lead to, and inputs counts the ways into each.
+	leadsTo, inputs := map[string][]string{}, map[string]int{}
+	for from, probes := range p.probes {
+		for _, probe := range probes {
+			switch to := probe.filter.ResourceType; {
+			case from.Name == "":
+			case from.Type != to:
+				leadsTo[from.Type] = append(leadsTo[from.Type], to)
+				inputs[to]++
+			case loops[to] != "" && loops[to] != probe.filter.Relation:
+				return true
+			default:
+				loops[to] = probe.filter.Relation
+			}
+		}
+	}
+	sources := slices.DeleteFunc(slices.Collect(maps.Keys(leadsTo)), func(name string) bool { return inputs[name] > 0 })
+	for ; len(sources) > 0; sources = sources[1:] {
+		for _, to := range leadsTo[sources[0]] {
+			if inputs[to]--; inputs[to] == 0 {
+				delete(inputs, to)
+				sources = append(sources, to)
+			}
+		}
+	}
+	return len(inputs) > 0
 }
 
 // closure returns m and the permissions of the same object that it leads to, each with its best role.

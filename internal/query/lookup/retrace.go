@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,21 +17,23 @@ type origin struct {
 	// the relationship names the subject itself, or a wildcard.
 	premise tuple.Subject
 	held    operand
+	// depth counts the relationships on the path from the subject, this one included.
+	depth int
 }
 
-const originBytes, stepOfPathBytes = 80, 256
+const originBytes, stepOfPathBytes = 96, 256
 
 // originOf returns nil for an arrow whose relationship no check can show to exist.
-func originOf(l *list) *origin {
-	from := tuple.Object{Type: l.filter.SubjectType, ID: l.filter.SubjectID}
-	switch {
-	case len(l.rows) == 0:
-	case l.from != "":
-		return &origin{tuple.Subject{Object: from, Relation: l.from}, operand{l.filter.Relation, l.from}}
-	case l.filter.HasSubjectRelation:
-		return &origin{tuple.Subject{Object: from, Relation: l.filter.SubjectRelation}, operand{name: l.filter.Relation}}
+func (a *ascent) originOf(l *list) *origin {
+	if isTestable := l.from != "" || l.filter.HasSubjectRelation; !isTestable || len(l.rows) == 0 {
+		return nil
 	}
-	return nil
+	premise := tuple.Subject{Object: tuple.Object{Type: l.filter.SubjectType, ID: l.filter.SubjectID}, Relation: cmp.Or(l.from, l.filter.SubjectRelation)}
+	o := &origin{premise: premise, held: operand{l.filter.Relation, l.from}, depth: 1}
+	if previous := a.seen[premise]; previous != nil {
+		o.depth += previous.depth
+	}
+	return o
 }
 
 // retrace decides a page's candidates at a later snapshot than the walk's.
@@ -44,7 +47,8 @@ type retrace struct {
 	// first is at the walk's snapshot, and is charged for all memory. later is at the page's.
 	first, later *call
 	// steps holds those of the usersets that the walk has gone on from.
-	steps map[tuple.Subject]*stepOfPath
+	steps       map[tuple.Subject]*stepOfPath
+	mayTurnBack bool
 }
 
 // stepOfPath is one userset on a path from the subject.
@@ -63,7 +67,7 @@ func (s *stepOfPath) followsArrow() bool { return s.origin != nil && s.origin.he
 
 func newRetrace(c *call, a *ascent, at *replica.Snapshot) *retrace {
 	return &retrace{
-		judge: newJudge(a.plan, a.query, a.cluster), walk: a,
+		judge: newJudge(a.plan, a.query, a.cluster), walk: a, mayTurnBack: a.plan.mayTurnBack(),
 		first: c, later: &call{Engine: c.Engine, snapshot: at}, steps: map[tuple.Subject]*stepOfPath{},
 	}
 }
@@ -77,6 +81,9 @@ func (r *retrace) confirm(ctx context.Context, candidates []candidate) ([]check.
 		if _, goesOn := r.walk.seen[set]; goesOn {
 			inner, ends[i] = r.appendPath(inner, set)
 			continue
+		}
+		if r.isCheapToCheck(candidate) {
+			candidate.origin = nil
 		}
 		ends[i] = r.newStep(set, candidate.origin)
 		if leaves = append(leaves, ends[i]); ends[i].origin != nil {
@@ -98,6 +105,12 @@ func (r *retrace) confirm(ctx context.Context, candidates []candidate) ([]check.
 		}
 	}
 	return results, nil
+}
+
+// isCheapToCheck reports whether a whole check of a candidate goes straight up a short path. That costs less
+// than the tests of its relationship and its remainder.
+func (r *retrace) isCheapToCheck(c candidate) bool {
+	return c.role&sufficient == 0 && c.origin != nil && c.origin.depth <= r.later.sizes.shortPath && !r.mayTurnBack
 }
 
 func (r *retrace) newStep(set tuple.Subject, o *origin) *stepOfPath {

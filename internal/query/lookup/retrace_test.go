@@ -7,8 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
 )
@@ -103,6 +105,43 @@ func TestALaterPageDownAChainWorksInProportionToItsLength(t *testing.T) {
 		maps.DeleteFunc(got, func(_ string, a check.Answer) bool { return a != check.Yes })
 		if err != nil || len(got) != c.ids || worlds[1].wrong != nil || steps > 60*n {
 			t.Errorf("%s: %d ids after %d steps: %v, %v; want %d ids", c.name, len(got), steps, err, worlds[1].wrong, c.ids)
+		}
+	}
+}
+
+func TestDocumentsAreCheckedWholeOnlyWhereThatGoesStraightUpAShortPath(t *testing.T) {
+	for _, c := range []struct {
+		inherits string
+		depth    int
+		isWhole  bool
+	}{{"parent->view", 3, true}, {"parent->view", 40, false}, {"parent->view + child->view", 3, false}, {"parent->view + org->view", 3, false}} {
+		s := must.Get(schema.Compile(`definition user {}
+			definition org {
+				relation folder: folder
+				permission view = folder->view
+			}
+			definition folder {
+				relation parent: folder
+				relation child: folder
+				relation org: org
+				relation viewer: user
+				permission view = viewer + ` + c.inherits + `
+			}
+			definition doc {
+				relation folder: folder
+				relation banned: user
+				permission view = folder->view - banned
+			}`))
+		rows := strings.Fields(fmt.Sprintf("folder:f0#viewer@user:ana doc:kept#folder@folder:f%[1]d doc:lost#folder@folder:f%[1]d", c.depth))
+		for i := range c.depth {
+			rows = append(rows, fmt.Sprintf("folder:f%d#parent@folder:f%d", i+1, i))
+		}
+		history := &randomcase.Case{Steps: []randomcase.Step{{Schema: s}, touch(rows, 0), touch([]string{"doc:lost#banned@user:ana"}, 0)}}
+		worlds := timeline{worldOf(history, 2), worldOf(history, 3)}
+		whole := worlds[1].wholeChecks()
+		got, err := worlds.laterPage(t, worlds.engine(), query("doc:any#view@user:ana"))
+		if err != nil || len(got) != 1 || got["kept"] != check.Yes || whole["kept"] != c.isWhole {
+			t.Errorf("%+v: got %v, %v, with checks of the permission on %v", c, got, err, whole)
 		}
 	}
 }

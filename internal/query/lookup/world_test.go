@@ -80,6 +80,7 @@ func (w *world) tinyEngine() *Engine { return tiny(w.engine()) }
 
 func tiny(e *Engine) *Engine {
 	e.sizes.firstRows, e.sizes.laterRows, e.sizes.distinct, e.sizes.chunk = 2, 3, 2, 2
+	e.sizes.shortPath = 1
 	return e
 }
 
