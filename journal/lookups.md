@@ -148,3 +148,27 @@ its guard was deleted. The last, an arrow with more rows than were read, needed 
 
 Left: a page at a later snapshot cannot use what the first page's walk knew, so on such a schema it still takes a whole check for each folder.
 A chain of groups costs its depth for each class.
+
+## Retracing a later page
+
+On a cluster that takes writes, nearly every page but the first is at a later snapshot. So what the last section left was the usual case for anyone who pages.
+
+| Way | Outcome |
+|---|---|
+| A second walk, at the page's snapshot | Not built. Each page may have a snapshot of its own, and would walk all that came before it |
+| Whole checks in the walk's order, each told the outcomes before it | Kept for broken paths only. Alone, it may go down `child->view` before it tries the known parent |
+| Test each step of the path that the walk found | Built. The walk keeps, for each userset, the one that it came from. A step holds if its relationship is still there, its remainder allows, and the step before holds |
+
+The steps are tested 128 at a time, without waiting for those before them, so a chain does not take a round for each level. A page still pays for the paths above it, so a chain of n folders in pages of p costs n²/2p steps, where it cost n²/2.
+
+One node on four busy cores, through HTTP, with a write before each page. Times are for all pages, in seconds.
+
+| Lookup | Before | Retracing everything | Now |
+|---|--:|--:|--:|
+| A tree of 12,000 folders under `(viewer + parent->view + child->view) - banned`, 500 to a page | 1.23, 1.14 | 0.35, 0.28 | The same code |
+| One chain of 3,000 such folders | 0.85, 0.97 | 0.14, 0.09 | The same code |
+| 200,744 documents under `(viewer + parent->view) - banned`, 1,000 to a page | 1.81, 1.54, 2.07 | 2.30, 2.52, 2.43 | As before: it makes the same checks |
+
+**A wrong guess:** that two small checks would cost no more than one whole one. In an ordinary hierarchy a whole check takes under 3 µs in its batch. So a document with a remainder is checked whole again, if its path is short and the schema inherits one way only.
+
+Six bugs were planted, such as trusting a step whose folder is conditional, and reusing the first snapshot's facts. The property tests caught all six.

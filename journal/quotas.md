@@ -25,4 +25,19 @@ These are single, unverified runs of 8 s on a busy machine. One node had two cor
 
 The quota holds its rate. The last row's generator was itself starved, so that p99 shows neither a cost nor a gain. Calls of thousands of checks were not timed.
 
-Each of the dashboard's 16 queries returned data from a real Prometheus that scraped this node. It has not been opened in Grafana.
+## On a quiet machine
+
+One node had four cores and 4 million tuples, on seed 7. A quiet key sent 20,000 checks a second for 8 s, and 10,000 of each run's answers were verified. No key had a quota, and no check failed.
+
+| The loud key (`scripts/measure/one-node.sh`) | Its checks a second | The quiet key's p99, three runs |
+|---|--:|--:|
+| Calls of 100 (`FLOOD=1000000:100`) | 996,000 to 1,000,000 | 2.7, 2.7, 2.7 ms |
+| 64 clients with calls of 300, which fill the node (`CROWD=bulk:64`) | 480,000 to 520,000 | 3.9, 3.8, 2.6 |
+| 8 clients with calls of 10,000, likewise (`CROWD=largebulk:8`) | 494,000 to 591,000 | 3.7, 2.3, 3.1 |
+
+A quota costs the key that has it. At 200,000 checks and 2,000 writes a second on three cores, six alternating runs took 7.3 to 7.9 µs a check under a key with no quota, and 9.1 to 9.8 under one whose quota was never reached.
+We did not find how that divides between its writes' slower path and the lock that each check takes.
+
+## The dashboard
+
+Each of its 16 queries returned data from a real Prometheus that scraped three regions under load, and the 13 alerts evaluated without error. It has not been opened in Grafana, which we could not install.

@@ -1,6 +1,6 @@
 # Two lookups grew as the square
 
-State: partly fixed. X35.
+State: fixed, but for the three cases at the end. X35.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -14,4 +14,6 @@ Found by earlier tests and a reading of the journal and documents.
 
 **Test.** `TestTangledLookupsTakeNoCheckForEachResult` and `TestAMemberThatNoBanNamesIsNotFollowedThroughEachLevel` fail without the fix. On one node, through HTTP, both lookups now take under a second, whether the nest is a tree or a single chain.
 
-**Still open.** A page of LookupResources at a later snapshot than the first cannot use what the walk knew, and checks each folder in full. `TestALaterPageOfATangledLookupTakesNoCheckForEachResult` is expected to fail. A subject under a condition also still takes a whole check.
+**Later pages.** A page of LookupResources at a later snapshot than the first could not use what the walk knew, and checked each folder in full. It now [retraces the walk's paths](../lookups.md#retracing-a-later-page). `TestALaterPageOfATangledLookupTakesNoCheckForEachResult` failed before. `TestALaterPageDownAChainWorksInProportionToItsLength` adds chains, groups, moves and bans, and `TestRetracedPagesAgreeWithTheReference` compares each path with the reference.
+
+**Still open.** A result takes a whole check if its subject is under a condition, if its page follows a change of schema, or if a folder above it has been revoked since the first page. The last two stop at what the page has already decided, so only a schema that also inherits upwards makes them long.
