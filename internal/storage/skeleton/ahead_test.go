@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -201,6 +202,27 @@ func TestReadersAreRightWhileOverlaysComeAndGo(t *testing.T) {
 				})
 			}
 			readers.Wait()
+		}
+	})
+}
+
+// Readers take no lock, so one may run between any two steps of the writer.
+func TestReadersAreRightWhileSubjectsThatHaveOverlaysAreShed(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		settle()
+		imported := w.commitStaged(w.announce(newcomers(300)), asLarge)
+		synctest.Wait()
+		if view := w.View(imported.Snapshot); !view.IsOverlaid(view.Find(w.cluster.Of(query(bobViews).Subject.Object))) {
+			t.Fatal("the import is no overlay")
+		}
+		var answers []string
+		w.onReserve.Store(new(func() {
+			answers = append(answers, w.evaluate(&w.pass, source{imported, new(int)}, query(bobViews), 1<<20))
+		}))
+		w.ShedSubjects()
+		w.onReserve.Store(nil)
+		if !slices.Equal(slices.Compact(answers), []string{"yes"}) {
+			t.Errorf("the answers meanwhile were %q", answers)
 		}
 	})
 }

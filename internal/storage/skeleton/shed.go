@@ -77,6 +77,7 @@ func (g *graph) subjectNumberBytes() int {
 // shedSubjects drops their links. The numbers that only those needed stay, and count as garbage.
 func (f *follower) shedSubjects(cause error) {
 	f.keeper.config.Logger.Info("the skeleton does without subjects for now, so more checks will take a round", "cause", cause)
+	f.graph.dropSubjects() // Before any overlay goes, so that a reader who misses one finds its view no longer exact.
 	for _, r := range f.reads[subjectPart] {
 		f.release(r)
 	}
@@ -87,7 +88,6 @@ func (f *follower) shedSubjects(cause error) {
 	}
 	f.subjectsAfter = time.Now().Add(f.subjectsPause)
 	f.tracks.endAll(member)
-	f.graph.dropSubjects()
 	f.reserve(f.graph.Bytes)
 	f.reveal()
 }

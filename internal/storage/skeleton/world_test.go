@@ -51,6 +51,8 @@ type world struct {
 	busy atomic.Bool
 	// While slow is set, each of its steps takes a second.
 	slow atomic.Bool
+	// onReserve, unless it is nil, is called by the writer in the midst of its steps.
+	onReserve atomic.Pointer[func()]
 	// fills counts the tables of inner objects that have been asked for.
 	fills       atomic.Int32
 	pass        eval.Pass
@@ -88,7 +90,7 @@ func newLimitedWorld(t *testing.T, limits skeleton.Config) *world {
 func (w *world) start() {
 	c := w.config
 	c.Source, c.SubjectRoom = w, func() (int, int) { return 1, int(w.subjectRoom.Load()) }
-	c.Reserve, c.Pacer, c.Logger = func(int) {}, func() func() { return w.pace }, slog.New(slog.DiscardHandler)
+	c.Reserve, c.Pacer, c.Logger = w.reserve, func() func() { return w.pace }, slog.New(slog.DiscardHandler)
 	k := skeleton.NewKeeper(c)
 	k.PauseFloodsWith(w.pace)
 	if w.wide {
@@ -122,6 +124,12 @@ func (w *world) Replay(_ context.Context, after tuple.Revision, through *replica
 
 func (w *world) Cluster() *ident.Cluster   { return &w.cluster }
 func (w *world) Pin(tuple.Revision) func() { return func() {} }
+
+func (w *world) reserve(int) {
+	if call := w.onReserve.Load(); call != nil {
+		(*call)()
+	}
+}
 
 func (w *world) pace() {
 	if w.slow.Load() {
