@@ -216,11 +216,15 @@ func (c *core) cost() time.Duration {
 	}
 	slices.Sort(trips)
 	missing := max(c.life.Membership().Voters()-len(trips), 0)
-	if c.resigned || c.outrun() || c.syncTime() > slowDiskTime || c.fitness.OnProbation() {
+	if c.unfitToLead() {
 		missing = c.life.Membership().Voters()
 	}
 	cost := trips[len(trips)-1] + trips[min(c.life.Membership().Quorum(), len(trips))-1] + time.Duration(missing)*unreachableCost
 	return cost.Round(yieldMargin / 2)
+}
+
+func (c *core) unfitToLead() bool {
+	return c.resigned || c.outrun() || c.syncTime() > slowDiskTime || c.fitness.OnProbation()
 }
 
 // leaderIsLate reports whether heartbeats have been missed, so that the voters' logs have stopped growing.
@@ -295,6 +299,10 @@ func (c *core) yieldLeadership() {
 
 // outshoneBy goes by costs, which hold the distances of the last minutes. So a sound leader also looks at the present trip.
 func (c *core) outshoneBy(p *peer, margin time.Duration) bool {
+	// A load that makes commits late also delays reports to whoever leads. Only the followers' trials can show that another would do better.
+	if c.fitness.Late() && judges(c.machine.Format()) && !c.unfitToLead() {
+		return false
+	}
 	if sound := c.cost() < unreachableCost; sound && p.roundTrip() > p.distance.get()+slowedTrip {
 		return false
 	}
