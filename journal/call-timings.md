@@ -194,3 +194,33 @@ The script forces generic plans, which suits SpiceDB's checks and ruins its filt
 
 No call was slower than on SpiceDB, but the two small lookups over gRPC are ties. The 44 ms by prefix is probably from before the node had [indexed the ids](filters.md), since the same read over HTTP then took 2.5.
 Both runs came before lookups' checks of plain bans were batched.
+
+### Three runs, and one call that was slower
+
+`run.sh -office -runs 3 -time 1s` now keeps prepared statements, and lets PostgreSQL choose the plans. All shared four cores of a busy machine.
+
+In the first three runs, a fully consistent check over gRPC took 1.57, 1.62 and 0.99 ms, against SpiceDB's 1.07, 1.05 and 1.32. Probes of the log were at least 2 ms apart, so a caller
+that came back sooner waited. That is probably also why the smallest reflection calls were slower over gRPC than over HTTP. The gap is now 0.5 ms when no probe is in flight. A node beside its log
+may therefore send four times as many probes under a flood of such checks, which we did not time. These are the medians of three runs after that, and the last column is the least ratio of all six pairs.
+
+| Call | gRPC: Pemba | SpiceDB | HTTP: Pemba | SpiceDB | Least ratio |
+|---|--:|--:|--:|--:|--:|
+| CheckPermission | 0.23 | 0.45 | 0.48 | 1.08 | 2.0 |
+| CheckPermission, fully consistent | 0.49 | 1.00 | 1.08 | 2.04 | 1.7 |
+| CheckBulkPermissions, 50 | 0.35 | 1.32 | 1.43 | 3.33 | 2.3 |
+| CheckBulkPermissions, 10000 | 31 | 129 | 110 | 294 | 2.3 |
+| LookupResources, 50 | 1.33 | 1.51 | 1.62 | 3.21 | 1.1 |
+| LookupSubjects, 2 | 0.81 | 0.96 | 1.20 | 1.86 | 1.1 |
+| LookupSubjects, 2,001 | 6.32 | 8.19 | 12 | 58 | 1.3 |
+| ExpandPermissionTree | 0.96 | 4.23 | 1.20 | 6.26 | 4.3 |
+| ReadRelationships, an object | 0.75 | 1.71 | 1.13 | 2.85 | 2.3 |
+| ReadRelationships, a subject | 1.22 | 2.51 | 1.54 | 4.90 | 2.0 |
+| ReadRelationships, all bans | 0.95 | 383 | 1.32 | 376 | 18.7 |
+| ReadRelationships, shared with groups | 0.77 | 1.86 | 1.06 | 2.50 | 2.4 |
+| ReadRelationships, by prefix | 1.85 | 317 | 2.06 | 1,220 | 171.2 |
+| ExportBulkRelationships, 100,000 | 83 | 124 | 126 | 961 | 1.2 |
+| WriteRelationships, touch 1 | 2.97 | 8.37 | 4.53 | 13 | 2.4 |
+| WriteRelationships, touch 1000 | 9.94 | 86 | 18 | 108 | 5.9 |
+| LookupResources, 200,000 | 2,139 | 16,591 | 1,785 | 16,945 | 7.0 |
+
+PostgreSQL still settled on a bad plan for two of SpiceDB's reads. With its best plans, all bans took 16 ms, and the prefix 219. Other work shared the cores during part of the first run, where SpiceDB's 10,000 checks took 9 s.

@@ -167,7 +167,7 @@ One node on four busy cores, through HTTP, with a write before each page. Times 
 |---|--:|--:|--:|
 | A tree of 12,000 folders under `(viewer + parent->view + child->view) - banned`, 500 to a page | 1.23, 1.14 | 0.35, 0.28 | The same code |
 | One chain of 3,000 such folders | 0.85, 0.97 | 0.14, 0.09 | The same code |
-| 200,744 documents under `(viewer + parent->view) - banned`, 1,000 to a page | 1.81, 1.54, 2.07 | 2.30, 2.52, 2.43 | As before: it makes the same checks |
+| 200,744 documents under `(viewer + parent->view) - banned`, 1,000 to a page | 1.81, 1.54, 2.07 | 2.30, 2.52, 2.43 | 2.71, 2.81, 2.60 on a busier machine, where the old code took 2.61, 2.99, 2.58 |
 
 **A wrong guess:** that two small checks would cost no more than one whole one. In an ordinary hierarchy a whole check takes under 3 µs in its batch. So a document with a remainder is checked whole again, if its path is short and the schema inherits one way only.
 

@@ -38,6 +38,17 @@ One node had four cores and 4 million tuples, on seed 7. A quiet key sent 20,000
 A quota costs the key that has it. At 200,000 checks and 2,000 writes a second on three cores, six alternating runs took 7.3 to 7.9 µs a check under a key with no quota, and 9.1 to 9.8 under one whose quota was never reached.
 We did not find how that divides between its writes' slower path and the lock that each check takes.
 
+## What the features cost the main job
+
+Only quotas and extended ids touch a check's path. Each was timed against its parent commit, alternately, on two cores of a busy machine, at 150,000 checks a second with a sample verified.
+
+| The node's CPU for each check, in µs | Before | After |
+|---|--:|--:|
+| Extended ids (c2bb645a) | 9.05, 8.68, 8.49 | 8.46, 8.61, 8.60 |
+| Quotas, under a key with none (9ed49a21) | 7.10, 7.46, 6.90 | 7.32, 7.56, 6.13 |
+
+Neither median is outside the range of the runs before, which could hide a cost of a few percent.
+
 ## The dashboard
 
 Each of its 16 queries returned data from a real Prometheus that scraped three regions under load, and the 13 alerts evaluated without error. It has not been opened in Grafana, which we could not install.
