@@ -55,14 +55,17 @@ func (l *loader) add(edges []list.Edge) error {
 	return nil
 }
 
-// floodedNestings is the most that a read floods labels for. It has all computed afresh for more.
+// floodedNestings is the most that a read floods labels for. For more it computes them afresh.
 // Flooding a new hierarchy gives its groups nearly every origin, so that each denial there searches all of it.
 // In a large graph that is too little wear to bring on a relabelling.
 const floodedNestings = sliceLinks
 
+// touchedNestings is the most for which an import's read labels only the hierarchies that they touch.
+const touchedNestings = 1 << 20
+
 func (l *loader) noteNesting(n nesting) {
 	l.nested++
-	if l.read.imported && l.nested <= floodedNestings {
+	if l.read.imported && l.nested <= touchedNestings {
 		l.nestings = append(l.nestings, n)
 	}
 }
@@ -188,12 +191,8 @@ func (l *loader) finish() error {
 		}
 		pace()
 	}
-	if l.nested > len(l.nestings) {
-		if err := f.relabelling.Acquire(l.read.ctx, 1); err != nil {
-			return err
-		}
-		defer f.relabelling.Release(1)
-		if err := f.relabel(pace, func() bool { return true }); err != nil {
+	if l.nested > min(len(l.nestings), floodedNestings) {
+		if err := l.relabel(pace); err != nil {
 			return err
 		}
 		return l.locked(l.checkSize) // Labels may be a fifth of what groups take.
@@ -206,4 +205,25 @@ func (l *loader) finish() error {
 		return nil
 	})
 	return cmp.Or(err, f.flood())
+}
+
+// relabel spares the rest of the graph if it can. Otherwise a steady series of imports would outrun their reads.
+func (l *loader) relabel(pace func()) error {
+	f, isLabelled := l.follower, false
+	if err := f.relabelling.Acquire(l.read.ctx, 1); err != nil {
+		return err
+	}
+	defer f.relabelling.Release(1)
+	if l.nested == len(l.nestings) {
+		var r *relabeller
+		var firstPart int
+		err := f.locked(func() error { r, firstPart = f.beginRelabel(pace), f.graph.parts+1; return nil })
+		if err == nil {
+			err = f.labelTouched(r, l.nestings, firstPart, func() { isLabelled = true })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return f.relabel(pace, func() bool { return !isLabelled })
 }

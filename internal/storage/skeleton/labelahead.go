@@ -21,6 +21,11 @@ func (f *follower) labelAhead(a *ahead) error {
 	if r == nil {
 		return err
 	}
+	return f.labelTouched(r, edges, firstPart, func() { a.isLabelled = true })
+}
+
+// labelTouched ends a relabelling of the hierarchies that some edges lie in. It calls installed as the writer, unless they are too large.
+func (f *follower) labelTouched(r *relabeller, edges []nesting, firstPart int, installed func()) (err error) {
 	parts, ok := r.computeTouched(edges, firstPart)
 	for block := 0; ok && block < len(r.labels) && err == nil; block++ {
 		if r.labels[block] != nil {
@@ -30,7 +35,7 @@ func (f *follower) labelAhead(a *ahead) error {
 	}
 	return f.locked(func() error {
 		if r.endTouched(parts, ok) {
-			a.isLabelled = true
+			installed()
 			f.publish()
 		}
 		return nil

@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 // inParts gives a mesh its users, and returns its nesting in three parts, each of which has some edges of every hierarchy.
@@ -95,4 +96,28 @@ func TestLabelsStayRightWhileTheLogOvertakesLabellingAhead(t *testing.T) {
 			m.compare(m.head, query(m.check()))
 		})
 	}
+}
+
+// A node that relabelled its whole graph for each would never catch up with a steady series of imports.
+func TestAnImportThatIsLeftToAReadLabelsOnlyWhatItTouches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, parts := inParts(t, 1)
+		m.importRows(parts[0])
+		settle()
+		relabellings := m.State().Relabellings
+		m.stallImports.Store(true)
+		m.importRows(parts[1])
+		m.importRows(parts[2])
+		time.Sleep(2 * skeleton.ImportWait)
+		m.write(testcluster.Touch(m.anyGroup() + "#adopted@group:fresh"))
+		m.stallImports.Store(false)
+		settle()
+		m.requireRightLabels()
+		for range 20 {
+			m.compare(m.head, query(m.check()))
+		}
+		if state := m.State(); state.Reading || state.Relabellings != relabellings || m.pass.Searches().Meetings == 0 {
+			t.Errorf("after %d relabellings of the whole graph and %+v, it is %+v", state.Relabellings-relabellings, m.pass.Searches(), state)
+		}
+	})
 }
