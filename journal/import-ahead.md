@@ -37,4 +37,35 @@ After `onboarding`, 31 nodes had 8 to 28 million, at 12 to 18 bytes each in plac
 A skeleton that lacks subjects stops sparing their lists, and those come before the resources' lists. So nodes that were short of memory unloaded their resources' lists at once. They then had to read them back and number them again, at the pace that an overloaded node leaves to upkeep.
 That is an inference from those metrics and the code: we did not repeat the run. Subjects' lists now stay spared while only an import is being read. `TestSubjectsListsStaySparedWhileAnImportIsReadAfterItsCommit` holds that.
 
-Imports stalled for the same reason. An overloaded node leaves all paced work a sixteenth of its cores, and upkeep takes half of that.
+We put the stalled imports down to the overload too. An overloaded node leaves all paced work a sixteenth of its cores, and upkeep takes half of that.
+
+## Figures
+
+Each row is one run of `scripts/measure/peak.sh` with one cell of four nodes, the four scenarios, 60,000 checks and 2,000 writes a second. The data began at 4 million tuples.
+All servers shared three cores of a busy machine, where the generator was 4 to 9 ms late at p99. So the latencies say little. Without `onboarding` that cell answered 120,000 checks a second, and had a p99 of 12 ms at 60,000.
+Every run was verified, and no answer was wrong.
+
+| Code | Seconds | Checks failed | Took a round | p99, ms | Its worst second | Small and large imports |
+|---|---|---|---|---|---|---|
+| Before | 50 | 17,108 | 16% | 315 | Failed | 19 of 28, and 1 |
+| Links read ahead, in a build whose readers did not yet look in overlays. No check of the run names an imported subject | 50 | None | 0.5% | 21 | 60 | 23, and 1 |
+| Labels too | 50 | None | 0.5% | 29 | 108 | 18, and 1 |
+| Fewer yields too, and other changes to the node | 105 | None | 0.5% | 22 | 66 | 51 of 55, and 2 |
+
+By a profile of the second row, the commit of a million rows still took about 50 ms of CPU, and labelling was 55% of that. The table cannot show what labelling ahead gained.
+
+On a quiet machine each node had a core of its own, with 20 million tuples and 10,000 writes a second. Without `onboarding` the cell had a p99 of 4.6 ms at 300,000 checks a second, and of 21 ms at 500,000.
+Beside it, the old code failed 40% of 300,000 a second over 90 s, and finished 14 small imports and one large one.
+**We have no such figure for the new code.** Its run was to be verified, which watches every imported row, and passed our time limit before it reported.
+
+That run's log did show commits of 16 to 736 ms. A commit yielded 75 times, and we suppose that each yield cost a saturated node up to 10 ms. It now yields five times. In the table's last row, two nodes' commits took 14 to 107 ms.
+
+One node on four quiet cores had 20 million tuples and 100,000 checks a second. Beside 16 importers none failed, p99 was 7.2 ms, and 85,000 rows were imported a second. That run was not verified.
+On three busy cores, `mesh` at 20 million failed none of 45,000 checks a second beside `onboarding`, with a p99 of 46 ms. That run was not verified either. It held four of a large import's five commits, and only 15 small imports.
+
+## Left
+
+- The commit's edits of inner links take time in proportion to the import, about 20 ms for a million rows of `quillhouse`. Checks with fresh tokens walk lists meanwhile. If the edits have no room, those links are still left to a read.
+- A large import still voids every copy of a peer's lists, and [a check may wait for an owner that trails](bugs/check-waits-for-owner-after-import.md).
+- A halo does not read ahead.
+- The announcement adds a round trip to the farthest region. `onboarding` sends one small import after another, and on the real machines at most eight finished in the 27 s before the overload. We did not time that again.

@@ -54,6 +54,7 @@ One node had two cores of a busy machine, 20 million tuples and 50,000 checks/s.
 | After, 50 s | None | 600 | 6 to 53 ms. It had been 8 to 14 in most seconds before |
 
 Three runs at 100,000 a second on four cores failed 1 to 22%. Their host withheld a third of the CPU time and the generator was 29 to 43 ms late, so they show nothing either way.
+A later one of 50 s on a quiet machine, at 2da861c2, failed none. Its p99 was 6.4 ms, with four seconds over 10 ms, and none of 4,905 verified answers was wrong.
 
 Left: checks through the new arrow are walked until the skeleton has the documents, which took 30 s here. A node with no room for those drops its subjects first. One that has no subjects still builds users' lists from rows until they are merged.
 Retained kinds stay in both lists until the arrow goes, or the data is restored.
