@@ -11,13 +11,13 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"quillhouse.example/pemba/internal/lab/local"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/platform/credentials"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/server/node"
 )
@@ -101,7 +101,7 @@ func (f *memberFlags) host(cmd *cobra.Command, file config.Cluster, name, addres
 		return node.Host{}, err
 	}
 	host := node.Host{
-		FS: vfs.Default, Dir: dir,
+		FS: disk.Local(), Dir: dir,
 		Network: mesh.TCP{}, Credentials: identity, Bind: f.bindAddress(address), Addr: address,
 		Logger: f.log.logger(cmd, "name", name),
 	}
