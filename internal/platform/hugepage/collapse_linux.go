@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
@@ -91,11 +92,13 @@ func fullPages() (pages []uintptr) {
 	}
 	mappings, _ := self.ProcMaps() // Without them there is nothing to do.
 	resident := make([]byte, pageBytes/unix.Getpagesize())
+	var spell pace.Spell
 	for _, m := range mappings {
 		if m.Inode != 0 || !m.Perms.Private || !m.Perms.Write {
 			continue
 		}
 		for page := (m.StartAddr + pageBytes - 1) / pageBytes * pageBytes; page+pageBytes <= m.EndAddr; page += pageBytes {
+			spell.Step()
 			_, _, failure := unix.Syscall(unix.SYS_MINCORE, page, pageBytes, uintptr(unsafe.Pointer(&resident[0])))
 			if failure == 0 && bytes.IndexByte(resident, 0) < 0 {
 				pages = append(pages, page)
