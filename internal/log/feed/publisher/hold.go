@@ -11,6 +11,8 @@ import (
 const (
 	// spreadTime covers a record's way from another voter, down the tree, to a busy node, once it is pushed.
 	spreadTime = 12 * time.Millisecond
+	// Under load a far voter is sometimes later than its distance says. So that counts twice, up to jitterTime more.
+	jitterTime = 8 * time.Millisecond
 	// shortestSleep is the least that a timer takes in an idle process. A shorter wait is left out.
 	shortestSleep = time.Millisecond
 	// FollowBytesPerSecond is about how fast a busy node takes in a burst of records, such as follows an election.
@@ -30,7 +32,8 @@ func (s *Server) hold(ctx context.Context, revision tuple.Revision) time.Duratio
 		return 0
 	}
 	log := s.log.Status()
-	hold := time.Until(b.AppliedBy) + min(log.HeadStart+s.gap.get(log.DeliveryHaste)+log.DeliveryHaste.Shorten(spreadTime), message.MaxHold)
+	margin := log.DeliveryHaste.Shorten(spreadTime + min(max(log.HeadStart, 0), jitterTime))
+	hold := time.Until(b.AppliedBy) + min(log.HeadStart+s.gap.get(log.DeliveryHaste)+margin, message.MaxHold)
 	if hold < shortestSleep {
 		return 0
 	}
