@@ -20,6 +20,7 @@ else
 	: "${SERVER_CORES:=0-15}" "${OTHER_CORES:=16-27}" "${GENERATOR_CORES:=28-$last_core}"
 	pins=(--pin "us-east=$SERVER_CORES" --pin "us-east-log=$OTHER_CORES") regions=(--check-region us-east)
 fi
+: "${LINK_CORES:=$OTHER_CORES}"
 if [[ -n ${SPREAD:-} ]] || ((REGIONS > 1)); then pins+=(--pin "all=$OTHER_CORES"); fi
 region_names=(us-east us-west eu-west eu-north asia-east) names=()
 for ((i = 0; i < REGIONS * NODES; i++)); do names+=("${region_names[i / NODES]}-$((i % NODES + 1))"); done
@@ -85,24 +86,42 @@ write_wrapper() {
 	chmod +x "$scratch/wrapper"
 }
 
-if ! loaded; then
-	start "${cluster[@]}"
-	GENERATOR_CORES=$(taskset -cp $$ | cut -d: -f2 | xargs) bench load --cluster "$WORK/cluster" ${SCENARIOS:+--scenario "$SCENARIOS"}
+start_pinned() {
+	if [[ -n ${CAP:-} ]]; then
+		stop
+		write_wrapper
+		uncache "$WORK"
+	fi
+	start taskset -c "$LINK_CORES" "${cluster[@]}" "${pins[@]}"
+	links=$pid
+	if [[ -n ${PROXY_CORES:-} ]]; then start_proxy; fi
+	echo "serving after $((SECONDS - since)) s"
+}
+
+# load CORES loads the data, with the generator on those.
+load() { GENERATOR_CORES=$1 bench load --cluster "$WORK/cluster" ${SCENARIOS:+--scenario "$SCENARIOS"}; }
+
+# settle waits for merges, and for the skeletons that are being saved.
+settle() {
 	sleep "${SETTLE:-90}"
-	while compgen -G "$WORK/cluster/*/skeleton.new" >/dev/null; do sleep 1; done # The next start would have to read these again.
+	while compgen -G "$WORK/cluster/*/skeleton.new" >/dev/null; do sleep 1; done
+}
+
+if ! loaded && [[ ${CAP:-} == memory && -n ${OWN_CORES:-} && -z ${PROXY_CORES:-} ]]; then # A restart would take minutes.
+	start_pinned
+	taskset -apc "$LINK_CORES,$GENERATOR_CORES" "$links" >/dev/null
+	load "$LINK_CORES,$GENERATOR_CORES"
+	taskset -apc "$LINK_CORES" "$links" >/dev/null
+	for _ in {1..60}; do [[ $(report_caps) == *"and ${#names[@]} have subjects"* ]] && break || sleep 4; done
+	settle
+elif ! loaded; then
+	start "${cluster[@]}"
+	load "$(taskset -cp $$ | cut -d: -f2 | xargs)"
+	settle
 	stop
 fi
 for flags in "$@"; do
-	if [[ ${#started[@]} == 0 || $flags == *cold* ]]; then
-		if [[ -n ${CAP:-} ]]; then
-			stop
-			write_wrapper
-			uncache "$WORK/cluster"
-		fi
-		start taskset -c "${LINK_CORES:-$OTHER_CORES}" "${cluster[@]}" "${pins[@]}"
-		if [[ -n ${PROXY_CORES:-} ]]; then start_proxy; fi
-		echo "serving after $((SECONDS - since)) s"
-	fi
+	if [[ ${#started[@]} == 0 || $flags == *cold* ]]; then start_pinned; fi
 	if [[ $flags =~ ^(STOP|KILL)(.*) ]]; then
 		victim=$(grep -A3 '"name": "us-east-3"' "$manifest" | grep -oP '"pid": \K\d+')
 		(sleep 5 && kill "-${BASH_REMATCH[1]}" "$victim" && sleep 3 && kill -CONT "$victim" 2>/dev/null) &
