@@ -119,6 +119,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [A batch that spans connections](event-loop.md)
 - [One tick for a process](one-tick.md)
 - [What a node spends beside evaluation, and the peak's tail](peak-tail.md)
+- [What stops a node's only thread](peak-stalls.md)
 - [Raw system calls between peers](raw-calls.md)
 - [One governor](governor.md)
 - [Tails and floods](overload.md)

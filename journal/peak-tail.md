@@ -148,3 +148,5 @@ Seed 7411 was new. Its host withheld 3.3 cores early in the first run, so we can
 
 We then offered 2 million with seed 6029, which had collapsed. Our time limit ended that run before its report, so it has no latencies and was not verified.
 The nodes' own counters showed 2.0 million checks/s in each of three readings over 26 s, with 0.3% taking a round. The nodes spent 2.6 to 4.5 cores in the kernel while their heaps grew.
+
+[A later entry](peak-stalls.md) follows that lead.
