@@ -3,16 +3,21 @@ package hugepage
 import (
 	"os"
 	"regexp"
-	"runtime"
 	"strconv"
 	"testing"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // Only the block's own mappings count, since the race detector and new threads give advice on theirs.
 func TestNoRangeIsBannedWhereHugePagesNeedNoAdvice(t *testing.T) {
-	block := make([]byte, 4*pageBytes)
-	defer runtime.KeepAlive(block)
+	// Other tests leave advice on the heap.
+	block, err := unix.Mmap(-1, 0, 4*pageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = unix.Munmap(block) }()
 	backUnder([]byte("[always] madvise never"), block, func() {})
 
 	maps, err := os.ReadFile("/proc/self/smaps")
