@@ -49,10 +49,13 @@ func (r *routes) choose(t *target) *link {
 			l = r.atHome(&desperate)
 		}
 		if l != nil {
-			return l
+			return r.unlessReturning(l, t)
 		}
 	}
 	if l := r.elsewhere(t); l != nil {
+		if homeIsLost := t.refusals == 0; homeIsLost {
+			l.node.router.noteAway()
+		}
 		return l
 	}
 	return r.first(t.pick(), t.refusals)

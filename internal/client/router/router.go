@@ -97,6 +97,8 @@ type Router struct {
 	outage   outage
 	// comparedAt is when the nodes' speeds were last compared.
 	comparedAt atomic.Pointer[time.Time]
+	// returningUntil is a time.Duration from the group's start. See return.go.
+	returningUntil atomic.Int64
 
 	mu    sync.Mutex // guards the fields below, and some of each node's
 	nodes map[string]*node
