@@ -119,3 +119,9 @@ Dividing the table among writers would be the next step.
 
 Those 96 nodes took 2.3 cores or more at any rate that we tried. With three or four scenarios at 400 to 500 checks a second, three runs failed 92%, 1.2% and none. The first came just after the load. We took that for saturation, and did not prove it.
 In the last, 99.8% of checks took at most two rounds.
+
+## The question at 30 billion
+
+Written before the machines were borrowed. The data alone takes 870 GB, so no one machine can answer it.
+
+Does one cell load 30 billion rows in 30 minutes, and then answer 400,000 checks a second beside 20,000 writes with none failed? How soon is a killed node back, and do only the checks that need it fail?
