@@ -127,3 +127,5 @@ Written before the machines were borrowed. The data alone takes 870 GB, so no on
 Does one cell load 30 billion rows in 30 minutes, and then answer 400,000 checks a second beside 20,000 writes with none failed? How soon is a killed node back, and do only the checks that need it fail?
 
 We took 128 nodes. Each of the 24 sent about 5,300 requests a second to its peers, and was three quarters busy. With `hot-folder` down to an eighth, each of 96 would send 8,300, and each of 128 6,200.
+
+One of the machines was then lost with its disk, which hides whether our fix for `deep` is enough. So one more question, with a tenth of the data: does a whole cell of that width answer 400,000 checks a second with none failed?
