@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // Config says how to reach a cluster. The Go client's Config describes the first five fields.
@@ -141,6 +143,17 @@ func (r *Router) Close() {
 
 // KnowsOwners reports whether the router can work out the owner of any resource.
 func (r *Router) KnowsOwners() bool { return r.routes.Load().hasher != nil }
+
+// Owners returns the addresses of an object's owners in the cells that the router uses. It needs KnowsOwners.
+func (r *Router) Owners(object tuple.Object) (addrs []string) {
+	routes := r.routes.Load()
+	for _, c := range routes.cells {
+		if n := c.owner(routes.hasher.Of(object).Slot()); n != nil {
+			addrs = append(addrs, n.addr)
+		}
+	}
+	return addrs
+}
 
 // RoutingKeyRefusal returns a node's reason for refusing the routing key, unless some node has accepted it.
 func (r *Router) RoutingKeyRefusal() error {
