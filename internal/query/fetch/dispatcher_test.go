@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -188,6 +189,30 @@ func TestRequestsWaitOnlyWhereThatSavesPackets(t *testing.T) {
 		t.Errorf("100 requests took %d frames when they came often, and %d when they came seldom", often, seldom)
 	}
 }
+
+func TestInAWideRegionRareRequestsShareFramesOnlyIfThePeerIsSlowerStill(t *testing.T) {
+	const gap = 20 * time.Millisecond
+	frames := func(answerTime time.Duration) int {
+		s := newStage(t)
+		s.near, s.far = s.near[:1], nil
+		s.routes = wideRegion{s}
+		for range 100 {
+			s.request("")
+			s.wait(gap)
+			if p := s.named("a"); p.waited(s.now) >= answerTime {
+				s.answer("a", nil)
+			}
+		}
+		return len(s.sent)
+	}
+	if slow, quick := frames(2*gap), frames(gap); slow > 65 || quick != 100 {
+		t.Errorf("100 requests took %d frames to a slow peer, and %d to a quick one", slow, quick)
+	}
+}
+
+type wideRegion struct{ routes }
+
+func (r wideRegion) Region() []*placement.Member { return slices.Repeat(r.routes.Region(), 128) }
 
 func TestRequestsForAStalledPeerFitInAFrame(t *testing.T) {
 	s := newStage(t)

@@ -12,6 +12,10 @@ const (
 	// While a frame is unanswered, requests gather for the next, but for no longer than gatherTime, and only if
 	// they have lately come more often than that. So a batch grows with the load, and a wait that would save no packet is not made.
 	gatherTime = time.Millisecond
+	// A busy node with a hundred peers asks each only every 20 ms. So that time grows by gatherPerNode
+	// for each node of the region beyond narrowRegion.
+	gatherPerNode = 500 * time.Microsecond
+	narrowRegion  = 16
 
 	// A slow peer gets no requests, so it is sent empty frames to learn when it has recovered.
 	// Slow peers share one such frame in each pingEvery, so that many of them make no flood.
@@ -75,7 +79,7 @@ type frame struct {
 func (d *dispatcher) peerOf(m *placement.Member) *peer {
 	p := d.peers[idOf(m)]
 	if p == nil {
-		p = &peer{peerID: idOf(m), far: m.Region != d.self.Region, usualGap: 2 * gatherTime}
+		p = &peer{peerID: idOf(m), far: m.Region != d.self.Region, usualGap: 2 * d.gatherLimit()}
 		p.inCell = !p.far && m.Cell == d.self.Cell
 		p.peer = p
 		d.peers[idOf(m)], d.order = p, append(d.order, p)
@@ -112,10 +116,15 @@ func (d *dispatcher) send(p *peer, fl *flight, q *question) bool {
 		d.counts.Asked++
 	}
 	if gap := d.now.Sub(p.lastWanted); gap > 0 {
-		p.lastWanted, p.usualGap = d.now, (7*p.usualGap+min(gap, 4*gatherTime))/8
+		p.lastWanted, p.usualGap = d.now, (7*p.usualGap+min(gap, 4*d.gatherLimit()))/8
 	}
 	d.gather(p)
 	return true
+}
+
+// gatherLimit returns the longest that requests wait for the frame before them to be answered.
+func (d *dispatcher) gatherLimit() time.Duration {
+	return gatherTime + gatherPerNode*time.Duration(max(len(d.routes.Region())-narrowRegion, 0))
 }
 
 func (d *dispatcher) gather(p *peer) {
@@ -135,8 +144,12 @@ func (d *dispatcher) makeDue(p *peer) {
 
 // flush ends every event. It hands out a frame for each peer whose requests have waited for as long as is worth it.
 func (d *dispatcher) flush() {
+	if len(d.gathering) == 0 {
+		return
+	}
+	limit := d.gatherLimit()
 	d.gathering = slices.DeleteFunc(d.gathering, func(p *peer) bool {
-		waits := len(p.unanswered) > 0 && d.now.Sub(p.lastDue) <= gatherTime && p.usualGap < gatherTime
+		waits := len(p.unanswered) > 0 && d.now.Sub(p.lastDue) <= limit && p.usualGap < limit
 		if p.outbox.count > 0 && !waits {
 			d.makeDue(p)
 		}
