@@ -87,9 +87,9 @@ func outline(text string) string {
 	return fmt.Sprint(names)
 }
 
-// streams returns how many the data is divided into, on all the machines together.
-func (l Load) streams() int {
-	streams := int((l.World.Estimate(l.Scenario) + streamTuples - 1) / streamTuples)
+// streams returns how many of about so many tuples the data is divided into, on all the machines together.
+func (l Load) streams(tuples int64) int {
+	streams := int((l.World.Estimate(l.Scenario) + tuples - 1) / tuples)
 	if l.FewStreams {
 		return streams
 	}
@@ -98,7 +98,7 @@ func (l Load) streams() int {
 
 // Import loads data through parallel import streams, spread over the nodes.
 func (t *Target) Import(ctx context.Context, l Load) error {
-	streams := l.streams()
+	streams := l.streams(streamTuples)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(l.Streams)
 	for stream := l.Part.Index; stream < streams; stream += l.Part.Of {

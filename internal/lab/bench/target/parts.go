@@ -20,13 +20,15 @@ const (
 	// maxPasses bounds how often parts that the cluster has lost are staged.
 	maxPasses = 4
 	// A stream is cut into parts of at most partTuples, since one object of a large data set has more than a part may.
-	partTuples = 2 * streamTuples
+	partTuples = 3_500_000
+	// Every part costs every node a connection and a sync. So a stream has tuplesPerMachine for each, up to mostStreamTuples.
+	tuplesPerMachine, mostStreamTuples = 25_000, 3_000_000
 )
 
 // LoadAtOnce loads data as `pemba import` does: the parts of all the machines are committed together. A server
 // without that protocol is sent import streams.
 func (t *Target) LoadAtOnce(ctx context.Context, l Load) error {
-	p := partedLoad{Target: t, Load: l, all: l.streams()}
+	p := partedLoad{Target: t, Load: l, all: l.streams(min(max(streamTuples, tuplesPerMachine*int64(l.Part.Of)), mostStreamTuples))}
 	p.name, _ = loading.NamedLoad(fmt.Sprintf("%+v %s", l.World.Spec(), l.Scenario), "")
 	var stale []loading.ID
 	if l.Resume && l.Part.Index == 0 { // The other machines are told if that loses any of theirs.
