@@ -25,7 +25,7 @@ shift 3
 : "${PEMBA:=pemba}" "${BENCH:=$PEMBA}" "${WORK:=/var/tmp/pemba-machines}" "${LOGS:=$WORK}" "${TUPLES:=200000000}" "${SEED:=1}" "${CELLS:=2}"
 : "${SCENARIOS=huge-group,hot-folder,deep,new-enemy,onboarding}" "${WARMUP:=10}" "${DURATION:=30}" "${FLOOR:=10}" "${LEAD:=22}" "${CAP:=memory}" "${CRASH_AT:=10}"
 export PEMBA_KEY=benchmark PEMBA_ROUTING_KEY=benchmark-routing
-: "${PORT:=7000}" "${BIND:=0.0.0.0}"
+: "${PORT:=7000}" "${BIND:=0.0.0.0}" "${COUNTED:=subproblems_|checks_total|fetches_total}"
 voter_port=$PORT node_port=$((PORT + 1)) api_port=$((PORT + 51)) echo_port=$((PORT + 57)) lag_port=$((PORT + 58))
 proxy_port=$((PORT + 60)) records_port=$((PORT + 80))
 records=$WORK/records
@@ -133,6 +133,12 @@ crash() {
 launch_voter() { launch voter "$PEMBA" voter --config "$WORK/cluster.yaml" --name "$host" --bind "$BIND"; }
 sleep_until() { sleep "$(awk "BEGIN { left = $1 - $EPOCHREALTIME; print (left > 0 ? left : 0) }")"; }
 
+# count TIME prints how far the node's metrics that match COUNTED rise in the DURATION from that time.
+count() {
+	{ sleep_until "$1" && metrics "$COUNTED" && sleep_until $(($1 + DURATION)) && metrics "$COUNTED"; } |
+		awk '$1 in before { printf "%s %d\n", $1, $2 - before[$1] } { before[$1] = $2 }'
+}
+
 # faults TIME does this machine's part of FAULTS, whose seconds count from that time.
 faults() {
 	local event second action who leader=
@@ -164,7 +170,8 @@ start() {
 
 # agree NAME prints the time at which a run starts, which the control machine chooses.
 agree() {
-	if [[ $role == control ]]; then echo $(($(date +%s) + LEAD)) >"$records/$1.start"; fi
+	# The file appears whole, since the others are already asking for it.
+	if [[ $role == control ]]; then echo $(($(date +%s) + LEAD)) >"$records/next" && mv "$records/next" "$records/$1.start"; fi
 	curl -sf --retry 900 --retry-delay 1 --retry-all-errors "http://$(hosts control):$records_port/$1.start"
 }
 
@@ -179,7 +186,10 @@ run() {
 	if [[ -n ${FAULTS:-} && $role =~ voter|node ]]; then faults $((start + WARMUP)) & fi
 	case $role in
 	voter) "$BENCH" bench cpu "${times[@]}" "${record[@]}" --role other ;;
-	node) "$BENCH" bench cpu "${times[@]}" "${record[@]}" ;;
+	node)
+		count $((start + WARMUP)) >"$LOGS/$name.counts" &
+		"$BENCH" bench cpu "${times[@]}" "${record[@]}"
+		;;
 	control) if [[ $SCENARIOS == *onboarding* ]]; then "$BENCH" bench onboard "${data[@]}" "${times[@]}" "${record[@]}"; fi ;;
 	generator)
 		"$BENCH" bench run "${data[@]}" "${times[@]}" "${record[@]}" --part "$part" --rate "$rate" --write-rate "$3" \
