@@ -138,6 +138,8 @@ type Counts struct {
 	// Read counts the lists that have come from their owners, and Restored those from the saved file.
 	Read, Restored          uint64
 	Saves, Sweeps, Excerpts uint64
+	// Extended counts the objects that Extend has added.
+	Extended uint64
 }
 
 // New returns an empty halo.
@@ -199,6 +201,22 @@ func (h *Halo) Invite(of *plan.Type, id ident.ID) {
 		if t.wanting.has(n.index()) {
 			pause.Wake(h.wakeSurvey)
 		}
+	}
+}
+
+// Extend has the halo keep an object that none of the node's own leads to, until the next sweep, if it has room to spare.
+func (h *Halo) Extend(of *plan.Type, id ident.ID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	t := h.table.Load()
+	if t == nil || t.tangled != nil || t.cut || !t.hasSpareRoom() || !h.scope.has(of) {
+		return
+	}
+	if _, _, found := t.find(id); !found {
+		t.name(of, id)
+		h.loosened++
+		h.counts.Extended++
+		pause.Wake(h.wakeSurvey)
 	}
 }
 

@@ -51,6 +51,43 @@ func TestAHaloIsExactWhileItChangesAndCompleteOnceItRests(t *testing.T) {
 	})
 }
 
+// extendAll offers the halo every folder.
+func (w *world) extendAll() {
+	for n := range folders {
+		w.Extend(w.plan.Type("folder"), w.folder(n))
+	}
+}
+
+func TestWhatAHaloIsExtendedByIsExactUntilASweepTakesIt(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.grow()
+		w.extendAll()
+		if time.Sleep(time.Second); w.State().Extended == 0 || w.State().Read < folders {
+			t.Errorf("after being offered all folders, the halo is %+v", w.State())
+		}
+		for range 1000 {
+			w.extendAll()
+			w.write(w.moves(1))
+			time.Sleep(20 * time.Millisecond)
+			w.probe(20)
+		}
+		if time.Sleep(time.Minute); w.expectComplete() != w.State().Lists {
+			t.Errorf("a halo of %+v has more than it needs", w.State())
+		}
+	})
+}
+
+func TestAHaloThatLacksRoomIsNotExtended(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.grow()
+		w.set(func() { w.maxBytes = int(w.table.Load().sizeBytes.Load()) * 16 / 15 })
+		time.Sleep(2 * tick)
+		if w.extendAll(); w.State().Extended > 0 || w.State().Cut {
+			t.Errorf("the halo is %+v", w.State())
+		}
+	})
+}
+
 func TestACheckThatBeganBeforeAnEditStillGetsItsList(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.grow()

@@ -58,7 +58,7 @@ func (h *Halo) sweepIfDue(ctx context.Context, t *table, background *sync.WaitGr
 	if t.cut {
 		perLoss = listsPerLossIfCut
 	}
-	hasGainedRoom := t.cut && t.usedBytes() < t.maxBytes-t.maxBytes/8
+	hasGainedRoom := t.cut && t.hasSpareRoom()
 	hasTooManyGuests := t.cut && t.guests.next(0) >= 0
 	isDue := h.loosened*perLoss > t.lists() || hasGainedRoom || hasTooManyGuests
 	if !isDue || !h.filled || t.marks != nil || time.Now().Before(h.sweepAfter) {

@@ -115,6 +115,7 @@ const _ = uint(list.ShortKeyBits - 8 - mostIndexBits)
 
 func (t *table) bucket(index int) bucket { return t.buckets[index].Load().open() }
 func (t *table) isFull() bool            { return t.usedBytes() >= t.maxBytes }
+func (t *table) hasSpareRoom() bool      { return t.usedBytes() < t.maxBytes-t.maxBytes/8 }
 
 // usedBytes leaves out the free positions, which new objects take before any bucket grows.
 func (t *table) usedBytes() int { return int(t.sizeBytes.Load()) - t.counts[0]*entryBytes }

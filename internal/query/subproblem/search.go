@@ -9,8 +9,13 @@ import (
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
-// A search tells its budget of each stepLinks.
-const stepLinks = 256
+const (
+	// A search tells its budget of each stepLinks.
+	stepLinks = 256
+	// In a wide cell a node owns little of a hierarchy's upper levels, so its halo lacks those and has all the rest.
+	// It is given what a long search lacks, if that has passed passedPerLack sets for each.
+	passedPerLack = 16
+)
 
 // Search goes through the halo for one subject. A result must name all the groups below a group, which may be thousands.
 // A search keeps only those that the subject's list names, so its Union is short, and is equal to the sets that it began
@@ -42,6 +47,8 @@ type Searcher struct {
 	visited        visited
 	seenUnnumbered map[Set]struct{}
 	links, wanted  int
+	// passed counts the sets whose steps have been followed.
+	passed int
 	// proof is a set that the subject is in with no condition or expiry, once the search has found one.
 	proof Set
 
@@ -65,6 +72,7 @@ func (s *Searcher) Begin(search Search) (ok bool) {
 		return false
 	}
 	s.Search, s.relation, s.links, s.wanted, s.proof = search, nil, 0, 0, Set{}
+	s.passed = 0
 	if s.seenUnnumbered == nil {
 		s.seenUnnumbered = map[Set]struct{}{}
 	}
@@ -121,6 +129,11 @@ func (s *Searcher) Finish() (_ Union, ok bool) {
 func (s *Searcher) release() {
 	if s.opens >= longOpens {
 		s.Halo.NoteLongSearch(s.opens, s.firstOpened)
+	}
+	if s.passed >= max(longOpens, passedPerLack*len(s.seenUnnumbered)) {
+		for set := range s.seenUnnumbered {
+			s.Halo.Extend(set.Relation.Type, set.ID)
+		}
 	}
 	clear(s.relations)
 	s.begin(nil)
@@ -197,6 +210,7 @@ func (s *Searcher) visitOpened(o halo.Object, r *plan.Relation) {
 
 // pass keeps a set whose steps are about to be followed, if the subject may be directly in it.
 func (s *Searcher) pass(set Set) {
+	s.passed++
 	if set.Relation != s.relation {
 		shape := s.Shapes.Of(set.Relation)
 		s.relation, s.runs, s.goesOn = set.Relation, s.runs[:0], s.goesOn[:0]

@@ -53,3 +53,40 @@ func TestLongSearchesGoThroughAnExcerptAndFollowItsChanges(t *testing.T) {
 		}
 	})
 }
+
+func TestAHaloTakesInTheUpperLevelsThatLongSearchesLack(t *testing.T) {
+	const tops, middles, leaves = 12, 12, 60
+	holds := func(group, subgroup string) string { return "team:" + group + "#member@team:" + subgroup + "#within" }
+	named := func(level string, i int) string { return fmt.Sprint(level, "-", i) }
+	small := func(c *node.Config) {
+		c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes, c.Thresholds.ResultBytes = 1, 1<<20, 1
+	}
+	inMesh(t, testcluster.Options{Cells: 1, Configure: small}, func(m *meshed) {
+		var rows, links, checks []string
+		for i := range middles * leaves {
+			rows = append(rows, holds(named("middle", i%middles), named("leaf", i)))
+		}
+		// Every top leads to all the middles. Only its owner's halo has its upper group, and the lower one that has its user.
+		for i := range tops {
+			for j := range middles {
+				rows = append(rows, holds(named("top", i), named("middle", j)))
+			}
+			rows = append(rows, holds(named("top", i), named("upper", i)), fmt.Sprintf("team:lower-%d#member@user:%d", i, i))
+			links = append(links, holds(named("upper", i), named("lower", i)))
+			checks = append(checks, fmt.Sprintf("team:top-%d#within@user:%d", i, i))
+		}
+		m.write(testcluster.Touch(rows...))
+		time.Sleep(5 * time.Second)
+		random := rand.New(rand.NewPCG(*firstSeed, 3))
+		for range 10 {
+			random.Shuffle(tops, func(i, j int) { links[i], links[j] = links[j], links[i] })
+			at := m.write(slices.Concat(testcluster.Touch(links[:tops/2]...), testcluster.Delete(links[tops/2:]...)))
+			m.compareChecks(at, checks)
+			time.Sleep(100 * time.Millisecond)
+			m.compareChecks(at, checks)
+		}
+		if s := m.asker.Node.Engine.Stats(); s.Halo.Extended == 0 {
+			m.Errorf("%d searches added nothing to the halo", s.Searched)
+		}
+	})
+}
