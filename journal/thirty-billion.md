@@ -1,5 +1,8 @@
 # One cell of small machines, at the real share
 
+128 machines [loaded 30 billion rows](#30-billion) in 16 minutes. **No run at that size had none failed.** The first lost 1% of 400,000 checks a second, and then a machine vanished with its disk.
+With the first cause mended, a cell of the same width held that rate with none failed, on 1 billion rows. The rehearsals come first below.
+
 ## The questions
 
 One machine can hold 48 nodes of a million rows each, or one node of 400 million, but not several nodes of 312 million. These questions were written down before any machine was borrowed.
@@ -120,12 +123,97 @@ Dividing the table among writers would be the next step.
 Those 96 nodes took 2.3 cores or more at any rate that we tried. With three or four scenarios at 400 to 500 checks a second, three runs failed 92%, 1.2% and none. The first came just after the load. We took that for saturation, and did not prove it.
 In the last, 99.8% of checks took at most two rounds.
 
-## The question at 30 billion
+## 30 billion
 
-Written before the machines were borrowed. The data alone takes 870 GB, so no one machine can answer it.
+The question was written before the machines were borrowed. The data alone takes 870 GB, so no one machine can answer it.
 
-Does one cell load 30 billion rows in 30 minutes, and then answer 400,000 checks a second beside 20,000 writes with none failed? How soon is a killed node back, and do only the checks that need it fail?
+> Does one cell load 30 billion rows in 30 minutes, and then answer 400,000 checks a second beside 20,000 writes with none failed? How soon is a killed node back, and do only the checks that need it fail?
 
-We took 128 nodes. Each of the 24 sent about 5,300 requests a second to its peers, and was three quarters busy. With `hot-folder` down to an eighth, each of 96 would send 8,300, and each of 128 6,200.
+We took 128 nodes. We reckoned that each of the 24 had sent 5,300 requests a second to its peers, while three quarters busy. With `hot-folder` down to an eighth, each of 96 would send 8,300, and each of 128 6,200. They sent 4,300.
+There were also three voters, and 32 generators with a proxy each. The machines' speeds differed by a factor of 2.8. All this took 554 core-hours, and every figure is from a single run.
 
-One of the machines was then lost with its disk, which hides whether our fix for `deep` is enough. So one more question, with a tenth of the data: does a whole cell of that width answer 400,000 checks a second with none failed?
+The builds were profile-guided, and had two aids that are not in the product. A file could switch off the longer gathering. After the machine was lost, the generator left out of its read-back the 1% of rows that it could not read.
+
+### The load
+
+The seed gave 29.81 billion rows. We raised a part from 1 to 3 million rows beforehand, since each costs every node a connection and a sync, and did not measure what that gained.
+`pemba import` uses the same protocol with parts of half a million, so it will be slower at this width.
+
+| | |
+|---|---|
+| Sending | 9 min 27 s. After 90 s, the fastest machine had sent four times as many parts as the slowest |
+| Sorting | 2 min 42 s at the median, and 4 min 29 s at most |
+| **Committed after** | **16 min 2 s** |
+| Reading a halo of 206 to 225 million lists, 5.5 to 6.0 GB | 8 min 11 s at the median, and 11 min 13 s at most |
+| Every node was warm after | 27 min 19 s |
+| A node's disk | 10.3 GB at most during the load, and 6.8 GB after it. 12 GB with the saved halo, and up to 17.7 GB while that is replaced |
+| A node's process | 12.1 GB under load, and 13.6 GB at most |
+
+One host began to keep 45% of its machine's time, so that node would have needed ten minutes more. We removed it with `pemba leave` before any check was sent. That moved about 120 slots in 2 min 30 s, while the halos were being read.
+
+### The checks
+
+Each run offered 400,000 checks a second with the four scenarios, beside 20,000 writes a second, for 60 s. Each was verified, and no promise was broken.
+
+| | A: 30 billion | B: the same, mended, with one node lost | C: 1 billion, mended |
+|---|---|---|---|
+| Nodes, and their `--memory` | 127, 10.2 GiB | 126 of those | 124, 1 GiB |
+| Checks that failed | **0.98%** | **4.6%** | **None**, and 10 in the first second of the warm-up |
+| Writes that failed | 43 | 1 | None |
+| At most one round; at most two | 93.9%; 99.81% | 97.3%; 99.96% | 99.6%; 99.97% |
+| Subproblems a second: asked, shared, cached | 197,000, 11,000, 2.5 million | 178,000, 99,000, 2.1 million | 147,000, 1,900, 2.2 million |
+| The servers' cores, tunnels included | 405 | 363 | 323 |
+| The median machine was busy | 93% | 77% | 68% |
+| The busiest node against the median | 1.05 | 1.12 | 1.17 |
+| The proxies' cores | 34 | 31 | 27 |
+
+| p50, p99 and p99.9 in ms | A | C |
+|---|---|---|
+| All checks | 83, 2,800, failed | 28, 115, 195 |
+| No token, and likewise an old one | 88, failed, failed | 29, 118, 200 |
+| A fresh token | 51, 570, 1,080 | 21, 103, 175 |
+| New enemy | 113, 780, 1,280 | 36, 123, 200 |
+| Writes | 120, 880, 1,480 | 73, 180, 420 |
+| The floor, with a round of 1.4 requests | Not run | 19, 80, 115 |
+
+B's median was 45 ms. In C an explanation took 25 ms, a lookup of 1,000 documents 117 ms, and adding a permission 27 ms. At 30 billion our script for those began with a scan, which the lost node failed. We ran no direct clients.
+
+### Why A failed
+
+**We had expected packets to be the limit, and it was `deep` again.** Among 128 nodes each owns one or two groups of each level, so its halo has a hierarchy's lower levels and lacks much of the upper ones.
+A search stopped at those, asked for their results, and began again with them all. That outran a quick pass, and a node with no idle time gives long passes only their least share. Some waited for 30 s.
+Most nodes were also saving their halos during A, and few during B, so B overstates what the change gained by itself. The profiles do not.
+
+| Option | Verdict |
+|---|---|
+| More steps for a quick pass | Not built. The work would remain, in front of other checks |
+| Homes for such hierarchies | Not built. They cost a round, and two nodes would get 40,000 checks a second |
+| **The halo takes in what a long search lacks, while it has room to spare** | Built. On two nodes, searches fell from 0.71 and 0.84 cores to 0.32 and 0.34, and long passes from 0.29 and 0.48 to 0.01 |
+
+A node asks each of 127 peers only every 30 ms, so requests never gathered. They now may, while a frame is unanswered, for a time that grows with the region.
+Switched off for 25 s, the median node sent 14,400 packets a second against 12,800, and the one that sent fewest 10,700 against 7,900 to 9,400. **Neither its CPU nor the median check changed clearly.** We kept it because it spares slow nodes most.
+
+### A node that is down
+
+`tools/blame` sends checks beside the benchmark, and works out from the data set how near each comes to the node. A check counts as lost if it takes over 3 s.
+
+| Checks lost, if the node owns | B, with its machine gone | C's cell, with a node killed for 8 s of 18 |
+|---|---|---|
+| The resource or the user | 1,633 of 1,745 | 487 of 1,145 |
+| A folder or group that the resource names | 956 of 1,404 | 105 of 1,092 |
+| Something further on | 2,950 of 25,484 | 14 of 16,443 |
+| None of those | 83 of 87,367 | 2 of 53,320 |
+
+The tool knows only the rows that were loaded, so a later write may have led those 85 to the node. We did not prove that. In B, 39 checks were refused because too many were waiting.
+In C's cell 1.8% of checks failed while the node was down. After its start, 4,084 failed in the first second, 25 and 3 in the next two, and then none.
+
+At 30 billion, with B's load, a killed node **answered its peers 3.8 s after the SIGKILL and was warm after 90 s**. The load stopped 12 s before that.
+No rise in failures showed above those of the lost machine, which would hide a small one.
+
+### What is left
+
+- Two of 128 machines were lost within an hour. The second ended a run of 3 billion rows before its first check. With one cell that loses data, since imports are not in the log.
+- A check that needs a dead node waits 4 s at each of up to three others, so its caller sees its own deadline and no refusal.
+- After slots had moved, five nodes had no saved halo for about ten minutes, and the one that we looked at kept a core busy. We take that for a sweep, during which no save begins.
+- A save took about 15 s on an idle node, and a minute under load. At 20,000 writes a second one is due every 200 s. C was too short and too small to show what that costs.
+- Every restarted node replays the log since its save from a voter. Restarting 120 at once took 400 MB/s from one.
