@@ -154,6 +154,7 @@ One host began to keep 45% of its machine's time, so that node would have needed
 ### The checks
 
 Each run offered 400,000 checks a second with the four scenarios, beside 20,000 writes a second, for 60 s. Each was verified, and no promise was broken.
+A machine was lost just after A, and that hid whether our fix was enough. So C asks that of a whole cell, with as much data as there was time to load.
 
 | | A: 30 billion | B: the same, mended, with one node lost | C: 1 billion, mended |
 |---|---|---|---|
@@ -182,7 +183,7 @@ B's median was 45 ms. In C an explanation took 25 ms, a lookup of 1,000 document
 
 **We had expected packets to be the limit, and it was `deep` again.** Among 128 nodes each owns one or two groups of each level, so its halo has a hierarchy's lower levels and lacks much of the upper ones.
 A search stopped at those, asked for their results, and began again with them all. That outran a quick pass, and a node with no idle time gives long passes only their least share. Some waited for 30 s.
-Most nodes were also saving their halos during A, and few during B, so B overstates what the change gained by itself. The profiles do not.
+Most nodes were also saving their halos during A, and few during B, so the table overstates what the change gained by itself. The profiles below are the better guide.
 
 | Option | Verdict |
 |---|---|
