@@ -1,5 +1,7 @@
 package skeleton
 
+import "quillhouse.example/pemba/internal/model/ident"
+
 // WithoutSubjects returns the view as a node would have it that has no room for subjects.
 func (v View) WithoutSubjects() View {
 	v.subjects = false
@@ -111,4 +113,10 @@ func (k *Keeper) AssumeLabelled(groups int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.graph.labelled = groups
+}
+
+// HasHubAbove reports whether there is one for a lone link above a group.
+func (k *Keeper) HasHubAbove(group ident.ID) bool {
+	g := k.published().graph
+	return g.hubs.bottleneck(g.label(g.find(group))).hub.Load() != nil
 }

@@ -14,19 +14,19 @@ const (
 	// A graph has places for 1 << hubBits hubs. Together they take at most a hubShare of its budget.
 	hubBits, hubShare = 6, 128
 	// Each side of a hub has at most hubGroups, and is found within hubLinks.
-	hubGroups, hubLinks = 1 << 14, 1 << 17
+	hubGroups, hubLinks = 1 << 15, 1 << 17
 	// Only a meeting of longMeeting steps or more asks for a hub.
 	longMeeting = 10
+	// One that has marked bottleneckMarks groups has probably had to find a lone link. It asks for a hub where its sides met.
+	bottleneckMarks = 1 << 11
 	// A hub is made once meetings have marked a group for each link that the last one took, or firstHubPrice in all.
 	// That doubles, up to mostHubDoublings times, for each hub in a row that did not repay its making.
 	firstHubPrice, mostHubDoublings = 1 << 12, 6
-	// A meeting that a hub serves is taken to be spared as much time as sparedLinks of its making took.
-	sparedLinks = 128
 	// A meeting looks in a hub for hubTries of the groups at each of its ends.
 	hubTries = 8
 )
 
-// hub is a group half way down a hierarchy that long meetings keep crossing, with the groups above it and below it.
+// hub is a group that long meetings keep passing, half way down a hierarchy or near a lone link, with the groups above it and below it.
 // Each of the first holds each of the second, so a meeting between those is over at once.
 //
 // Invariant: until it is void, it is true under its layout at every published revision from its own on. Each of its groups
@@ -51,11 +51,11 @@ type hubPlace struct {
 	_         [40]byte
 
 	// Since the last hub was made, it has served so many meetings and failed so many long ones while it held.
-	// All long ones have marked credit groups.
-	served, failed, credit atomic.Int64
+	// All long ones, which number payers, have marked credit groups.
+	served, failed, payers, credit atomic.Int64
 	// nominee is the middle of the last of those, as a set above a vertex.
 	nominee atomic.Uint64
-	_       [32]byte
+	_       [24]byte
 }
 
 type hubs struct {
@@ -66,9 +66,13 @@ type hubs struct {
 	cuts []nesting
 }
 
-func (h *hubs) place(of label) *hubPlace {
-	return &h.places[uint64(of&partOrigins)*spread>>(64-hubBits)]
-}
+// middle returns the place for the middle of a group's connected part.
+func (h *hubs) middle(of label) *hubPlace { return h.place(of & partOrigins) }
+
+// bottleneck returns the place for a lone link above a group, which it shares with those below the same regions.
+func (h *hubs) bottleneck(above label) *hubPlace { return h.place(above&origins | missedRegions) }
+
+func (h *hubs) place(key label) *hubPlace { return &h.places[uint64(key)*spread>>(64-hubBits)] }
 
 func (p *hubPlace) isDue() bool { return p.credit.Load() >= max(p.price.Load(), firstHubPrice) }
 
@@ -115,35 +119,45 @@ func (h *hubs) cut(link nesting) {
 
 // crossesHub reports whether one lies between the meeting's first groups and the subject's.
 func (m *meeting) crossesHub(v *View) bool {
-	for _, low := range m.sown[:min(len(m.sown), hubTries)] {
-		place := v.graph.hubs.place(low.bound)
-		h := place.hub.Load()
-		if h == nil || !h.serves(v) {
-			continue
-		}
-		has := func(side direction, s state) bool { return s.set == h.centre.set && h.sides[side].from(s.vertex) != 0 }
-		if has(down, low.state) && slices.ContainsFunc(m.roots[:min(len(m.roots), hubTries)], func(high state) bool { return has(up, high) }) {
-			place.served.Add(1)
-			return true
-		}
-	}
-	return false
+	all := &v.graph.hubs
+	return slices.ContainsFunc(m.sown[:min(len(m.sown), hubTries)], func(low reached) bool {
+		return m.crosses(v, all.middle(low.bound), low.state) || m.crosses(v, all.bottleneck(low.bound), low.state)
+	})
 }
 
-// nominate asks for a hub in the middle of a meeting that has met, if that took long.
-func (m *meeting) nominate(v *View) {
-	g := v.graph
-	if m.steps < longMeeting || m.middle.vertex == 0 {
-		return
+func (m *meeting) crosses(v *View, place *hubPlace, low state) bool {
+	h := place.hub.Load()
+	if h == nil || !h.serves(v) {
+		return false
 	}
-	place := g.hubs.place(m.middle.bound)
-	place.nominee.Store(uint64(m.middle.set)<<wordBits | uint64(m.middle.vertex))
+	has := func(side direction, s state) bool { return s.set == h.centre.set && h.sides[side].from(s.vertex) != 0 }
+	crosses := has(down, low) && slices.ContainsFunc(m.roots[:min(len(m.roots), hubTries)], func(high state) bool { return has(up, high) })
+	if crosses {
+		place.served.Add(1)
+	}
+	return crosses
+}
+
+// nominate asks for a hub on the way of a meeting that has met, if that took long.
+func (m *meeting) nominate(v *View) {
+	switch all := &v.graph.hubs; {
+	case m.steps < longMeeting:
+	case m.marks.count >= bottleneckMarks:
+		m.nominateAt(v, all.bottleneck(m.sown[0].bound), m.metAt)
+	case m.middle.vertex != 0:
+		m.nominateAt(v, all.middle(m.middle.bound), m.middle.state)
+	}
+}
+
+func (m *meeting) nominateAt(v *View, place *hubPlace, centre state) {
+	place.nominee.Store(uint64(centre.set)<<wordBits | uint64(centre.vertex))
 	if h := place.hub.Load(); h != nil && h.serves(v) {
 		place.failed.Add(1)
 	}
+	place.payers.Add(1)
 	place.credit.Add(int64(m.marks.count))
 	if place.isDue() {
-		pause.Wake(g.hubs.wanted)
+		pause.Wake(v.graph.hubs.wanted)
 	}
 }
 
@@ -169,7 +183,7 @@ func (f *follower) keepHubs() error {
 // nextCentre closes the account of a place's hub. One that has served most of the meetings there is made again.
 // It may still not have repaid its making, if cuts void it soon.
 func (p *hubPlace) nextCentre() state {
-	p.credit.Store(0)
+	usualMarks := p.credit.Swap(0) / max(p.payers.Swap(0), 1)
 	old, nominee, served, failed := p.hub.Load(), p.nominee.Load(), p.served.Swap(0), p.failed.Swap(0)
 	centre := state{Vertex(nominee), setIndex(nominee >> wordBits)}
 	if old == nil {
@@ -178,7 +192,7 @@ func (p *hubPlace) nextCentre() state {
 	if served > failed {
 		centre = old.centre
 	}
-	if served > failed && served*sparedLinks >= int64(old.links) {
+	if served > failed && served*usualMarks >= int64(old.links) {
 		p.doublings = 0
 	} else {
 		p.doublings = min(p.doublings+1, mostHubDoublings)

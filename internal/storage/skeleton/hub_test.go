@@ -3,6 +3,7 @@ package skeleton_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -119,5 +120,27 @@ func TestAHubIsVoidIfALinkIsCutWhileItIsMade(t *testing.T) {
 			t.Error("no hub was made")
 		}
 		requirePaths(t, paths, "answer no")
+	})
+}
+
+func TestMeetingsThatMustFindALoneLinkEarnAHubThere(t *testing.T) {
+	const depth, width = 8, 243
+	inOffice(t, roomy, func(w *world) {
+		lone := fmt.Sprintf("group:east-%d-100#member@group:west-0-100#member", depth-1)
+		rows := []string{lone, fmt.Sprintf("group:west-%d-0#member@user:ana", depth-1)}
+		for i := range width { // Each lattice is one cycle, so labels cannot show the way to the link.
+			rows = append(rows, fmt.Sprintf("group:east-%d-%d#member@group:east-0-%[2]d#member", depth-1, i),
+				fmt.Sprintf("group:west-%d-%d#member@group:west-0-%[2]d#member", depth-1, i))
+		}
+		w.importRows(testcluster.Touch(slices.Concat(rows, lattice("east", depth, width), lattice("west", depth, width))...))
+		settle()
+		const check = "group:east-0-0#member@user:ana"
+		queries, paths := []reference.Query{query(check)}, map[string]int{}
+		if w.earnHubs(queries, 1); !w.HasHubAbove(w.cluster.Of(tuple.MustParse(rows[1]).Resource)) {
+			t.Error("the hub is not in the place for a lone link")
+		}
+		w.holdBatchTo([]string{"yes"}, w.head, queries, paths)
+		requirePaths(t, paths, "answer yes", "hubs")
+		w.expect(w.write(testcluster.Delete(lone)), check, "no", true)
 	})
 }

@@ -38,6 +38,8 @@ type membership struct {
 // for each of which it can name what to prefetch. So many meetings can take turns.
 type meeting struct {
 	outcome outcome
+	// metAt is a group that both sides have reached, if they have.
+	metAt state
 	// begun is set from begin until release.
 	begun bool
 	// step is how many links each side is allowed in this step.
@@ -151,7 +153,7 @@ const keptMeeting = 1 << 11
 func (m *meeting) mark(s state, side direction) bool {
 	result := m.marks.mark(s, side)
 	if result == markedOpposite {
-		m.outcome = met
+		m.outcome, m.metAt = met, s
 	}
 	return result == unmarked
 }
