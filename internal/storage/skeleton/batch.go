@@ -18,8 +18,10 @@ const (
 	// descentLinks in all. The exact walk solves cycles through negations and can give way, so it does better with those.
 	longRecord, descentLinks = 256, 4096
 	// A check remembers where it has been only after forgottenLinks, which few pass unless they go round or through diamonds.
-	// A second visit to a gate costs more, so it remembers those sooner.
+	// A second visit to a chain of gates costs more, so it remembers those sooner.
 	forgottenLinks, forgottenGatedLinks = 96, 16
+	// Other gates are seldom come to twice, so they are shared only after unsharedLinks.
+	unsharedLinks = 512
 	// maxMeetings bounds one check's searches from both ends, since each climbs from the subject afresh.
 	maxMeetings = 6
 	// recordBytes is the most of a record that is prefetched. The processor finds the rest by itself.

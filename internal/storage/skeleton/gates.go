@@ -91,7 +91,7 @@ func (e *Evaluator) passGate(c *checking, o *opened, g gate, links *Links) (_ vi
 		e.counts.ExcludedFirst++
 		e.negate(c, visit{vertex: v.vertex, goal: v.goal, action: g.second}, v)
 		return v, false
-	case g.first&descends != 0:
+	case e.table.unions[v.action.index()].chained || c.budget < descentLinks-unsharedLinks:
 		if v.goal = e.shareGate(v, g); v.goal == noGoal {
 			return v, false
 		}
@@ -102,12 +102,9 @@ func (e *Evaluator) passGate(c *checking, o *opened, g gate, links *Links) (_ vi
 // isWorthExcludingFirst reports whether an exclusion takes only groups from something that leads to more gates.
 // Once the groups have failed, the rest needs no goal of its own, so nothing beyond it is visited twice.
 func (e *Evaluator) isWorthExcludingFirst(g gate) bool {
-	leadsTo := func(from action, wanted func(action) bool) bool {
-		return slices.ContainsFunc(e.table.unions[from.index()].byLane, wanted)
-	}
 	return g.second&(gated|lacks|undecidable) == 0 &&
-		leadsTo(g.first, func(a action) bool { return a&gated != 0 }) &&
-		!leadsTo(g.second, func(a action) bool { return a != 0 && a&(meets|proves) == 0 })
+		e.table.linksTo(g.first, action.isGated) &&
+		!e.table.linksTo(g.second, func(a action) bool { return a != 0 && a&(meets|proves) == 0 })
 }
 
 // isEmpty reports whether an object plainly has nobody in a union. Most exclusions are so, and then need no gate.

@@ -41,6 +41,7 @@ const (
 	actionBits = iota
 )
 
+func (a action) isGated() bool { return a&gated != 0 }
 func (a action) index() uint32 { return uint32(a >> actionBits) }
 
 // union is a set of one object, for subjects of one type, with all references to its other relations resolved.
@@ -52,6 +53,8 @@ type union struct {
 	gates []gate
 	// isExclusion is set if it is nothing but one, whose operands have no gates and lack no links. It then equals the first on most objects.
 	isExclusion bool
+	// chained is set if the first operand of one of its gates links to more gates, so that their goals can multiply.
+	chained bool
 	// byTag has the actions for the runs of the object's list. One that names subjects may lead to a union as well.
 	byTag tagActions
 	// group is the set that a search from both ends begins with.
@@ -316,6 +319,7 @@ func (t *table) build(p *unionParts) (u union) {
 			u.gates = append(u.gates, gate{g.expr.Op, t.ofExpr(p.subject, g.expr.Args[g.skipped]), t.ofOperands(p.subject, g.expr, g.skipped+1)})
 		}
 	}
+	u.chained = slices.ContainsFunc(u.gates, func(g gate) bool { return t.linksTo(g.first, action.isGated) })
 	if len(u.gates) == 1 && len(p.direct)+len(p.walked) == 0 {
 		g := u.gates[0]
 		u.isExclusion = g.operator == schema.OpExclude && (g.first|g.second)&(gated|lacks|undecidable) == 0 && g.first&meets == 0
@@ -324,6 +328,11 @@ func (t *table) build(p *unionParts) (u union) {
 		u.group = setIndex(p.group.Index)
 	}
 	return u
+}
+
+// linksTo reports whether one of a union's lanes has a wanted action.
+func (t *table) linksTo(from action, wanted func(action) bool) bool {
+	return slices.ContainsFunc(t.unions[from.index()].byLane, wanted)
 }
 
 // unionParts is what a union is made of.

@@ -257,7 +257,7 @@ func (e *Evaluator) hasVisited(c *checking, v visit) bool {
 		return false
 	}
 	forgotten := forgottenLinks
-	if v.action&gated != 0 {
+	if e.table.unions[v.action.index()].chained {
 		forgotten = forgottenGatedLinks
 	}
 	return c.budget < descentLinks-forgotten && e.visited.add(len(e.checks)+int(v.goal), v)
