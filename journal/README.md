@@ -61,6 +61,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [200 million tuples under the cap](under-the-cap.md)
 - [Hubs, regions and long records](hubs.md)
 - [Costly searches pay for new labels](sharpening.md)
+- [The shapes that left the batch](hard-shapes.md)
 - [A check is bound by cache misses](cache-misses.md)
 - [The round: one dispatcher, and what a packet costs](rounds.md)
 - [One round on real machines](one-round.md)

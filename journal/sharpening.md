@@ -23,3 +23,6 @@ By arithmetic, a hierarchy of 6,000 groups is mended after about 3.7 million mar
 ## What is left
 
 Blur that keeps every meeting under 256 marks is still mended only with the whole graph.
+An attempt waits for any other relabelling to end. Where searches are long by nature, as in `mesh-tangled`, attempts take about 2% as long as evaluation, and a few more checks need a pass because labels changed under them.
+
+Labels do not seem to wear under `deep`. After six minutes of its re-nesting at 40 million tuples, its traffic cost 1.09 times plain traffic, against 1.13 at the start. That is one run on a busy machine.
