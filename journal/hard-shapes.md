@@ -42,6 +42,12 @@ Now the price doubles unless the marks that a hub spared exceed its links, and i
 Seed 4821 made `mesh-tangled` twice as costly as seed 1. There 0.5% of checks must find a lone link between two large cycles, with 10,000 marks each, and labels cannot guide within a cycle.
 Such a meeting now asks for a hub where its sides met, and a hub's side may have twice as many groups. With long passes and hubs counted, a check fell from 24 µs to 12 on that seed, which this change was tuned to. Seed 6337 has few such checks, and gained 4%.
 
+## Whole nodes afterwards
+
+**250,000 checks/s at 10 ms is not shown for these workloads.** The one later run, on seed 7759, had a host that withheld 14 of its 32 cores, and it timed out after seven workloads.
+The generator shed checks in all seven, and only `bindings` failed none. None of 25,000 verified answers was wrong.
+An answered check took 16 µs on `wiki` and `shifts`, 14.5 on `mesh` and `mesh-linked`, 20 on `mesh-cycles`, 26 on `mesh-tangled`, and 11 on `bindings`. The aim needs about 12.
+
 ## What did not help
 
 | Tried, on seed 1 | Result |
