@@ -31,7 +31,7 @@ func newVoterCommand() *cobra.Command {
 				return err
 			}
 			i := slices.IndexFunc(file.Voters, func(v config.Voter) bool {
-				return v.Name == member.name || member.name == "" && v.Region == member.region
+				return v.Name == member.name || (member.name == "" && v.Region == member.region)
 			})
 			if i < 0 {
 				return errors.New("--name or --region must pick one of the voters that are listed")

@@ -80,7 +80,7 @@ func (j *jsonLines) relationshipIn(object map[string]json.RawMessage) (string, e
 	var r record
 	for i, f := range j.fields {
 		value := object[j.names[i]]
-		if f >= ignored || string(value) == "null" || value[0] == '"' && json.Unmarshal(value, &r[f]) == nil {
+		if f >= ignored || string(value) == "null" || (value[0] == '"' && json.Unmarshal(value, &r[f]) == nil) {
 			continue
 		}
 		isID := (f == resourceID || f == subjectID) && strings.Trim(string(value), "-0123456789") == ""
@@ -96,7 +96,7 @@ func readPage(r row, result json.RawMessage, visit visitor) (more bool) {
 		Relationships []json.RawMessage
 		Relationship  json.RawMessage
 	}
-	if err := json.Unmarshal(result, &page); err != nil || page.Relationships == nil && page.Relationship == nil {
+	if err := json.Unmarshal(result, &page); err != nil || (page.Relationships == nil && page.Relationship == nil) {
 		return visit(r, errors.New("the line is a result of neither ExportBulkRelationships nor ReadRelationships"))
 	}
 	if page.Relationship != nil {

@@ -88,7 +88,7 @@ func (t *table) read(titles []row, visit visitor) {
 		r := t.lines.row
 		text := strings.TrimSpace(r.text)
 		if text == "" || psqlRuler.MatchString(text) {
-			open = text != "" || open && r.text != ""
+			open = text != "" || (open && r.text != "")
 			continue
 		}
 		if footer := psqlFooter.FindStringSubmatch(text); footer != nil {
@@ -159,7 +159,7 @@ func (t *table) checkNoneHidden(cells []string) error {
 	}
 	// The first and last lines hold real values, which a few words of prose and their punctuation may complete.
 	atEdge := hidden == t.span[0].line || hidden == t.lines.line
-	if hidden == 0 || plainRows == 1 && atEdge && strings.ContainsRune(",;", t.delimiter) {
+	if hidden == 0 || (plainRows == 1 && atEdge && strings.ContainsRune(",;", t.delimiter)) {
 		return nil
 	}
 	return fmt.Errorf("a quote opens here and takes in line %d, which is a row itself if quotes are plain text; %s, or leave the quoted column out", hidden, csvRemedy)

@@ -191,7 +191,7 @@ func (l *link) askHealth(ctx context.Context) (metadata.MD, error) {
 }
 
 func (g *Group) isPlaintext(addr string) bool {
-	return g.config.Plaintext || g.config.TLS == nil && isLoopback(addr)
+	return g.config.Plaintext || (g.config.TLS == nil && isLoopback(addr))
 }
 
 // verifies reports whether TLS vouches for whoever answers at an address.
@@ -257,7 +257,7 @@ func isLoopback(addr string) bool {
 		return false
 	}
 	ip, err := netip.ParseAddr(host)
-	return host == "" || host == "localhost" || err == nil && (ip.IsLoopback() || ip.IsUnspecified())
+	return host == "" || host == "localhost" || (err == nil && (ip.IsLoopback() || ip.IsUnspecified()))
 }
 
 // sameLoopback reports whether two addresses are one port of the machine that dials them.

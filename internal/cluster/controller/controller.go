@@ -146,7 +146,7 @@ func (s *Controller) onDuty() *replica.Routes {
 	rank := rankOf(routes, routes.Self.Name)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if rank == 0 || rank > 0 && time.Since(s.deferredAt) > patience+time.Duration(rank)*patienceStep {
+	if rank == 0 || (rank > 0 && time.Since(s.deferredAt) > patience+time.Duration(rank)*patienceStep) {
 		return routes
 	}
 	return nil

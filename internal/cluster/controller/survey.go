@@ -234,7 +234,7 @@ func (s *survey) settled() []*placement.Cell {
 	}
 	var cells []*placement.Cell
 	for _, cell := range s.region.Cells {
-		if cell.Moving() && (s.mayTakeOver(cell.Target()) || len(cell.Target().Members()) == 0 && anotherIsWhole()) {
+		if cell.Moving() && (s.mayTakeOver(cell.Target()) || (len(cell.Target().Members()) == 0 && anotherIsWhole())) {
 			cells = append(cells, cell)
 		}
 	}

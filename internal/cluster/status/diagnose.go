@@ -220,7 +220,7 @@ func diagnoseLog(r *Report) []string {
 	}
 	var summary string
 	switch {
-	case q.electing() || q.works() && r.Leader == "":
+	case q.electing() || (q.works() && r.Leader == ""):
 		summary = "The log has no leader. Writes wait for the election, which takes a second or two. Checks go on meanwhile."
 	case !q.works():
 		summary = fmt.Sprintf("%d voters of %d work, and the log needs %d. Unless %s is the one cut off, "+

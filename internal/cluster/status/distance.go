@@ -12,7 +12,7 @@ const unknown = "unknown"
 // farFromLog reports whether most voters were slow to answer, or were silent although the log works. The fault is then in the
 // links of the node that asks.
 func (r *Report) farFromLog() bool {
-	return r.majorityAfter > voterTimeout || r.logMoves && !r.quorum().answers()
+	return r.majorityAfter > voterTimeout || (r.logMoves && !r.quorum().answers())
 }
 
 // cutOffFromLog reports whether the node that asks hears from no majority of the voters, and gets no records.
@@ -27,7 +27,7 @@ func (r *Report) markUnknown() {
 	}
 	for _, region := range r.Regions {
 		v := region.Voter
-		near := v != nil && v.prompt || slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable && n.Name != r.SeenFrom })
+		near := (v != nil && v.prompt) || slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable && n.Name != r.SeenFrom })
 		if v != nil && !v.Reachable && r.majorityAfter == 0 {
 			v.Condition = unknown
 		}

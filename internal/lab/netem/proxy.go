@@ -102,7 +102,7 @@ func (p *Proxy) tunnel(ctx context.Context, w http.ResponseWriter, r *http.Reque
 	from, knownCaller := p.byName[r.Header.Get(mesh.CallerHeader)]
 	to, knownTarget := p.byAddr[r.Host]
 	neighbours := from.Region == to.Region && !from.Voter && !to.Voter
-	if !knownCaller || !knownTarget || neighbours && !p.config.CarryAll {
+	if !knownCaller || !knownTarget || (neighbours && !p.config.CarryAll) {
 		w.WriteHeader(mesh.StatusGoDirect)
 		return
 	}

@@ -61,7 +61,7 @@ func (g *generator) update(deletes float64) (u tuple.Update, ok bool) {
 		candidates = candidates[rank+1:]
 	}
 	candidates = slices.DeleteFunc(candidates, func(o tuple.Object) bool { return o.Type != form.Type })
-	if len(candidates) == 0 || form.Wildcard && g.chance(0.4) {
+	if len(candidates) == 0 || (form.Wildcard && g.chance(0.4)) {
 		return u, false
 	}
 	u.Subject = tuple.Subject{Object: pick(g, candidates), Relation: form.Relation}

@@ -82,7 +82,7 @@ func (m Mesh) update(t tuple.Tuple, odds int, now time.Time) tuple.Update {
 	u := tuple.Update{Tuple: t, Delete: m.IntN(6) >= odds}
 	switch chance := m.IntN(32); {
 	case u.Delete || t.Resource.Type != "team" || t.Subject.ID == tuple.Wildcard:
-	case chance == 0 || chance > 27 && t.Subject.Type == "user":
+	case chance == 0 || (chance > 27 && t.Subject.Type == "user"):
 		u.Caveat = "senior"
 	case chance < 4:
 		u.Expires = tuple.TimeOf(now.Add(time.Duration(m.IntN(12)-2) * time.Second))

@@ -68,7 +68,7 @@ func (g *generator) allowed(relation string, conditions float64) string {
 	for range g.random.IntN(4) {
 		t := pick(g, g.types)
 		a := schema.Allowed{Type: t.name, Relation: pick(g, t.members())}
-		if slices.Contains(publicNames, a.Relation) || slices.Contains(arrowNames, relation) && g.chance(0.8) {
+		if slices.Contains(publicNames, a.Relation) || (slices.Contains(arrowNames, relation) && g.chance(0.8)) {
 			a.Wildcard = slices.Contains(publicNames, relation) && g.chance(0.3)
 			a.Relation = ""
 		}

@@ -74,7 +74,7 @@ func (c *circuit) least(guess bool, assumed []bool) []bool {
 		}
 	}
 	for id, g := range c.gates {
-		if g.kind == and && g.inputs == 0 || g.kind == unknown && guess {
+		if (g.kind == and && g.inputs == 0) || (g.kind == unknown && guess) {
 			set(gateID(id))
 		}
 	}
@@ -87,7 +87,7 @@ func (c *circuit) least(guess bool, assumed []bool) []bool {
 		for w := c.gates[pending[i]].firstOut; w != noWire; w = c.wires[w].nextOut {
 			to := c.wires[w].to
 			trueInputs[to]++
-			if g := c.gates[to]; g.kind == or || g.kind == and && trueInputs[to] == g.inputs {
+			if g := c.gates[to]; g.kind == or || (g.kind == and && trueInputs[to] == g.inputs) {
 				set(to)
 			}
 		}

@@ -139,7 +139,7 @@ func (s *survey) ofItems(items []ast.Expr) shape {
 	for _, item := range items {
 		before := s.inference
 		found := s.of(item)
-		all, carried = all.join(found), carried || found.computed && found.open
+		all, carried = all.join(found), carried || (found.computed && found.open)
 		if !found.computed {
 			openings += s.openings - before.openings
 			forks += s.forks - before.forks
@@ -205,7 +205,7 @@ func (s *survey) ofLoop(loop ast.ComprehensionExpr) shape {
 	if isBinding(loop) {
 		first = s.of(loop.AccuInit())
 	}
-	if first.open || item.open && !isBinding(loop) {
+	if first.open || (item.open && !isBinding(loop)) {
 		s.sharesOpenType = true
 		s.openScopes++
 		defer func() { s.openScopes-- }()

@@ -90,7 +90,7 @@ func (t Type) checkExact(value any) error {
 }
 
 func (t Type) holdsIntegers() bool {
-	return t.Name == "int" || t.Name == "uint" || t.Elem != nil && t.Elem.holdsIntegers()
+	return t.Name == "int" || t.Name == "uint" || (t.Elem != nil && t.Elem.holdsIntegers())
 }
 
 // CheckExact is for a context that a client has just sent to be stored. One that is stored already is read as it is.

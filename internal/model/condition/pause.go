@@ -74,7 +74,7 @@ func (p *pausingCall) Exec(frame *interpreter.ExecutionFrame) ref.Val {
 		args.containers += int(list.Size().(types.Int)) * itemSize
 	}
 	// A loop's growing result is measured once, at the end.
-	if _, growing := result.(traits.MutableLister); !p.builds || growing && p.Function() != gathered {
+	if _, growing := result.(traits.MutableLister); !p.builds || (growing && p.Function() != gathered) {
 		return result
 	}
 	return args.built(result)

@@ -74,7 +74,7 @@ func newTable(members []*Member) *Table {
 	for slot := range t.owner {
 		best, bestScore := -1, uint64(0)
 		for i, seed := range seeds {
-			hasRoom := load[i] < share || load[i] == share && spare > 0
+			hasRoom := load[i] < share || (load[i] == share && spare > 0)
 			if s := score(seed, slot); hasRoom && (best < 0 || s > bestScore) {
 				best, bestScore = i, s
 			}

@@ -20,7 +20,7 @@ func (p *parser) importFile(start token, f *file) {
 	quote := p.token.text
 	line, _, _ := strings.Cut(p.lexer.rest(), "\n")
 	relative, _, closed := strings.Cut(line, quote)
-	if quote != `"` && quote != "'" || !closed || !fs.ValidPath(path.Clean(relative)) {
+	if (quote != `"` && quote != "'") || !closed || !fs.ValidPath(path.Clean(relative)) {
 		p.fail(start, "`import` takes a path in quotes, such as \"teams/billing.zed\", which stays within this file's folder")
 		return
 	}

@@ -55,7 +55,7 @@ func (s *Selection) picks(r *change.Record) bool {
 }
 
 func (s *Selection) endsBefore(r *change.Record) bool {
-	return s.Last != 0 && r.Revision > s.Last || s.Until != 0 && r.Time > s.Until
+	return (s.Last != 0 && r.Revision > s.Last) || (s.Until != 0 && r.Time > s.Until)
 }
 
 // within reports whether every relationship that one filter matches is matched by a selection's too.
@@ -112,7 +112,7 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 	}
 	filtered := s.Filter != tuple.Filter{}
 	err = t.replay(ctx, after, head.Revision, func(r *change.Record) error {
-		if !whole || beginsRestore(r) && !s.endsBefore(r) {
+		if !whole || (beginsRestore(r) && !s.endsBefore(r)) {
 			whole = true
 			if err := visit(Change{Record: change.Record{Time: r.Time}, Gap: true}); err != nil {
 				return err

@@ -121,7 +121,7 @@ func (u *Undo) divide(ctx context.Context, r *change.Record, d *division, given 
 		d.undone = d.undone || slices.ContainsFunc(updates, func(update tuple.Update) bool { return given.rows[u.byKey[update.Key]] })
 		return nil
 	})
-	if err != nil || u.selection.Filter == (tuple.Filter{}) || !d.undone && r.Filter == nil {
+	if err != nil || u.selection.Filter == (tuple.Filter{}) || (!d.undone && r.Filter == nil) {
 		return err
 	}
 	return u.updates(ctx, r, tuple.Filter{}, func(updates []tuple.Update) error {

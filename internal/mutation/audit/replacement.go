@@ -70,7 +70,7 @@ func (u *Undo) fillsVacancy(k tuple.Key) bool {
 
 // followOutside lets a record contest the replacements that lie outside the selection's filter, and add to them.
 func (u *Undo) followOutside(ctx context.Context, r *change.Record, picked bool) error {
-	if len(u.vacated) == 0 || !picked && len(u.outside.rows) == 0 {
+	if len(u.vacated) == 0 || (!picked && len(u.outside.rows) == 0) {
 		return nil
 	}
 	for _, f := range filtersOf(r) {

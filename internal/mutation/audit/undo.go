@@ -111,7 +111,7 @@ type row struct {
 
 // leftBy reports whether a record is the selected one that last named the row, or a round of the same deletion.
 func (r *row) leftBy(revision tuple.Revision, round *deletion) bool {
-	return r.leftAt == revision || round != nil && r.deletion == round
+	return r.leftAt == revision || (round != nil && r.deletion == round)
 }
 
 // Prepare reads the selected writes, what they replaced, and what has happened up to a snapshot.

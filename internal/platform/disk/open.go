@@ -27,7 +27,7 @@ func Open(dir string, o *pebble.Options) (*pebble.DB, error) {
 	db, err := pebble.Open(dir, o)
 	lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine)
 	// Pebble has no error value for the wrong size.
-	if lost || err != nil && strings.Contains(err.Error(), "object size mismatch") {
+	if lost || (err != nil && strings.Contains(err.Error(), "object size mismatch")) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return db, err

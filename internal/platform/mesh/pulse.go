@@ -74,7 +74,7 @@ func (s *Stream) beat(spawn func(func())) {
 // judgeSilent counts this beat, and reports whether the peer has been silent for too long.
 func (s *Stream) judgeSilent() bool {
 	resting, reads := s.resting.Load(), s.reads.Load()
-	if reads%2 == 0 || reads != s.readsAtBeat || resting && s.opener {
+	if reads%2 == 0 || reads != s.readsAtBeat || (resting && s.opener) {
 		s.readsAtBeat, s.silentBeats = reads, 0
 		return false
 	}

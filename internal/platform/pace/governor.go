@@ -80,7 +80,7 @@ func (g *Governor) await(j *job, join func(*queue, *job, time.Duration) *waiter)
 		return true
 	}
 	g.mu.Lock()
-	if g.stopped || g.queue.empty() && g.processors.Idle() {
+	if g.stopped || (g.queue.empty() && g.processors.Idle()) {
 		g.mu.Unlock()
 		return true
 	}

@@ -162,13 +162,13 @@ func (c *circuit) possible(readers [][]value, verdicts []Verdict) []bool {
 	var pending []value
 	for i, g := range c.gates {
 		v := value(i)
-		if v == yes || v >= wanted && (g.operator == unknownGate || g.operator == notGate && verdicts[g.a] != Yes) {
+		if v == yes || (v >= wanted && (g.operator == unknownGate || (g.operator == notGate && verdicts[g.a] != Yes))) {
 			holds[v], pending = true, append(pending, v)
 		}
 	}
 	for i := 0; i < len(pending); i++ {
 		for _, v := range readers[pending[i]] {
-			if g := c.gates[v]; !holds[v] && (g.operator == orGate || g.operator == andGate && holds[g.a] && holds[g.b]) {
+			if g := c.gates[v]; !holds[v] && (g.operator == orGate || (g.operator == andGate && holds[g.a] && holds[g.b])) {
 				holds[v], pending = true, append(pending, v)
 			}
 		}

@@ -33,7 +33,7 @@ func (m *memo) reset() {
 func (m *memo) cell(id ident.ID, r *plan.Relation) *memoCell {
 	for i := id.Lo + uint64(r.Index)*7; ; i++ {
 		c := &m.cells[i&uint64(len(m.cells)-1)]
-		if c.pass != m.pass || m.visits[c.visit].ID == id && m.visits[c.visit].Relation == r {
+		if c.pass != m.pass || (m.visits[c.visit].ID == id && m.visits[c.visit].Relation == r) {
 			return c
 		}
 	}

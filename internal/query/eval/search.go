@@ -48,7 +48,7 @@ func (p *Pass) undecided(r *plan.Relation) *int {
 
 // seeks gives the reader the subject's list, if that is at hand, and reports whether the reader may be used for a relation.
 func (p *Pass) seeks(r *plan.Relation) bool {
-	p.sought = p.sought || p.usable && p.subjectNumbered
+	p.sought = p.sought || (p.usable && p.subjectNumbered)
 	if p.usable && !p.sought {
 		held, found := list.List(nil), true
 		if p.query.SubjectType.Holds {
@@ -63,7 +63,7 @@ func (p *Pass) seeks(r *plan.Relation) bool {
 
 // narrow leaves out peers on which target cannot hold, if they are many.
 func (p *Pass) narrow(ps *peers, target *plan.Relation) {
-	if ps.run.Len() > 0 && !p.reader.Bounds(target) || !p.seeks(target) || !p.sought {
+	if (ps.run.Len() > 0 && !p.reader.Bounds(target)) || !p.seeks(target) || !p.sought {
 		return
 	}
 	if ps.run.Len() == 0 {
@@ -134,7 +134,7 @@ func (p *Pass) mayHold(ps *peers, target *plan.Relation) bool {
 func (p *Pass) firstPeer(ps *peers) int {
 	for i := 0; len(p.trail) > 0 && i < ps.len(); i++ {
 		next := p.trail[len(p.trail)-1]
-		if ps.run.Len() > 0 && ps.run.ID(ps.index(i)) == p.reader.ID(next) || ps.run.Len() == 0 && p.reader.Target(ps.edge(i)) == next {
+		if (ps.run.Len() > 0 && ps.run.ID(ps.index(i)) == p.reader.ID(next)) || (ps.run.Len() == 0 && p.reader.Target(ps.edge(i)) == next) {
 			p.trail = p.trail[:len(p.trail)-1]
 			return i
 		}

@@ -154,7 +154,7 @@ func (e *explainer) expand(step *Step, affordable bool) bool {
 
 func (w *way) step() *Step {
 	set := &Step{Set: w.to, Outcome: w.beyond, barred: w.barred}
-	if w.relationship == nil || w.leads() && w.relationship.Payload == (tuple.Payload{}) {
+	if w.relationship == nil || (w.leads() && w.relationship.Payload == (tuple.Payload{})) {
 		return set
 	}
 	step := &Step{

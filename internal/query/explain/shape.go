@@ -46,7 +46,7 @@ func shape(root *Step) {
 }
 
 func (s *Step) measure() {
-	if s.Verdict != No || s.Relationship != nil && len(s.Parts) == 0 {
+	if s.Verdict != No || (s.Relationship != nil && len(s.Parts) == 0) {
 		s.reach = 1
 	}
 	for _, part := range s.Parts {

@@ -97,7 +97,7 @@ func (b *bounds) spread(p pass, hits []leafHit) bool {
 
 // mark goes straight to the gate's region, since no other gate reads those on the way.
 func (b *bounds) mark(p pass, id gateID) {
-	if g := &b.gates[id]; g.role == 0 || p == mayExclude && g.role&hinders == 0 {
+	if g := &b.gates[id]; g.role == 0 || (p == mayExclude && g.role&hinders == 0) {
 		return
 	}
 	if region := b.gates[id].region; b.marks[p][region] != b.subject {
@@ -109,7 +109,7 @@ func (b *bounds) mark(p pass, id gateID) {
 func (b *bounds) follows(p pass, id gateID) bool {
 	g := &b.gates[id]
 	if g.operator != intersection {
-		return g.operator == union || g.operator == opaque && p != surely
+		return g.operator == union || (g.operator == opaque && p != surely)
 	}
 	for w := g.firstIn; w != 0; w = b.wires[w-1].nextIn {
 		if !b.holds(p, b.wires[w-1].from) {

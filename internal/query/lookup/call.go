@@ -59,7 +59,7 @@ func (r *read) filter() tuple.Filter {
 // take reports whether the read wants more.
 func (r *read) take(t *tuple.Tuple) bool {
 	for _, l := range r.lists {
-		if len(r.lists) == 1 || l.filter.Relation == t.Relation && l.filter.Matches(t.Key) {
+		if len(r.lists) == 1 || (l.filter.Relation == t.Relation && l.filter.Matches(t.Key)) {
 			l.add(t)
 		}
 	}

@@ -97,7 +97,7 @@ func (c *circuit) spread(fact facts) {
 			to := c.wires[w-1].to
 			g := &c.gates[to]
 			held[to]++
-			follows := g.operator == union || g.operator == opaque && fact != universal || g.operator == intersection && held[to] == g.inputs
+			follows := g.operator == union || (g.operator == opaque && fact != universal) || (g.operator == intersection && held[to] == g.inputs)
 			if follows && g.facts&fact == 0 {
 				g.facts, pending = g.facts|fact, append(pending, to)
 			}
@@ -130,7 +130,7 @@ func (c *circuit) assignRoles() {
 			switch {
 			case input.facts&possible == 0:
 				continue
-			case g.operator == union, g.operator == intersection && (doubtful == 0 || doubtful == 1 && input.facts&universal == 0):
+			case g.operator == union, g.operator == intersection && (doubtful == 0 || (doubtful == 1 && input.facts&universal == 0)):
 				r, region = g.role, g.region
 			case g.operator == negation:
 				r = r.negated()

@@ -171,7 +171,7 @@ func (p *plan) closure(m schema.Member) []rule {
 	}
 	found = slices.DeleteFunc(found, func(r rule) bool {
 		member := schema.Member{Type: m.Type, Name: r.leads}
-		return r.role != roles[r.leads] || member != p.goal && p.probes[member] == nil
+		return r.role != roles[r.leads] || (member != p.goal && p.probes[member] == nil)
 	})
 	if p.closureRules > maxClosureRules {
 		clear(p.closures)

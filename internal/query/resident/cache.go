@@ -68,7 +68,7 @@ func New(node Node, maxBytes int, limits list.Limits) *Cache {
 // Admits notes that a list which is not in memory is wanted, and reports whether a copy is worth its room: if that has
 // happened lately, or if there is room to spare and it is a subject's. Those are few, and most of the bytes that peers send.
 func (c *Cache) Admits(name *list.Name) bool {
-	return !c.AdmitsNothing && (c.wanted.admits(name.Key()) || name.Side == list.Subject && c.state.Load().roomy.Load())
+	return !c.AdmitsNothing && (c.wanted.admits(name.Key()) || (name.Side == list.Subject && c.state.Load().roomy.Load()))
 }
 
 // Reset ends the range of every copy.
@@ -88,7 +88,7 @@ func (c *Cache) Apply(records []list.Resolved, head *replica.Snapshot) {
 		touched, records = list.DecodeTouched(load.Touched, s.plan), records[:len(records)-1]
 	}
 	// An import that does not name its lists may have touched any.
-	if last.Kind == change.Import && touched == nil || next != s.plan && !s.outlasts(next) {
+	if (last.Kind == change.Import && touched == nil) || (next != s.plan && !s.outlasts(next)) {
 		c.Reset(head)
 		return
 	}

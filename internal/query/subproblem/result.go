@@ -164,7 +164,7 @@ func appendPart(body []byte, p Part) []byte {
 func (r *Result) nextPart(p *plan.Plan, rest []byte) (part Part, _ []byte, ok bool) {
 	first := len(rest) == len(r.Body)
 	form, n := binary.Uvarint(rest)
-	if n <= 0 || form > uint64(len(p.Relations)) || !first && len(rest) < n+16 {
+	if n <= 0 || form > uint64(len(p.Relations)) || (!first && len(rest) < n+16) {
 		return part, nil, false
 	}
 	if form > 0 {

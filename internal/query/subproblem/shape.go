@@ -93,7 +93,7 @@ func (s *Shape) addStep(step plan.Step) {
 func (s *Shape) isUnionOn(l list.List) bool {
 	return s.union && !slices.ContainsFunc(s.listed, func(kind *plan.Kind) bool {
 		run := l.Find(kind.Tag)
-		return run.HasPayloads() || kind.Wildcard && run.Len() > 0
+		return run.HasPayloads() || (kind.Wildcard && run.Len() > 0)
 	})
 }
 

@@ -211,7 +211,7 @@ func (c *auditCall) undo() error {
 		return err
 	}
 	pinned := trail.Entry{Kind: trail.Undo}
-	ended := c.selection.Last != 0 || c.selection.Until != 0 && c.selection.Until < c.head.Time
+	ended := c.selection.Last != 0 || (c.selection.Until != 0 && c.selection.Until < c.head.Time)
 	if undo.First != 0 && (!ended || c.request.Slides) {
 		pinned.First, pinned.Last = c.token(undo.First).GetToken(), c.token(undo.Last).GetToken()
 	}

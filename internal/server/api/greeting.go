@@ -20,7 +20,7 @@ func (s *Server) history() string {
 
 // inHistory reports whether a call with these values of checkstream.HistoryHeader is meant for this node.
 func (s *Server) inHistory(values []string) bool {
-	return len(values) == 0 || s.Replica.Cluster() != nil && values[0] == s.history()
+	return len(values) == 0 || (s.Replica.Cluster() != nil && values[0] == s.history())
 }
 
 // proofSecret is the same on every node of a cluster, and reveals nothing of the key that signs tokens.

@@ -77,7 +77,7 @@ func (s *Server) handOver(ctx context.Context, method string, req checkCall, che
 	if checkSubjects(reachOf(ctx, s.Replica.Head().Schema), checks, requestSubject) != nil { // A peer does not know the key.
 		return false
 	}
-	if within(&s.helpers.refusedAt, refusedFor) || !within(&s.helpers.helpedAt, laggingFor) && s.reaches(ctx, revision) {
+	if within(&s.helpers.refusedAt, refusedFor) || (!within(&s.helpers.helpedAt, laggingFor) && s.reaches(ctx, revision)) {
 		return false
 	}
 	call := handover{Method: method, Revision: revision, Client: s.clientOf(ctx), Enclosed: s.Checker.Enclose(checks)}

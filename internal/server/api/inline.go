@@ -84,7 +84,7 @@ type inlineCall struct {
 
 func (m *inlineMethod) start(call *front.Call, message string) bool {
 	c, batch := m.calls.Get().(*inlineCall), call.Batch().(*portBatch)
-	if needsHandler(call) || m.bulk && m.server.Checker.Crowded(call.Client()) ||
+	if needsHandler(call) || (m.bulk && m.server.Checker.Crowded(call.Client())) ||
 		!m.server.inHistory(call.Values(checkstream.HistoryHeader)) || m.server.lostTime(call.Header(checkstream.ClockHeader)) || !c.accept(message, batch.admit(m.server, call)) {
 		m.calls.Put(c)
 		return false

@@ -117,7 +117,7 @@ func (s *anonymousSockets) displaced() (oldest *visit) {
 	most := 0
 	for _, g := range s.groups {
 		first, size := g.visits.Front().Value.(*visit), g.visits.Len()
-		if size > most || size == most && first.since.Before(oldest.since) {
+		if size > most || (size == most && first.since.Before(oldest.since)) {
 			oldest, most = first, size
 		}
 	}

@@ -255,7 +255,7 @@ func (c *conn) receiver(id uint32, sizeBytes int, ended bool) *Call {
 		call.reset(http2.ErrCodeStreamClosed)
 	case call.expectedBytes < 0:
 		return call
-	case size > call.expectedBytes || ended && size < call.expectedBytes:
+	case size > call.expectedBytes || (ended && size < call.expectedBytes):
 		call.reset(http2.ErrCodeProtocol)
 	default:
 		call.expectedBytes -= size

@@ -166,7 +166,7 @@ func (c *conn) feed() {
 	}
 	for buffer = make([]byte, readBytes/2); ; {
 		n, err := s.await(buffer)
-		if waiting := s.deliver(buffer[:n], err); err != nil || waiting >= len(buffer) && !c.awaitEmptied() {
+		if waiting := s.deliver(buffer[:n], err); err != nil || (waiting >= len(buffer) && !c.awaitEmptied()) {
 			return
 		}
 	}

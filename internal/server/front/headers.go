@@ -139,7 +139,7 @@ func (o *opening) add(f *field) {
 		return
 	case contentLengthHeader:
 		length, err := strconv.ParseUint(f.value, 10, 63)
-		o.malformed = o.malformed || err != nil || o.contentLength >= 0 && o.contentLength != int64(length)
+		o.malformed = o.malformed || err != nil || (o.contentLength >= 0 && o.contentLength != int64(length))
 		o.contentLength = int64(length)
 		return
 	case methodHeader:

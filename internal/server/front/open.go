@@ -44,7 +44,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	switch old := o.stream <= c.lastStream; {
-	case o.stream%2 == 0 || old && (!o.ended || o.pseudo != 0 || o.malformed):
+	case o.stream%2 == 0 || (old && (!o.ended || o.pseudo != 0 || o.malformed)):
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	case old: // Trailers say only that the request has ended.
 		c.receive(o.stream, nil, 0, true)

@@ -27,7 +27,7 @@ const (
 func (s *stream) receive(data []byte, ended bool) {
 	call := s.call
 	data = s.offerMessages(data)
-	if len(data) == 0 && !ended || call.closed {
+	if (len(data) == 0 && !ended) || call.closed {
 		return
 	}
 	call.requestEnded = ended

@@ -70,7 +70,7 @@ func (call *Call) look() {
 	deadline, ok := call.Deadline()
 	late, idle := ok && time.Until(deadline) <= 0, call.stalled >= budget.Patience
 	switch handling := s != nil && !s.finished; {
-	case unread && (late || !handling && call.stalled >= unreadTimeout):
+	case unread && (late || (!handling && call.stalled >= unreadTimeout)):
 		call.reset(http2.ErrCodeCancel)
 	case late && handling: // The handler's context has ended too.
 	case call.stage == awaitingRequest && late:

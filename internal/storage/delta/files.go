@@ -289,7 +289,7 @@ func (f *Files) Sync(from int64, fileBytes int) (extents []Extent, _ error) {
 		}
 		f.unsynced = false
 	}
-	if last := f.last; last.End-last.Start >= int64(fileBytes) || last.End > last.Start && last.End <= from {
+	if last := f.last; last.End-last.Start >= int64(fileBytes) || (last.End > last.Start && last.End <= from) {
 		f.chain(Extent{Start: last.End, End: last.End})
 	}
 	for each := f.first.Load(); each != nil; each = each.next.Load() {

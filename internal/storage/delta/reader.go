@@ -111,7 +111,7 @@ func (r *Reader) Gather(sel Selection) error {
 	matches := func(fingerprint uint64) bool { return fingerprint&mask == bits }
 	for _, p := range c.pieces {
 		fingerprints := c.fingerprints[:p.printed]
-		if c.fingerprints = c.fingerprints[p.printed:]; p.newest <= sel.After || p.printed > 0 && !slices.ContainsFunc(fingerprints, matches) {
+		if c.fingerprints = c.fingerprints[p.printed:]; p.newest <= sel.After || (p.printed > 0 && !slices.ContainsFunc(fingerprints, matches)) {
 			continue
 		}
 		r.piece = slices.Grow(r.piece[:0], p.size())[:p.size()]

@@ -182,7 +182,7 @@ func compare(a, b ident.ID) int {
 	switch {
 	case a == b:
 		return 0
-	case a.Hi < b.Hi || a.Hi == b.Hi && a.Lo < b.Lo:
+	case a.Hi < b.Hi || (a.Hi == b.Hi && a.Lo < b.Lo):
 		return -1
 	}
 	return 1
@@ -204,7 +204,7 @@ func (l List) WellFormed() bool {
 			payloads, start := l[size:], 0
 			for offsets := l[size-run.Len()*offsetBytes : size]; len(offsets) > 0; offsets = offsets[offsetBytes:] {
 				end := int(le.Uint32(offsets))
-				if end > len(payloads) || end != start && (end < start+payloadHeadBytes || end < start+payloadHeadBytes+int(payloads[start+8])) {
+				if end > len(payloads) || (end != start && (end < start+payloadHeadBytes || end < start+payloadHeadBytes+int(payloads[start+8]))) {
 					return false
 				}
 				start = end

@@ -81,7 +81,7 @@ func (d *disk) enqueue(ctx context.Context, records []change.Record) error {
 	d.queueMu.Unlock()
 	d.queued.notify()
 	// After a schema or an import, caches start again from the disk.
-	if last := &records[len(records)-1]; crowded || last.Kind != change.Write && last.Kind != change.Tick {
+	if last := &records[len(records)-1]; crowded || (last.Kind != change.Write && last.Kind != change.Tick) {
 		d.hurry(last.Revision)
 	}
 	return nil

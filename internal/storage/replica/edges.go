@@ -131,7 +131,7 @@ func appendEdges(edges []list.Edge, rows []byte, kinds []*plan.Kind, slots *iden
 	d := tuple.NewDecoder(string(rows))
 	for d.Len() > 0 {
 		first := d.Uvarint()
-		if first/2 >= uint64(len(kinds)) || first%2 == 0 && e.Kind == nil {
+		if first/2 >= uint64(len(kinds)) || (first%2 == 0 && e.Kind == nil) {
 			return nil, errMalformedEdges
 		}
 		if first%2 == 1 {

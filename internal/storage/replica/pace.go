@@ -71,7 +71,7 @@ func (r *Replica) frameSender(ctx context.Context, stream *mesh.Stream, to recip
 		}
 		packed.Set(frame)
 		sentBytes, err := stream.SendPacked(&packed)
-		if err != nil || !to.Busy && !r.store.Governor().Busy() {
+		if err != nil || (!to.Busy && !r.store.Governor().Busy()) {
 			return err
 		}
 		return link.Sent(ctx, sentBytes)

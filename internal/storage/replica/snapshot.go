@@ -105,7 +105,7 @@ func (r *Replica) Sync(ctx context.Context) (*Snapshot, error) {
 func (r *Replica) At(ctx context.Context, revision tuple.Revision) (*Snapshot, error) {
 	snapshot, err := r.Kept(ctx, revision)
 	head := r.Head()
-	if revision < min(head.Revision, r.history.horizon()) || err == nil && snapshot.Time < before(head.Time, r.config.History) {
+	if revision < min(head.Revision, r.history.horizon()) || (err == nil && snapshot.Time < before(head.Time, r.config.History)) {
 		return nil, errTooOld(revision)
 	}
 	return snapshot, err
@@ -160,7 +160,7 @@ func (r *Replica) AsOf(ctx context.Context, current *Snapshot, t tuple.Time) (*S
 		return nil, fault.Unavailable("this node is still copying the history of that time")
 	}
 	snapshot, err := r.At(ctx, revision)
-	if err == nil && snapshot.Time > t || err != nil && fault.From(err).Code == codes.OutOfRange {
+	if (err == nil && snapshot.Time > t) || (err != nil && fault.From(err).Code == codes.OutOfRange) {
 		return nil, fault.New(codes.OutOfRange, "", "%s is before the start of the cluster's history, which is kept for up to %v",
 			t.UTC().Format(time.RFC3339), r.config.History)
 	}
@@ -222,7 +222,7 @@ func (c *schemaCache) entry(revision tuple.Revision, stored string) cachedSchema
 	}
 	added := cachedSchema{revision, len(stored), sync.OnceValues(func() (*plan.Plan, error) { return store.Compile(revision, stored) })}
 	c.recent = append(c.recent, added)
-	for len(c.recent) > cachedSchemas || len(c.recent) > 2 && c.textBytes() > cachedSchemaBytes {
+	for len(c.recent) > cachedSchemas || (len(c.recent) > 2 && c.textBytes() > cachedSchemaBytes) {
 		c.recent = slices.Delete(c.recent, 0, 1)
 	}
 	return added

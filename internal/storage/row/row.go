@@ -105,12 +105,12 @@ func IsWhole(afterAnchor []byte) bool {
 // IsSound reports whether a row from another node is well formed, and in one of the slots.
 func IsSound(position Position, value []byte, slots *ident.SlotSet) bool {
 	n := AnchorLen(position)
-	if n == len(position) || position[0] != byte(ByResource) && position[0] != byte(BySubject) ||
+	if n == len(position) || (position[0] != byte(ByResource) && position[0] != byte(BySubject)) ||
 		!slots.Has(AnchorOf(position).Slot()) || !IsWhole(position[n:]) {
 		return false
 	}
 	name, _, err := DecodeValue(value)
-	return position[len(position)-2] != 0 && (len(value) == 0 || err == nil && len(name) > 0)
+	return position[len(position)-2] != 0 && (len(value) == 0 || (err == nil && len(name) > 0))
 }
 
 // AppendSlotStart appends the least key of a slot within the table of a position. The slot may be one past the last.

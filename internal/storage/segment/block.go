@@ -43,7 +43,7 @@ func checksum(content []byte, place uint32) uint32 { return crc32.Update(place, 
 // verified returns the content of a block.
 func (s *Segment) verified(block []byte, page uint32) ([]byte, error) {
 	end := len(block) - crc32.Size
-	if end < 0 || le.Uint32(block[end:]) != checksum(block[:end], page^s.salt) || s.sums != nil && le.Uint32(block[end:]) != s.sums[page] {
+	if end < 0 || le.Uint32(block[end:]) != checksum(block[:end], page^s.salt) || (s.sums != nil && le.Uint32(block[end:]) != s.sums[page]) {
 		return nil, fmt.Errorf("%w: the block at page %d fails its checksum", disk.ErrCorrupt, page)
 	}
 	return block[:end:end], nil

@@ -91,10 +91,10 @@ func (w *Writer) Copy(c *Cursor, below []byte, partway bool) bool {
 	from := w.originOf(c.table)
 	w.table.expireBy(from.EarliestExpiry)
 	end := boundOf(below, w.table.Prefix)
-	partway = partway || w.open && w.anchor == c.anchor
+	partway = partway || (w.open && w.anchor == c.anchor)
 	for first := w.table.Rows; c.table == from.Table && w.table.Rows-first < rowsPerPace; {
 		order, anchor := end.compare(c.anchor), c.anchor
-		if order < 0 || order == 0 && !w.isBelow(c, end.rest) {
+		if order < 0 || (order == 0 && !w.isBelow(c, end.rest)) {
 			break
 		}
 		if order > 0 && !partway && from.alike {

@@ -195,7 +195,7 @@ func (c *Cursor) nextBlock() bool {
 		}
 	}
 	c.records = record{records, c.text}
-	return ok && err == nil || c.stop(errMalformed)
+	return (ok && err == nil) || c.stop(errMalformed)
 }
 
 // cutRecord moves the next of the block's records to rows.
@@ -217,7 +217,7 @@ func (c *Cursor) nextRecord() bool { return c.openRecord() && c.hashName() }
 
 // openRecord is nextRecord, but leaves the ID of a named anchor to hashName.
 func (c *Cursor) openRecord() bool {
-	if len(c.records.bytes) == 0 && !c.nextBlock() || !c.cutRecord() {
+	if (len(c.records.bytes) == 0 && !c.nextBlock()) || !c.cutRecord() {
 		return false
 	}
 	c.record, c.state = c.rows, rowState{}
@@ -288,7 +288,7 @@ func (c *Cursor) parseRow() (ok bool) {
 	if c.peer, ok = c.takeID(c.state.form); ok && flags&hasPayload != 0 {
 		c.payload, c.rows.bytes, ok = row.Cut(c.rows.bytes)
 	}
-	return ok && c.state.run > 0 && c.state.run <= len(c.table.Runs) || c.stop(errMalformed)
+	return (ok && c.state.run > 0 && c.state.run <= len(c.table.Runs)) || c.stop(errMalformed)
 }
 
 // uvarint leaves nothing to take if it fails.

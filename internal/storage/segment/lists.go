@@ -64,7 +64,7 @@ func (l *lister) read(c *Cursor, pace func()) (list.List, error) {
 		case err != nil:
 			c.stop(errMalformed)
 		// A resource's wildcard has the names of the run that follows it.
-		case passed < rowsBeforeSeek || r.Wildcard && t.Side() == row.ByResource:
+		case passed < rowsBeforeSeek || (r.Wildcard && t.Side() == row.ByResource):
 			c.advance()
 		default:
 			passed = 0
@@ -87,7 +87,7 @@ func (l *lister) passRun(c *Cursor) {
 	c.spell()
 	l.name = row.Past(append(l.name[:0], c.key[:c.runEnd]...))
 	number, block := c.number, c.block
-	if c.Seek(l.name) && (c.number < number || c.number == number && c.block < block) {
+	if c.Seek(l.name) && (c.number < number || (c.number == number && c.block < block)) {
 		c.stop(errMalformed) // Its rows are out of order.
 	}
 }

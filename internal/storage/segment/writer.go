@@ -280,7 +280,7 @@ func (w *Writer) beginAnchor(id ident.ID, name []byte, named bool) {
 	} else {
 		w.packed = row.AppendID(w.packed[:0], id)
 	}
-	if named && id != ident.Of(w.Cluster, w.table.anchorType(), name) || !named && !w.footer.History {
+	if (named && id != ident.Of(w.Cluster, w.table.anchorType(), name)) || (!named && !w.footer.History) {
 		w.fail(errOrder)
 	}
 	w.record = record{binary.AppendUvarint(w.record.bytes[:0], uint64(f)), w.record.text[:0]}

@@ -307,7 +307,7 @@ func (g *graph) ends(e *list.Edge, by growth) (resource, subject Vertex, err err
 
 // apply makes a change of the log. Revisions must not fall.
 func (g *graph) apply(c *stamped, l *lanes) error {
-	if l.kept == 0 || c.remove && l.kept&^l.whole == 0 && (g.find(c.Resource) == 0 || g.find(c.Subject) == 0) {
+	if l.kept == 0 || (c.remove && l.kept&^l.whole == 0 && (g.find(c.Resource) == 0 || g.find(c.Subject) == 0)) {
 		return nil
 	}
 	resource, subject, err := g.ends(&c.Edge, growSlowly)

@@ -284,7 +284,7 @@ func (k *Keeper) begin(ctx context.Context) *follower {
 			k.drop(k.followers[0], errReplaced)
 		}
 	}
-	needed := k.running == 0 || k.running == 1 && len(k.followers) == 1 && k.followers[0].spent.Load()
+	needed := k.running == 0 || (k.running == 1 && len(k.followers) == 1 && k.followers[0].spent.Load())
 	if !needed || k.head == nil || k.head.Format < format.Level2 || time.Now().Before(k.retryAt) {
 		return nil
 	}

@@ -184,7 +184,7 @@ func (m *meeting) end(o outcome) {
 }
 
 func (m *meeting) mayLieBetween(l label) bool {
-	return m.anyOrigin == 0 || m.floor.mayHold(l) && l&m.anyOrigin != 0
+	return m.anyOrigin == 0 || (m.floor.mayHold(l) && l&m.anyOrigin != 0)
 }
 
 // sow begins the climb, once the labels of both ends have come.

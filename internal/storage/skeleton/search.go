@@ -206,7 +206,7 @@ func (r *Reader) descend(effort int) {
 				r.queue = r.expandPlain(r.queue, set, at.shortEdges(words, new([2]uint32)))
 				continue
 			}
-			if weight <= firstEffort || set.nested && !r.reachable.complete {
+			if weight <= firstEffort || (set.nested && !r.reachable.complete) {
 				r.follow(set, r.searched.read(words, at, r.revision))
 			} else if r.spend(weight / copiedPerLink) {
 				r.narrowRuns(set, r.searched.read(words, at, r.revision), func(run Links) { r.follow(set, run) })
@@ -234,7 +234,7 @@ func (r *Reader) expand(states []state, from *set, links Links) []state {
 		for _, to := range moves.along(l) {
 			if s := &r.layout.sets[to]; link.Caveat == "" {
 				states = r.reach(states, state{v, to})
-			} else if s.everyone == r.subjectType || s.relation != nil && !r.rulesOut(state{v, to}) {
+			} else if s.everyone == r.subjectType || (s.relation != nil && !r.rulesOut(state{v, to})) {
 				r.ways = append(r.ways, Way{Payload: link.Payload, Relation: s.relation, Vertex: v})
 			}
 		}

@@ -110,7 +110,7 @@ func (l *layout) reach() (bounds map[*plan.Relation][]*plan.Relation) {
 		l.kinds[i].held = l.kinds[i].held && l.kinds[i].whole.has(down)
 	}
 	l.spread(func(user, from *set) bool {
-		spoils := user.covered && !from.covered || user.searched && !from.searched || user.union && !from.union
+		spoils := (user.covered && !from.covered) || (user.searched && !from.searched) || (user.union && !from.union)
 		user.covered, user.searched, user.union = user.covered && from.covered, user.searched && from.searched, user.union && from.union
 		return spoils
 	})

@@ -32,7 +32,7 @@ func (e *Evaluator) enter(v visit) {
 	case c == nil || v.action == 0:
 	case v.action == proves:
 		e.prove(v.goal)
-	case v.action == undecidable || v.action&lacks != 0 && !v.listed:
+	case v.action == undecidable || (v.action&lacks != 0 && !v.listed):
 		c.done = true
 	case v.listed:
 		if v.action&tests != 0 {

@@ -240,7 +240,7 @@ func (c *cursor) seek(key []byte) {
 	slot, oneAnchor := c.oneSlot()
 	c.heap = c.heap[:0]
 	for _, s := range c.all {
-		if oneAnchor && (!s.slots.Has(slot) || s.layer != nil && !c.mayHold(s.layer)) {
+		if oneAnchor && (!s.slots.Has(slot) || (s.layer != nil && !c.mayHold(s.layer))) {
 			continue
 		}
 		s.oneAnchor = oneAnchor
@@ -260,7 +260,7 @@ func (c *cursor) seek(key []byte) {
 // left on disk unless the cursor goes from anchor to anchor. The history has none.
 func (c *cursor) mayHold(l *layer) bool {
 	t := l.segment.Table(c.prefix[:row.TableLen(c.prefix)])
-	if t == nil || l.History || l.isBase() && !c.probing {
+	if t == nil || l.History || (l.isBase() && !c.probing) {
 		return t != nil
 	}
 	filter, err := t.Filter()
@@ -303,7 +303,7 @@ func (c *cursor) nextWithin(prefix []byte) bool {
 		c.position, c.value = append(c.position[:0], s.position...), c.value[:0]
 		var newest rankedVersion
 		for steps := 1; s != nil; s, steps = c.first(c.position), steps+1 {
-			if s.Revision <= c.at && (s.Revision > newest.Revision || s.Revision == newest.Revision && s.rank > newest.rank) {
+			if s.Revision <= c.at && (s.Revision > newest.Revision || (s.Revision == newest.Revision && s.rank > newest.rank)) {
 				newest, c.value = rankedVersion{s.Version, s.rank}, append(c.value[:0], s.Value...)
 			}
 			switch {

@@ -160,7 +160,7 @@ func (v *Layers) assemble(ref list.Ref, at tuple.Revision, chain delta.Chain, sc
 	imported := len(edits)
 	var e delta.Edit
 	for parts := len(uppers); !chain.Empty(); parts++ {
-		if chain.Next(&e); quick && parts >= quickParts || precedesImport(&e, uppers) {
+		if chain.Next(&e); (quick && parts >= quickParts) || precedesImport(&e, uppers) {
 			return nil, 0, false, nil
 		}
 		if st.base < e.Revision && e.Revision <= at {

@@ -147,7 +147,7 @@ func (s *Store) migrateShares(tags map[tuple.Revision]tuple.Revision) error {
 	}
 	for _, name := range names {
 		tag, err := strconv.ParseUint(name, 10, 64)
-		if committed := tags[row.MaxRevision-tuple.Revision(tag)]; err != nil || committed != 0 && committed <= s.Applied() {
+		if committed := tags[row.MaxRevision-tuple.Revision(tag)]; err != nil || (committed != 0 && committed <= s.Applied()) {
 			continue
 		}
 		if err := s.migrateShare(s.fs.PathJoin(root, name)); err != nil {

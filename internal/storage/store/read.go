@@ -65,7 +65,7 @@ func (s *Store) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision) (lis
 	for c.next() {
 		listed, err := entries.read(&entry, p, c.layers, c.position, c.value)
 		// Most of a subject's rows are not in its list. They come in order of relation.
-		if c.stop(err) || name.Side == list.Subject && string(entries.Relation) > name.Type.LastHeld {
+		if c.stop(err) || (name.Side == list.Subject && string(entries.Relation) > name.Type.LastHeld) {
 			break
 		}
 		entry.Limit = name.Widening.Of(entry.Limit)

@@ -54,7 +54,7 @@ func (s *Store) loadDelta(d *shardDelta, shard int, room *atomic.Int64) (complet
 		before := d.SizeBytes()
 		complete, err := d.addRows(&rows, &entries, v)
 		left := room.Add(int64(before - d.SizeBytes()))
-		if !complete || left < 0 && d.SizeBytes() > before {
+		if !complete || (left < 0 && d.SizeBytes() > before) {
 			return false, err
 		}
 	}

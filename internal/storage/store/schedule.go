@@ -132,9 +132,9 @@ func (s *Store) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
 	backlogs := s.backlogs(v, applied, oldestTime)
 	most, imports := backlogs[0].urgency, v.importsToMerge(applied, s.governor.Busy())
 	switch {
-	case imports != nil && (most < needed || most == needed && (!backlogs[0].crowded || v.mergeableDepth() > importDepth/2)):
+	case imports != nil && (most < needed || (most == needed && (!backlogs[0].crowded || v.mergeableDepth() > importDepth/2))):
 		most, err = needed, s.mergeImports(merging, imports, s.pacer(needed))
-	case most == unneeded || most == worthwhile && !rested:
+	case most == unneeded || (most == worthwhile && !rested):
 		return unneeded, nil
 	default:
 		err = s.mergeBases(merging, backlogs, most)
@@ -237,7 +237,7 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 		}
 		switch worth := max(s.mergeRowsAtLeast, b.base/worthwhileShare); {
 		case b.slots.Empty():
-		case stale || deep || b.crowded && debt > overdueDebt:
+		case stale || deep || (b.crowded && debt > overdueDebt):
 			b.urgency = overdue
 		case b.crowded, hindering, b.isPaidFor(s.deadRead[shard].Load()),
 			b.imported+b.written >= max(b.base, worth, maxLayerRows/shards), afterLoad && b.imported >= worth:
@@ -264,7 +264,7 @@ func (v *Layers) importsToMerge(applied tuple.Revision, busy bool) []*layer {
 	for ; start > 0; start-- {
 		l := v.all[start-1]
 		size := l.rowsIn(l.Slots)
-		if l.isBase() || !l.Slots.Minus(mergeable).Empty() || rows+size > maxLayerRows || start < end && size > 2*rows {
+		if l.isBase() || !l.Slots.Minus(mergeable).Empty() || rows+size > maxLayerRows || (start < end && size > 2*rows) {
 			break
 		}
 		rows += size
@@ -274,7 +274,7 @@ func (v *Layers) importsToMerge(applied tuple.Revision, busy bool) []*layer {
 	for start > 0 && start < end && v.all[start-1].First == v.all[start].First && v.all[start].First != v.all[end-1].Last {
 		start++
 	}
-	if n := depthOf(v.all[start:end]); n < 2 || n < idleFanIn && !busy {
+	if n := depthOf(v.all[start:end]); n < 2 || (n < idleFanIn && !busy) {
 		return nil
 	}
 	return v.all[start:end]

@@ -51,7 +51,7 @@ type health struct {
 func (h *health) serves() bool { return h == nil || h.serving.Load() }
 
 func (h *health) admits(now time.Duration) bool {
-	return h == nil || h.serving.Load() && h.ejected.Load() <= int64(now)
+	return h == nil || (h.serving.Load() && h.ejected.Load() <= int64(now))
 }
 
 func (h *health) answered() {

@@ -108,7 +108,7 @@ func (s *sender) send(ctx context.Context) {
 		if s.errands != nil {
 			wake = min(wake, now+max(errandsEvery, s.leastNap()))
 		}
-		if due <= now && due < s.length || len(s.unsent) > 0 {
+		if (due <= now && due < s.length) || len(s.unsent) > 0 {
 			wake = now
 		}
 		if len(s.blocked) > 0 {

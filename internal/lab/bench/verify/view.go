@@ -24,7 +24,7 @@ type view struct {
 func (v *view) Subjects(name tuple.Object, relation string, subject tuple.Subject) iter.Seq[tuple.Tuple] {
 	return func(yield func(tuple.Tuple) bool) {
 		resource, known := v.world.Parse(name)
-		if !known || v.above != nil && v.throughContainers(resource, name, relation, subject, yield) {
+		if !known || (v.above != nil && v.throughContainers(resource, name, relation, subject, yield)) {
 			return
 		}
 		var room [16]fate

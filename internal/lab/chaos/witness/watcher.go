@@ -108,9 +108,9 @@ func (w *watcher) take(begun *unfinished, reply *v1.WatchResponse) error {
 	before := w.at.Revision
 	w.at = target.SnapshotOf(reply.GetChangesThrough())
 	switch through := w.at.Revision; {
-	case through < before || through == before && len(updates) > 0 && !partial:
+	case through < before || (through == before && len(updates) > 0 && !partial):
 		return fmt.Errorf("sent revision %d after %d", through, before)
-	case interrupts || continues && partial && through > before:
+	case interrupts || (continues && partial && through > before):
 		return fmt.Errorf("went on to revision %d in the middle of a commit", through)
 	case partial || len(updates) == 0:
 	case !isImport:
