@@ -104,6 +104,21 @@ Two thirds of its time went to making the ordered table, and the rest to the swe
 
 So the target of 100 ms is still missed when a node's very first cover is wide.
 
+## On a quiet machine
+
+A profile of a cold cover showed 56 of its 150 ms in the walk over the sweep's pages, nearly all of it waiting for memory. Three changes followed. Each was timed by itself, on four busy cores.
+
+| Change | Before | After |
+|---|--:|--:|
+| Look for 64 folders' links at once, with prefetches, and copy the ids together. Median of a cover that must sweep, on one node | 153 ms | 83 |
+| Keep the table warm. A node lists its covers' relations in the file `covers`, and sweeps again after a start, an import or too many edits. Each node's first cover after a cell's restart | 257 to 348 | 87 to 268, where later ones took 70 to 140 |
+| Widen a call's window from 128 to 512 as its checks end after one round. Median of a filter in a cell, two runs | 8.1, 7.9 | 6.3, 5.6 |
+
+A sweep also uses four readers beside checks now, since the governor paces each. That was not timed alone.
+
+**Two wrong guesses.** We had put the filter's miss down to busy cores, and dropped the wider window. On a quiet machine with two cores for each node, the worst user's p99 was still 16.7, 15.6 and 12.2 ms: a filter made 15 round trips to each peer.
+And we expected the first change to be enough for covers. But a node's very first took 107 to 152 ms there, and 212 to 258 in a cell. With its table it allocates over 100 MB in a heap that has never been touched, and no one place accounts for much of that.
+
 ## Counts and batches
 
 A count is a lookup that sends nothing: 8 to 16 ms up to 1,000, and 520 to 730 ms up to 100,000.
