@@ -80,6 +80,8 @@ So one more run compared `continuous.json` with the wall clock, under 600,000 ke
 The follower was then killed 14 times, and five of the six servers once each. The median over the whole run was 0.52 s, and the worst 3.3 s. That includes any time in which the log committed nothing.
 An import of a million rows and a deletion of 6,000 followed. The restore was killed after 8 s, and took 19 s when it was resumed. All 600,000 writes were then sent again under their keys, and the rows were still the old cluster's.
 
+On a quiet machine, `scripts/measure/backup.sh` later made three runs of 12 s at 20,000 writes a second on three regions, with no fault. The median age was 0.75 s, and the worst 1.11, 1.04 and 1.07. Each restore gave the cluster's own rows.
+
 ## What is left
 
 - The trail is sent before the rows, so that the code which sends rows need know nothing of it. So a continuous restore can hardly ever be replaced by another, and a resumed one sends the trail again.
