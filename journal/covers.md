@@ -119,7 +119,7 @@ A sweep also uses four readers beside checks now, since the governor paces each.
 **Two wrong guesses.** We had put the filter's miss down to busy cores, and dropped the wider window. On a quiet machine with two cores for each node, the worst user's p99 was still 16.7, 15.6 and 12.2 ms: a filter made 15 round trips to each peer.
 And we expected the first change to be enough for covers. But a node's very first took 107 to 152 ms there, and 212 to 258 in a cell. With its table it allocates over 100 MB in a heap that has never been touched, and no one place accounts for much of that.
 
-[Performance](../docs/performance.md#sorted-lists) has three runs after these changes, on a new seed. In the cell, the worst user's filters then had a p99 of 11.5, 14.6 and 12.5 ms, so 5 of the 15 series still miss 10 ms, where 9 did.
+[Performance](../docs/performance.md#sorted-lists) has three runs after these changes, on a new seed. In the cell, the worst user's filters then had a p99 of 11.5, 14.6 and 12.5 ms, so 5 of the 15 series still miss 10 ms, where 8 did.
 Their medians are 4.7 to 6.2 ms, and we did not find what sets the tail. A node's very first wide cover still misses 100 ms too.
 
 ## Counts and batches
