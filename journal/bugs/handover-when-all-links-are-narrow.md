@@ -11,4 +11,4 @@ We take it that the leader misses reports only because its link carries the most
 
 **Fix.** From format 4, a leader whose commits are late does not hand over for its cost, unless its disk is slow, it is on probation or it has resigned. The followers' trials decide instead.
 
-**Test.** `go test ./internal/lab/sim -run '^TestSlowSeeds$' -first 910239 -seeds 1 -count 10`. That seed has since passed 20 runs of 20. It is not among those that `go test` runs by default.
+**Test.** `TestALeaderThatMissesAVoterHandsOverOnlyOnceCommitsAreOnTime` fails without the fix. The seed runs with `go test ./internal/lab/sim -run '^TestSlowSeeds$' -first 910239 -seeds 1 -count 10`. That seed has since passed 20 runs of 20. It is not among those that `go test` runs by default.

@@ -11,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/log/voter/fitness"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -146,6 +147,29 @@ func TestLargeWritesOnEqualLinksCauseNoElection(t *testing.T) {
 		if wasLate := <-late; err != nil || !wasLate || leader.term() != before {
 			g.Errorf("the term went from %d to %d; commits were late: %v; the write gave %v", before, leader.term(), wasLate, err)
 		}
+	})
+}
+
+func TestALeaderThatMissesAVoterHandsOverOnlyOnceCommitsAreOnTime(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		g.raiseFormat(format.Level4)
+		time.Sleep(10 * time.Second)
+		leader, others := g.split()
+		var mends []func()
+		for _, h := range g.hosts {
+			mends = append(mends, g.slowUplink(h, netem.Slowness{Delay: 450 * time.Millisecond, Ramp: 4 * time.Second}))
+		}
+		before := leader.term()
+		time.Sleep(10 * time.Second)
+		g.cut([]*host{leader}, others[:1])
+		time.Sleep(15 * time.Second)
+		if late := leader.Status().Late; !late || leader.term() != before {
+			g.Fatalf("the term went from %d to %d while every link was as slow; commits are late: %v", before, leader.term(), late)
+		}
+		for _, mend := range mends {
+			mend()
+		}
+		g.eventually("a voter that hears all the others leads", func() bool { return others[0].Status().Leader != "" })
 	})
 }
 
