@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/server/node"
 )
 
@@ -54,6 +55,14 @@ func TestLongSearchesGoThroughAnExcerptAndFollowItsChanges(t *testing.T) {
 	})
 }
 
+// teamName lengthens a name until the asker owns that team, or does not. Each cluster deals out its objects differently.
+func (m *meshed) teamName(name string, askerOwns bool) string {
+	for m.asker.Owns(tuple.Object{Type: "team", ID: name}) != askerOwns {
+		name += "x"
+	}
+	return name
+}
+
 func TestAHaloTakesInTheUpperLevelsThatLongSearchesLack(t *testing.T) {
 	const tops, middles, leaves = 12, 12, 60
 	holds := func(group, subgroup string) string { return "team:" + group + "#member@team:" + subgroup + "#within" }
@@ -68,12 +77,13 @@ func TestAHaloTakesInTheUpperLevelsThatLongSearchesLack(t *testing.T) {
 		}
 		// Every top leads to all the middles. Only its owner's halo has its upper group, and the lower one that has its user.
 		for i := range tops {
+			top := m.teamName(named("top", i), i%3 == 0)
 			for j := range middles {
-				rows = append(rows, holds(named("top", i), named("middle", j)))
+				rows = append(rows, holds(top, named("middle", j)))
 			}
-			rows = append(rows, holds(named("top", i), named("upper", i)), fmt.Sprintf("team:lower-%d#member@user:%d", i, i))
+			rows = append(rows, holds(top, named("upper", i)), fmt.Sprintf("team:lower-%d#member@user:%d", i, i))
 			links = append(links, holds(named("upper", i), named("lower", i)))
-			checks = append(checks, fmt.Sprintf("team:top-%d#within@user:%d", i, i))
+			checks = append(checks, fmt.Sprintf("team:%s#within@user:%d", top, i))
 		}
 		m.write(testcluster.Touch(rows...))
 		time.Sleep(5 * time.Second)
