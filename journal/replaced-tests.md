@@ -75,3 +75,17 @@ A third reviewer (a model), which wrote none of these changes, read each changed
 | `TestOfferedTwiceWhatItsNodesTakeItRefusesTheRestAtOnceAndRecovers`, `TestOnlyTheKeyThatCommitsASharedLoadCanAddToIt` | Their bodies are shared with new tests | The same load and assertions |
 
 The other changes follow a new signature or add cases.
+
+## Tests that changed with imports that are read ahead, and shared gates
+
+A fourth reviewer (a model), which wrote none of these changes, read each changed line of the existing tests since 7574183c. No Test function is gone.
+
+| Test | What changed | Verdict |
+|---|---|---|
+| The simulation's `starveOfPeers` | The starved node never reads an import ahead. One node of each region always does, and the run must see that | As strict. Its seeds, delays, load and assertions are the same, and the starved node takes the path that it took before, which a node that misses an announcement still takes. **It no longer starves a node that has the defaults.** Seeds 0 and 2 passed once with those, without the wait for held checks |
+| `TestNoRangeIsBannedWhereHugePagesNeedNoAdvice` | Its block is a mapping of its own, in place of a part of the heap | As strict: the same assertion, free of other tests' advice |
+| `TestALaterPageOfATangledLookupTakesNoCheckForEachResult` | It is no longer marked as a known bug | Stricter |
+| `TestACachedCoverEqualsOneThatSeeks`, `TestANarrowCoverSparesTheFirstWideOneItsSweep` | They call the new background work, which now makes the tables | As strict. The first now compares both forms of a sweep, on the same seeds |
+| The two tests of an accepted loss in `simulated` | They share their steps | The same steps and waits |
+
+The other changes follow a new name or signature, or add cases.
