@@ -1,7 +1,7 @@
 # Fault tests: an independent, model-made check
 
 The author of `pemba chaos` wrote none of the service. This entry lists what the design and the manual promise, how
-each promise is checked from the clients' side, and what the runs found. [docs/testing.md](../docs/testing.md) lists the faults.
+each promise is checked from the clients' side, and what the runs found. [docs/internals/testing.md](../docs/internals/testing.md) lists the faults.
 
 ## The promises, and what checks each
 
@@ -293,7 +293,7 @@ The changes to `follow_test.go` and `link_test.go` follow new signatures and add
 ## 2027-01-05: the repeat of that check, stopped early again
 
 A model-made check, by an author of none of the code, on f496600. Seeds were fixed beforehand. **No answer that was judged was wrong, but one silent node
-can hold checks until their deadline while another cell's owner is sound**, which `docs/checks.md` rules out. The check stopped there, and must be repeated after the fix.
+can hold checks until their deadline while another cell's owner is sound**, which `docs/internals/checks.md` rules out. The check stopped there, and must be repeated after the fix.
 
 | Found, in simulated clusters | On f496600 | With 1574119's `flight.go` |
 |---|---|---|
@@ -333,7 +333,7 @@ a cut-off region was unhealthy within 4.62 s, and a killed leader paused writes 
 | Found | Detail |
 |---|---|
 | The last check's cases are fixed | No check fails with one or two silent owners, and none waits once both are known to be slow. With f496600's `flight.go`, those tests and `TestSilentOwnersAreBypassed` fail |
-| **A check that joins a background fetch is hedged only at the link's next sweep** | Simulated, with two cells and one silent node: it waits up to 155 ms, where `docs/checks.md` says 10. If it joins 3.9 to 4.0 s after the fetch began, that sweep ends the fetch, and 6 to 9 of 100 checks are refused. On f496600 checks failed at any time in those 4 s |
+| **A check that joins a background fetch is hedged only at the link's next sweep** | Simulated, with two cells and one silent node: it waits up to 155 ms, where `docs/internals/checks.md` says 10. If it joins 3.9 to 4.0 s after the fetch began, that sweep ends the fetch, and 6 to 9 of 100 checks are refused. On f496600 checks failed at any time in those 4 s |
 | A run of imports overloads a busy region | In 9305, with every process on eight cores, 38% of checks failed over the 58 s around the imports, and 91% in the worst second. Each import empties the caches. It recovered by itself, and 9205 did the same |
 
 In 9304, 9% of checks failed, nearly all at nodes that were paused, killed or just resumed. By their own counters, nodes that had been serving for 3 s refused 294 of 3.9 million,
@@ -475,7 +475,7 @@ Both clients were throwaway programs, on a local cluster under the faults of `pe
 | Found | Cause | Outcome |
 |---|---|---|
 | **`pemba import --overwrite --resume` undid a revocation** | The command removed its progress before it printed its result. One that died in between, as of SIGPIPE, left nothing to resume, so the next run was a new import. Random kills never hit that; reading the code did | 0eb2cd9 reports first. `TestAnImportThatCouldNotReportIsNotMadeAgain` failed before it. Refusing `--resume` without progress would break scripts that always pass it, and keeping the progress for good would make their next import do nothing |
-| **In a mixed cluster, a large import stream through a new node stops every old node** | Since 217de2f a stream's record names the lists that it touches, in a format that 96acf78 refuses. CHANGELOG.md warns of it, but `TestRollingUpgrade` and docs/testing.md expect such imports to work | With the old record built in by `-overlay`, the test passed, but each stream then voids all copies. Since f66e173 each node's receipt for its share says that it reads the new record, which costs no round trip, and the old one is written unless all do. The unchanged test passes (22,989 checks). An old node that is down throughout the import can still stop at it |
+| **In a mixed cluster, a large import stream through a new node stops every old node** | Since 217de2f a stream's record names the lists that it touches, in a format that 96acf78 refuses. CHANGELOG.md warns of it, but `TestRollingUpgrade` and docs/internals/testing.md expect such imports to work | With the old record built in by `-overlay`, the test passed, but each stream then voids all copies. Since f66e173 each node's receipt for its share says that it reads the new record, which costs no round trip, and the old one is written unless all do. The unchanged test passes (22,989 checks). An old node that is down throughout the import can still stop at it |
 | `kill-migrating` could miss for two minutes, which ends a run unjudged | It watched for 1 s after the first segment, and a loaded node took longer to reach the chosen one | 0fc410a watches until the node serves. Nobody else has checked that change |
 
 ### Are the changed tests as strict?

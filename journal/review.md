@@ -32,7 +32,7 @@ Code that removes from a cached set deserves more suspicion than code that drops
 | A second engine | None. `reference` is the oracle, and a test keeps it from importing the engine |
 | Logic written twice | Waking a goroutine (8 copies) is now `pause.Wake`. Framing a CBOR value (2) is now in `mesh`. A search for repeated runs of lines found little else but import lists and command boilerplate |
 | Files with two jobs | Three were split: watching links, keeping ancestors, and reading a request |
-| Stale documents | Three thresholds in `docs/checks.md` |
+| Stale documents | Three thresholds in `docs/internals/checks.md` |
 
 ## Fuzzing and comparison
 

@@ -30,7 +30,7 @@ The table gives p99 in ms at each load, with one write for 100 checks. Each figu
 | 1,000 | 250 | 5 × 10 | 16 | 34 | **85** | 128 | 190 | | 187,500 | 50% |
 | 1,000, with only 125 writes/s | 250 | 5 × 10 | | | | **90** | 125 | | 250,000 | 67% |
 
-The 1,000-node rows have the code of commit 7a3da82. The other figures on this page are from 1574119, which [turned to more cells](../docs/checks.md#tails-and-overload) when peers were slow; of these rows, that affects only the 400.
+The 1,000-node rows have the code of commit 7a3da82. The other figures on this page are from 1574119, which [turned to more cells](../docs/internals/checks.md#tails-and-overload) when peers were slow; of these rows, that affects only the 400.
 The 40 nodes were not tried above 1,500 here; on other machines they missed the bound at 2,000. Two later fixes to hedging have not been run at this size. No check failed in these runs. Each verified 100,000 answers or more, and no promise was broken. Of the 1,000 nodes, none owned more than 5.2% of the
 relationships, or held copies of more than 4.1% at the load that held. There 8% of checks took no network round, 39% one, 52% two and 0.4% more.
 

@@ -17,7 +17,7 @@ two between machines, and from minute to minute. Each figure is one run.
 | Peak | One cell of five 8-core machines. One also runs the voter, with `--threads 2` | 200 | 20% | 9.3% at most |
 | Spare | Two cells of four 6-core machines, and a 2-core voter | 250 | 25% | 9.5% at most |
 
-One node in each region [lags 300 ms](../docs/benchmarking.md#a-lagging-node). Four 4-core generators in each region send single checks to that region, over
+One node in each region [lags 300 ms](../docs/internals/benchmarking.md#a-lagging-node). Four 4-core generators in each region send single checks to that region, over
 four connections to each node, and writes to all regions.
 
 ```sh

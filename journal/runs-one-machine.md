@@ -3,14 +3,14 @@
 These runs are of the first two versions, before the skeleton, except those in [the last section](#the-third-version), which are of the third. The comparison with SpiceDB here is unfair to it: it had no prepared statements, and ran at a rate where it is inefficient. [Performance](../docs/performance.md) has the current figures.
 
 Figures from one otherwise idle virtual machine with 32 AMD EPYC cores. [Scale](runs-200-million.md) has those from
-many machines, and [benchmarking](../docs/benchmarking.md) describes the tool, the workloads and the scripts.
+many machines, and [benchmarking](../docs/internals/benchmarking.md) describes the tool, the workloads and the scripts.
 
 Unless a row says otherwise, the data is 20 million tuples of `quillhouse`, checks are single
 `CheckPermission` calls over loopback, and there is one write for every 100 checks. A rate *holds* if p99 is at
 most 10 ms in every region and token class. Each row gives the p99 of every repeat, in order. Runs are short,
 3 to 12 s after a warm-up, and at fixed rates: a rate that holds is a lower bound on the top rate. Each run
 compared about 20,000 to 150,000 answers with the reference evaluator, or all if fewer (a flood's are not compared), and **none was wrong**.
-Rows marked ¶ are from commit 62434fa, in longer runs. **All others predate [segments](../docs/storage.md)**, which cost a check 5 to 17% more processor.
+Rows marked ¶ are from commit 62434fa, in longer runs. **All others predate [segments](../docs/internals/storage.md)**, which cost a check 5 to 17% more processor.
 Rows marked § are from commit e540a1a. The rest also predate questions, lingering replies and the profile-guided build:
 they are from 4a6d0a9, from the earlier c333eee if marked †, or from the later 7675be0 if marked ‡.
 The host withheld some CPU in all three ‡ repeats, most in the second.

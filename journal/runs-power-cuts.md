@@ -3,7 +3,7 @@
 This run is of commit 734fdc8.
 
 Five regions with [real round trips](../docs/local.md) each had a voter and four nodes, on 25 one-core virtual
-machines. Five [generators](../docs/benchmarking.md#many-machines) sent 1,000 writes and 2,500 checks a second for 135 s. A cut
+machines. Five [generators](../docs/internals/benchmarking.md#many-machines) sent 1,000 writes and 2,500 checks a second for 135 s. A cut
 killed the machine's processes and dropped what they had not synced, as a file written without syncing showed each time.
 
 | Power cut | Off for | Writes | Checks |

@@ -94,7 +94,7 @@ Meanwhile 0388a78 had got [a door of its own](bugs/write-flood.md), with a gorou
 | A flood | A key whose deliveries have all been late for a second | After an election or a change of voter only one round of them is late |
 | A voter that cannot serve | It says so for each proposal, and the node tries again in 50 ms | Ending the stream would drop the answers of the others |
 | A voter that has been left | It keeps its proposals while it answers, but only for 4.5 s after their recall | A voter on a narrow link answers for ever |
-| Leaving a silent voter at 0.8 s | Not brought | The rules for [a slow voter](../docs/log.md#a-slow-voter) were tuned at 1 s |
+| Leaving a silent voter at 0.8 s | Not brought | The rules for [a slow voter](../docs/internals/log.md#a-slow-voter) were tuned at 1 s |
 
 **The leader's two queues starved writes.** Once a flood's backlog had shrunk below the light share, its new writes took the quick queue and kept its older ones waiting. `TestNoRequestPassesAnEarlierOneOfItsKey` and `TestAFloodAndASteadyKeyTakeTurns` fail on that design.
 Letting the two take turns still broke a key's order. The leader now has one queue while that is short, and a line for each key beyond it.

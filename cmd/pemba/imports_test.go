@@ -9,7 +9,7 @@ import (
 
 const module = "quillhouse.example/pemba/"
 
-// layers lists the top folders from the bottom up, as docs/architecture.md does.
+// layers lists the top folders from the bottom up, as docs/internals/architecture.md does.
 // A package may import only from its own folder and those before it.
 var layers = []string{"model", "protocol", "platform", "log", "storage", "cluster", "query", "mutation", "server", "client", "proxy", "lab", "cli", "cmd", "tools", "examples"}
 
@@ -44,7 +44,7 @@ func TestImportsRunOneWay(t *testing.T) {
 		paths := strings.Fields(line)
 		from, _ := shorten(paths[0])
 		if layerOf(from) < 0 {
-			t.Errorf("%s is in no layer: add its folder here and to docs/architecture.md", from)
+			t.Errorf("%s is in no layer: add its folder here and to docs/internals/architecture.md", from)
 			continue
 		}
 		for _, path := range paths[1:] {

@@ -10,6 +10,6 @@ Found by earlier tests and a reading of the journal and documents.
 
 **Fix.** The limit on depth is gone. It protected nothing: visits are postponed to bound the stack, and the limit on work bounds the rest. The naming of a cycle, which recursed along the chain, is now a loop. Exempting only unions would not do, since searches also pass through exclusions and prune intersections.
 
-**Cost.** A check that was refused at 5,000 may now work up to the limit of 4,000,000 visits. That limit still counts a search's links for a quarter of a visit, as docs/checks.md says, so past it the answer can depend on the node.
+**Cost.** A check that was refused at 5,000 may now work up to the limit of 4,000,000 visits. That limit still counts a search's links for a quarter of a visit, as docs/internals/checks.md says, so past it the answer can depend on the node.
 
 **Test.** `TestAChainOfAnyLengthIsFollowed` replaces the test that required the refusal at 5,001. There is no script.

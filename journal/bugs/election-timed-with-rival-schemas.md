@@ -7,7 +7,7 @@ State: fixed. The node was at fault after an election, and the test was wrong in
 **How it showed.** One write took 3.1 to 3.5 s after the leader was killed, or beside a flood, where 3 s are allowed.
 
 **Cause.** These faults show that the log takes writes by timing one. Two or three of the load's schemas were saved first, and each sent the timed write back to be evaluated again, as promise W4 says.
-After an election that took too long only because [each retry took two trips](retry-takes-two-trips.md). In a flood each attempt also queues for about a second, as docs/log.md says, so three or four cannot fit in 3 s.
+After an election that took too long only because [each retry took two trips](retry-takes-two-trips.md). In a flood each attempt also queues for about a second, as docs/internals/log.md says, so three or four cannot fit in 3 s.
 
 **Fix.** The node's retries were mended, and every fault but the flood has its first test again, unchanged.
 In the flood, the node reports each attempt of the timed write. The 3 s begin again only at a rejection that came within them, and only if the log has a schema between that attempt's snapshot and the rejection.

@@ -17,7 +17,7 @@ Changes that only follow a renamed function are not listed. Tests that are new s
 
 **The first burst.** The old voter refused any write that would wait over 2 s. The door cannot tell a flood from a burst until it has lasted, so it accepts 4 MiB for each key and node, however slow the log is.
 The test's bound for those writes is 2.5 s plus the time to commit two such bursts, which is 6.4 s at its 300 heavy writes a second. They take 3.9 to 5.4 s. A first draft of that bound was 5.39 s, and was widened after it failed.
-The present one follows from the door's constants and not from a measurement, so it was accepted. It is a change of behaviour and not only of a test, and docs/log.md states it.
+The present one follows from the door's constants and not from a measurement, so it was accepted. It is a change of behaviour and not only of a test, and docs/internals/log.md states it.
 At 25,000 writes a second a burst takes a quarter of a second. It takes seconds only while merges have cut the log's rate, and a write's own limit of 15 s then applies.
 
 ## Fault tests

@@ -1,4 +1,4 @@
-# What the measurement scripts share; docs/benchmarking.md describes them. Each argument of a script is
+# What the measurement scripts share; docs/internals/benchmarking.md describes them. Each argument of a script is
 # the `pemba bench` flags of one run. Servers are pinned when they start, which also sets their thread count.
 set -euo pipefail
 
