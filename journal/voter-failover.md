@@ -71,6 +71,7 @@ The simulated network can now imitate it. The table is from there, with five reg
 A window that opens with each commit sends its batches in lumps, which the nodes then trail. So we kept the even pace. It lasts 3 s, and does not apply within one region. The 90 ms that remain are the first records on the orphaned region's new feed, which is cold too.
 At first it broke `TestAnElectionRefusesNoWrite`, for two reasons. It measured its room by the requests' weight but grew by their packed size, so writes that pack well hardly gathered speed.
 And a node's door took the slow start for the log's new rate, shrank its queue, and called the late writes a flood. It now goes by the rate before the pause for those 3 s.
+That [still refused writes](bugs/late-record-shrinks-the-door.md) in one run of ten.
 
 Holding acknowledgements until every region had confirmed them was not built. It would add the far regions' whole delay to the pause in writes.
 

@@ -40,6 +40,8 @@ const (
 	trailTime = time.Second
 	// A stall of the log adds its length to either room, which shrinks again over recoveryFactor times as long.
 	recoveryFactor = 8
+	// slowStartLoss is about how much of a busy log's time a new leader's slow start costs. It adds to a burst's room.
+	slowStartLoss = 500 * time.Millisecond
 )
 
 // leastWindowBytes is each lane's window on a node that has had none of its proposals committed lately.
@@ -75,10 +77,13 @@ type door struct {
 	agedRevision tuple.Revision
 	// plainBytes is recentBytes with every delivery counted for its weight alone.
 	plainBytes float64
+	// peakBytes is the most that deliveredBytes has lately been. It decays recoveryFactor times as slowly.
+	peakBytes float64
 	// stalled is how much of the log's recent stalls still adds to the room.
 	stalled time.Duration
 	// A gap between records may have been an election, after which the log starts slowly. So until recoversAt, lateness shows
-	// no flood, and the room goes by bytesBeforeGap, which is what was delivered in the windowTime before it.
+	// no flood, and the room goes by bytesBeforeGap, which is what peakBytes was then. The last moment's rate would be too
+	// low, since a dying leader's last records may straggle in.
 	recoversAt     time.Time
 	bytesBeforeGap float64
 	// leastTrip is that of the node's probes, which take the same way as proposals but wait behind none.
@@ -127,7 +132,7 @@ func (d *door) enter(p *proposal) bool {
 func (d *door) refuses(q *keyQueue, now time.Time) bool {
 	waited := now.Sub(q.waiting[0].arrivedAt)
 	excused := d.stalled + min(now.Sub(d.agedAt), overdueTime)
-	refused := q.waitingBytes >= max(burstBytes, d.bytesIn(roomTime+excused)) || waited > overdueTime
+	refused := q.waitingBytes >= d.burstRoomBytes(excused) || waited > overdueTime
 	longRefused := refused && waited > standingTime+excused
 	unexplained := q.standing() && !d.recovering()
 	standing := unexplained || longRefused
@@ -140,6 +145,14 @@ func (d *door) refuses(q *keyQueue, now time.Time) bool {
 		q.floodedAt = now
 	}
 	return refused || hasItsShare
+}
+
+// burstRoomBytes is how much a key that is not flooding may have waiting.
+func (d *door) burstRoomBytes(excused time.Duration) int {
+	if d.recovering() {
+		excused += slowStartLoss
+	}
+	return max(burstBytes, d.bytesIn(roomTime+excused))
 }
 
 // sheds reports whether a proposal that waits must be refused because this node trails the log. Other nodes' writes
@@ -263,6 +276,7 @@ func (q *keyQueue) noteDelivery(late bool, now time.Time) {
 // that: they come in bunches, between those of other nodes.
 func (d *door) age(applied tuple.Revision, now time.Time) {
 	elapsed := now.Sub(d.agedAt)
+	d.peakBytes = max(d.peakBytes, d.deliveredBytes())
 	if d.underWayBytes > 0 && applied != 0 {
 		if applied == d.agedRevision {
 			return
@@ -271,13 +285,14 @@ func (d *door) age(applied tuple.Revision, now time.Time) {
 			d.stalled = min(d.stalled+elapsed, overdueTime)
 		}
 		if elapsed > maxGapTime {
-			d.recoversAt, d.bytesBeforeGap = now.Add(voter.SlowStartTime), min(d.recentBytes, d.plainBytes)
+			d.recoversAt, d.bytesBeforeGap = now.Add(voter.SlowStartTime), d.peakBytes
 			elapsed = maxGapTime
 		}
 	}
 	decay := math.Exp(-float64(elapsed) / float64(d.windowTime()))
 	d.recentBytes *= decay
 	d.plainBytes *= decay
+	d.peakBytes *= math.Pow(decay, 1.0/recoveryFactor)
 	d.stalled = max(d.stalled-elapsed/recoveryFactor, 0)
 	d.agedAt, d.agedRevision = now, applied
 }
@@ -287,9 +302,12 @@ func (d *door) recovering() bool { return d.agedAt.Before(d.recoversAt) }
 // windowTime is how much work the log is given.
 func (d *door) windowTime() time.Duration { return d.leastTrip + queueTime }
 
+// deliveredBytes is what was delivered in the last windowTime.
+func (d *door) deliveredBytes() float64 { return min(d.recentBytes, d.plainBytes) }
+
 // bytesIn returns what is delivered in a period.
 func (d *door) bytesIn(period time.Duration) int {
-	delivered := min(d.recentBytes, d.plainBytes)
+	delivered := d.deliveredBytes()
 	if d.recovering() {
 		delivered = max(delivered, d.bytesBeforeGap)
 	}

@@ -2,13 +2,16 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // For its first seconds a flood cannot be told from a burst, which may wait.
@@ -85,6 +88,31 @@ func TestHeavyWritesWaitAtTheDoorAndNotInASlowLog(t *testing.T) {
 			c.Errorf("%d writes were acknowledged, and %d applied", saved.Load(), applied)
 		}
 	})
+}
+
+func TestADyingLeadersLateRecordLeavesTheDoorItsRoom(t *testing.T) {
+	const step, stepBytes, election = 10 * time.Millisecond, 56 << 10, time.Second
+	for _, late := range []time.Duration{step, 160 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond} {
+		d, now, applied := newDoor(voter.Small), time.Unix(0, 0), tuple.Revision(0)
+		d.advance(applied, now)
+		admit := func() *proposal {
+			d.enter(&proposal{weightBytes: stepBytes, arrivedAt: now})
+			return d.next(now)
+		}
+		for _, gap := range append(slices.Repeat([]time.Duration{step}, 300), late, election) {
+			p := admit()
+			now, applied = now.Add(gap), applied+1
+			d.deliver(p, applied, now)
+			d.advance(applied, now)
+		}
+		var room time.Duration
+		for d.enter(&proposal{weightBytes: stepBytes, arrivedAt: now, refusable: true}) {
+			room += step
+		}
+		if room < 2200*time.Millisecond || room > 3*time.Second {
+			t.Errorf("with a last record after %v, there is room for %v of writes, want 2.2 to 3 s", late, room)
+		}
+	}
 }
 
 func (n *node) timeWrite(ctx context.Context, sizeBytes int) (time.Duration, error) {
