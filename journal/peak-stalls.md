@@ -64,6 +64,26 @@ No check or write failed, and steal was about 0.1 or less.
 | 2,000,000 | Merges | 2.1, 11.6, 30 | 10 to 21 | 15.0 |
 | 1,500,000 | Merges | 1.9, 4.5, 15 | 8 to 20 | 12.1 |
 
+## Measured afterwards
+
+**All of the peak is answered on under 16 cores, but the benchmark's verdict on all three runs is "missed".** This is 7cdaa14b, with a seed that nothing was tuned to:
+
+    CAP=memory TUPLES=200000000 SEED=8317 scripts/measure/peak.sh 2000000 2000000 2000000
+
+Each run lasted 30 s, had 20,200 writes a second, and had 150,000 answers verified. None was wrong, and no check or write failed. Each node's cap was 2,536 MB.
+
+| Run | p50, p99, p99.9 ms | Worst region's p99 | `new-enemy`'s p99 in the five regions | Worst second; seconds over 10 ms | Servers' cores | Generator's |
+|---|---|---|---|---|---|---|
+| 1 | 2.1, 6.3, 26 | 7.5 | 8.1 to 19.1 | 23; 6 | 13.7 | 7.7 |
+| 2 | 2.1, 8.1, 27 | 8.6 | 8.3 to 27.5 | 26; 9 | 14.8 | 7.7 |
+| 3 | 2.3, 22.5, 51 | 25 | 17.8 to 38.8 | 45; 24 | 15.2 | 8.3 |
+
+In the first two, every other class held 10 ms in every region, and `new-enemy` missed it in three. In the third all missed. The generator was about 1 ms late at p99, and the links took 0.7 cores.
+
+The host withheld about 8 cores during the load, and almost nothing in the last 200 s. So the third run's tail is ours. We did not find its cause.
+Both sets at this size got worse as writes added up, so **a longer run would probably look like the third**. We suspect merges and saves, collections that come more often as the delta fills, and voters' bursts on the nodes' cores.
+The last three changes made no difference that these runs can show.
+
 ## What is left
 
 - A collection still stops the thread for 7 ms or more, and under the cap there is one every 10 to 15 s. Go's sweeper does not let it read sockets either.
