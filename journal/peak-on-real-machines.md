@@ -22,6 +22,7 @@ and no connection has to gather speed.
 2. How much of a check's time is spent between the proxy's message and the node's answer? The proxy now counts that.
 3. Does `onboarding` now fail no check?
 4. Do fresh tokens still wait after the leader's death, now that [a new leader starts slowly](voter-failover.md#the-new-leaders-links-are-cold)? Do the other three faults still fail no check?
+5. The log has changed since. Is every acknowledged write still there after two regions lose power, and then all five? This one was added while the cluster ran, before its test.
 
 ## The answers
 
