@@ -26,6 +26,93 @@ and no connection has to gather speed.
 
 ## The answers
 
+These are from the second cluster. [The first](#the-first-cluster) follows.
+
+**The whole peak is now answered under the cap, also beside `onboarding`. 10 ms is still missed, and so is 1.5 times the floor for direct clients.** No answer was wrong, and no acknowledged write was lost.
+But after all five regions lost power, no node was healthy for 95 s.
+
+The cluster had the first one's shape, with 180 server cores, and 200 million tuples from seed 52309, which nothing was tuned to. Every figure is one run of a profile-guided build of cd50e196, under the cap of 2.59 GB.
+We started two spare generators in each region. Before the runs they replaced three that had lost 2 to 3% of their time to their hosts, and the rest were given back. No server was replaced.
+That did little good: a generator that had lost nothing then lost 36% in the first run, and another 41% in the last.
+
+The load took 142 s. All 40 nodes had their subjects 47 to 134 s later, with 1,022 to 1,050 MB of skeleton. Every row offers 2 million checks and 20,000 writes a second, with the four scenarios. Latencies are in ms.
+
+| Client | Seconds | p50, p99, p99.9 | The floor's p50, p99 | Checks failed | Busy cores: servers, proxies | Answers verified |
+|---|---|---|---|---|---|---|
+| Proxy | 300 | 5.5, 39, 100 | 2.4, 20 | 439 of 600 million | 66, 21 | 151,745 |
+| Direct | 300 | 11.9, 65, 133 | 6.1, 22.5 | 0.014% | 116 | 161,510 |
+| Proxy, with `onboarding` | 110 | 5.3, 55, 160 | Not run | 0.019% | 83, 21 | 151,331 |
+
+| p99, and the floor's | asia-east | eu-north | eu-west | us-east | us-west |
+|---|---|---|---|---|---|
+| Proxy | 83, 31 | 21, 9.4 | 12.5, 13 | 21, 8.3 | 16, 6.4 |
+| Direct | 73, 20 | 65, 23 | 41, 19 | 85, 24 | 53, 24 |
+| Proxy, with `onboarding` | 14 | 17 | 14 | 120 | 18 |
+
+In each run through proxies, all the failures were at the one generator whose host stole the most. We think that its proxy took its own delays for the nodes' overload, and did not test that.
+So `onboarding` has not been shown to fail none, but 19 generators of 20 failed none, and no region's checks took rounds. Both large imports finished, and 20 small ones.
+
+Direct clients had 2.9 times their floor, and 29% of their checks took a round. Twelve nodes refused 81,885 checks between them: 1,300 in the first minute, and 27,000 in each of the last two. We do not know why that grew.
+Writes had a median of 370 to 380 ms and a p99 of 740 to 760, as before.
+
+### The median, accounted for
+
+The 13 generators that lost under 4.5% to their hosts had medians of 4.4 to 5.8 ms, and a p99 of 10.0 to 19.7. These parts are theirs. They mix means with medians, so they add up to a little more than the whole.
+
+| Part | ms | How we know |
+|---|---|---|
+| The bare round trip | 2.1 | The floor's median |
+| Inside the node | 0.3 | Its own mean |
+| The rest of a message's trip, whose mean was 3.4 | 1.0 | By subtraction. It holds the network's skew, the tunnels' load, and the wait to be read at each end |
+| Inside the proxy, between its read and the answer | 0.4 | Its mean for a check, less that trip |
+| The proxy's two half ticks | About 1.0 | [Timed on one machine](proxy.md#where-a-check-waits). The floor leaves out both |
+| The middle generator's median | 4.6 | |
+
+The first cluster's "3 ms that are ours" came partly from taking the floor's median from the proxy's mean. About 1.7 ms are ours now. The whole run's median is 3.1 ms above its floor's, where it was 4.4, though on other hosts.
+Halving the proxy's ticks would gain 0.3 ms for half as much CPU again, so we left them.
+
+### Faults
+
+These were made in one run at the peak, through proxies. **No check failed**, and no promise was broken in 150,568 answers and 2.4 million writes. With no fault the worst region's p99 was 18 to 20 ms, so the run cannot show a return to 10.
+
+| Fault | The worst region's p99 in the next three seconds, ms | Writes |
+|---|---|---|
+| A node is killed, and started 7 s later | 22, 19, 18 | 207 failed. The others went on |
+| Another is paused for 8 s | 21, 21, 18 | They went on |
+| The leader is killed | 18, 25, 19. That of fresh tokens was 66 in the second, where it had been 1,020 | They went on after 1.24 s. 273 failed |
+| The new leader's region is paused for 15 s | 700, 450, 98. Its clients moved in the first, and then had a median of 45 ms | They went on after 1.3 s. 31,500 failed, which is about what was sent to that region in 8 s |
+| It goes on | 88, 115, 90. Its clients were home after 4 s | |
+
+### Power cuts, after a change of schema
+
+These were at 200,000 checks and 5,000 writes a second, about four minutes after `onboarding` had begun. All 479,321 acknowledged writes were in the log afterwards, and no promise was broken in 97,184 answers.
+
+| Power cut | Writes | Checks |
+|---|---|---|
+| Two regions: their voters within a second, and their nodes over the next 9 s | Went on after 0.9 s | None failed |
+| All five, within 2 s | Went on 3 s after the restart | **All failed until the run ended, 27 s after the restart. Nodes were healthy after 95 to 143 s** |
+
+The first cluster had taken 15 s. This time all 40 nodes threw away their saved skeletons. The one whose log we read gave the change of schema as the cause. We did not find out why none had saved again since.
+The next thing to build is to extend a saved skeleton to a new schema, as a running node does, or at least to save soon after such a change.
+
+### On one machine
+
+The same faults ran once with `scripts/measure/faults.sh`, at 5b016e9d, with five regions of two cells, 4 million tuples and 500,000 checks a second. The machine ran nothing else, but its cores waited 1,987 s for their host in 236 s.
+So p99 was 22 ms with no fault, and a return to 10 ms has still not been shown. No ordinary check failed in the four faults, and writes went on within 0.5 s of the leader's death and 1.3 s of the region's.
+But 24,306 failed when the region came back. [That was mended](bugs/first-node-back-gets-all-checks.md) before the second cluster, and the script was not run again.
+
+These are three short verified runs each, side by side on that machine:
+
+| | |
+|---|---|
+| The median write in three idle zones, ms | 2.7, 2.7, 2.5 |
+| The same on one node | 1.9, 1.2, 1.2 |
+| CPU for a write, with three voters and three nodes at 20,000 a second, µs | About 90, 90, 80, where the aim is 75 |
+
+The proxy's CPU was not measured there, because we gave two scripts one port. On a busy machine it was 6.7 to 8.2 µs a check.
+
+## The first cluster
+
 **10 ms was missed, and so was the cap on memory.** The whole peak was answered only with 12% more memory than the cap allows, and not beside `onboarding`. No answer was wrong, and no acknowledged write was lost.
 
 Every figure is one run of `scripts/measure/machines.sh`, with a profile-guided build. The virtual machines share their hosts, which stole from 0 to 50% of a machine's time in a run, and another machine's in the next.
