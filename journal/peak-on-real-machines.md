@@ -92,7 +92,7 @@ These were at 200,000 checks and 5,000 writes a second, about four minutes after
 | Two regions: their voters within a second, and their nodes over the next 9 s | Went on after 0.9 s | None failed |
 | All five, within 2 s | Went on 3 s after the restart | **All failed until the run ended, 27 s after the restart. Nodes were healthy after 95 to 143 s** |
 
-The first cluster had taken 15 s. This time all 40 nodes threw away their saved skeletons. The one whose log we read gave the change of schema as the cause. We did not find out why none had saved again since.
+The first cluster had taken 15 s. This time all 40 nodes threw away their saved skeletons, 16 of them after the first cut. On 39 it was of another schema, and one node could not yet confirm its revision. We did not find out why none had saved again since.
 The next thing to build is to extend a saved skeleton to a new schema, as a running node does, or at least to save soon after such a change.
 
 ### On one machine
