@@ -14,8 +14,10 @@ prefix=(taskset -c "$SERVER_CORES")
 cat >"$WORK/keys" <<END
 flood read-only flood-of-benchmark-checks
 crowd read-write crowd-beside-the-benchmark
-quota read-write,rate=10000000,concurrency=10000 quota-of-the-benchmark
 END
+if [[ "$*" == *quota-of-the-benchmark* ]]; then # Earlier versions refuse a file that has a quota.
+	echo 'quota read-write,rate=10000000,concurrency=10000 quota-of-the-benchmark' >>"$WORK/keys"
+fi
 
 restart() {
 	if [[ -n ${CAP:-} && ${#started[@]} != 0 ]]; then kill -KILL "$pid"; fi
