@@ -155,29 +155,44 @@ func TestNobodyIsDemoted(t *testing.T) {
 // The demoted voter returns when the log has no leader, so it hears of its demotion and never applies it.
 func TestEmptyVotersFoundNoClusterBesideADemotedOne(t *testing.T) {
 	for _, voters := range []int{3, 5} {
-		withOutage(t, voters, func(g *group, alive, dead []*host) {
-			demoted, lost := dead[0], slices.Concat(alive, dead[1:])
-			cluster := alive[0].Status().Cluster
-			g.kill(alive[1:]...)
-			time.Sleep(5 * time.Second)
-			g.start(demoted)
-			g.eventually("it hears of its demotion", func() bool { return len(g.demoted(demoted)) == 1 })
-			g.kill(lost...)
-			wipe(lost...)
-			g.start(lost...)
-			g.mustStayDown(g.hosts...)
-			if _, err := g.admin().Override(g.within(time.Minute), false); !refused(err) {
-				g.Fatalf("an override that accepts no loss gave %v", err)
-			}
-			_, err := g.admin().Override(g.within(time.Minute), true)
-			g.must(err)
-			g.awaitServing(g.hosts...)
-			g.mustHold(demoted, g.write(lost[0], "later"), "later")
-			g.eventually("it votes", func() bool { return demoted.Status().Ready() && len(g.demoted(lost[0])) == 0 })
-			if lost[0].Status().Cluster != cluster {
-				g.Error("the demoted voter's records were passed over")
-			}
-		})
+		withOutage(t, voters, loseAllButTheDemoted)
+	}
+}
+
+// The history that survives is of a format without epochs, so none shows that the demotion is not part of it.
+func TestADemotionIsForgottenWhenTheRiseOfFormatIsLostWithIt(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		time.Sleep(5 * time.Second)
+		alive, dead := g.hosts[:3], slices.Clone(g.hosts[3:])
+		g.kill(dead[0])
+		g.raiseFormat(format.Level4)
+		g.kill(dead[1])
+		time.Sleep(life.DemotionTime + 5*time.Second)
+		loseAllButTheDemoted(g, alive, dead)
+	})
+}
+
+func loseAllButTheDemoted(g *group, alive, dead []*host) {
+	demoted, lost := dead[0], slices.Concat(alive, dead[1:])
+	cluster := alive[0].Status().Cluster
+	g.kill(alive[1:]...)
+	time.Sleep(5 * time.Second)
+	g.start(demoted)
+	g.eventually("it hears of its demotion", func() bool { return len(g.demoted(demoted)) == 1 })
+	g.kill(lost...)
+	wipe(lost...)
+	g.start(lost...)
+	g.mustStayDown(g.hosts...)
+	if _, err := g.admin().Override(g.within(time.Minute), false); !refused(err) {
+		g.Fatalf("an override that accepts no loss gave %v", err)
+	}
+	_, err := g.admin().Override(g.within(time.Minute), true)
+	g.must(err)
+	g.awaitServing(g.hosts...)
+	g.mustHold(demoted, g.write(lost[0], "later"), "later")
+	g.eventually("it votes", func() bool { return demoted.Status().Ready() && len(g.demoted(lost[0])) == 0 })
+	if lost[0].Status().Cluster != cluster {
+		g.Error("the demoted voter's records were passed over")
 	}
 }
 

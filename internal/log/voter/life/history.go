@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/token"
 )
 
@@ -45,11 +46,16 @@ func (m *Machine) abandoned(r Membership) bool {
 		return false
 	}
 	theirs, gone := History{Epochs: token.Epochs(r.Epochs), Last: token.Stamp{Revision: math.MaxUint64}}, 0
-	if r.Votes(m.id) && theirs.lacks(m.view.History.Last) {
+	hasLeft := func(cluster Cluster, applied token.Stamp, last recovery.Position) bool {
+		// Before format.Level3 there are no epochs. But no later term of the same history has an entry before this one.
+		overwritten := r.Term != 0 && last.Term > r.Term && last.Index <= r.Index && !differ(cluster, r.Cluster)
+		return overwritten || theirs.lacks(applied)
+	}
+	if r.Votes(m.id) && hasLeft(m.view.History.Cluster, m.view.History.Last, m.view.Last) {
 		gone++
 	}
 	for _, p := range m.peers {
-		if r.Votes(p.id) && p.said != nil && theirs.lacks(p.said.Applied) {
+		if r.Votes(p.id) && p.said != nil && hasLeft(p.said.cluster, p.said.Applied, p.said.Last) {
 			gone++
 		}
 	}
