@@ -20,3 +20,11 @@ func (r *Replica) BeforeEachScan(call func(context.Context)) {
 		return r.serveScan(ctx, request)
 	})
 }
+
+// BeforeEachEdgePage has the node call a function before it reads edges for a peer.
+func (r *Replica) BeforeEachEdgePage(call func(context.Context)) {
+	mesh.Handle(r.config.Endpoint, edgesMethod, func(ctx context.Context, request edgesRequest) (rowsPage, error) {
+		call(ctx)
+		return r.edgesLocal(ctx, request)
+	})
+}

@@ -7,8 +7,11 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 func TestScansThatAreLateEverywhereAreNotMultiplied(t *testing.T) {
@@ -52,6 +55,38 @@ func TestScansThatAreLateEverywhereAreNotMultiplied(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		if took := scan(); took > slow/2 {
 			t.Errorf("once the others were quick, that still took %v", took)
+		}
+	})
+}
+
+func TestPagesAreNotMultipliedWhileScansAreLateEverywhere(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3, Nodes: 2, Cells: 1}, func(t *testing.T, c *testcluster.Cluster) {
+		const slow = 700 * time.Millisecond
+		asker, client := c.Nodes[0], c.Nodes[0].Client()
+		client.MustWriteSchema("definition team { relation member: team#member }")
+		at := snapshotAt(t, asker, testcluster.Revision(client.MustWrite(testcluster.Touch("team:a#member@team:b#member"))))
+		time.Sleep(10 * time.Second) // Every node reads its skeleton.
+		var servedElsewhere atomic.Int64
+		for _, p := range c.Nodes {
+			p.Node.Replica.BeforeEachScan(func(ctx context.Context) { pause.For(ctx, slow) })
+			p.Node.Replica.BeforeEachEdgePage(func(ctx context.Context) {
+				if p.Region != asker.Region {
+					servedElsewhere.Add(1)
+				}
+				pause.For(ctx, slow)
+			})
+		}
+		if _, _, err := asker.Node.Replica.Scan(t.Context(), at, tuple.Filter{ResourceType: "team"}, "", 10); err != nil {
+			t.Fatal(err)
+		}
+		query := replica.EdgeQuery{Revision: at.Revision, Kinds: []*plan.Kind{at.Plan.Type("team").Relation("member").Kind("team", "member", false)}}
+		var found atomic.Int64
+		err := asker.Node.Replica.EachEdge(t.Context(), query, func(edges []list.Edge) error {
+			found.Add(int64(len(edges)))
+			return nil
+		})
+		if err != nil || found.Load() != 1 || servedElsewhere.Load() > 0 {
+			t.Errorf("it found %d edges, and other regions were asked for %d pages: %v", found.Load(), servedElsewhere.Load(), err)
 		}
 	})
 }

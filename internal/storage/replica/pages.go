@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
@@ -34,7 +35,7 @@ func readPages[Request any](
 			}
 		}
 		after := pending[0].value.Next
-		parts, err := gather(ctx, r, at, pending[0].slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (rowsPage, error) {
+		parts, err := gatherAfter(ctx, r, r.scanHedge.at(time.Now()), at, pending[0].slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (rowsPage, error) {
 			if m == nil {
 				return local(ctx, request(slots, after))
 			}
