@@ -155,6 +155,13 @@ func (v *Layers) assemble(ref list.Ref, at tuple.Revision, chain delta.Chain, sc
 	limit := func(tag plan.Tag) int { return v.limits.Of(ref.Side(), v.plan.Tagged(tag)) }
 	edits := scratch.edits[:0]
 	for _, upper := range uppers {
+		// No import may pass one that has become edits. Len understates a long chain, which at worst leaves a run to be probed.
+		if !quick && len(edits) == 0 {
+			if merged, ok := list.Union(l, upper.List, limit, chain.Len()); ok {
+				l = merged
+				continue
+			}
+		}
 		edits = upper.AppendEdits(edits, limit)
 	}
 	imported := len(edits)

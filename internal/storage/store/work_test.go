@@ -163,3 +163,17 @@ func TestAListPastTheLimitIsAnErrorUntilItShrinksAndStopsNothingElse(t *testing.
 		t.Error("the list that has shrunk is wrong")
 	}
 }
+
+func TestAListThatImportsHaveLengthenedIsMergedAndNotSorted(t *testing.T) {
+	const imports, each = 3, 500
+	s := groupsStore(t)
+	for i := range imports {
+		importTuples(t, s, numbered("group:top#member@group:g%d#member", i*each, (i+1)*each))
+	}
+	applyOne(s, change.Body{Kind: change.Write, Updates: []tuple.Update{{Tuple: tuple.MustParse("group:top#member@group:g7#member"), Delete: true}}})
+	v, ref, scratch := s.Layers(), refOf(s, "group", "top"), new(Scratch)
+	l, _, ok, err := v.assemble(ref, s.Applied(), v.stacks[ref.ID.Slot()].delta.Newest(ref.Key()), scratch, new(segment.ListReader))
+	if !ok || err != nil || l.Count() != imports*each-1 || cap(scratch.edits) >= each {
+		t.Errorf("the list has %d entries, and took room for %d edits: %t, %v", l.Count(), cap(scratch.edits), ok, err)
+	}
+}
