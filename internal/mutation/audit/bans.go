@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"maps"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/schema"
@@ -29,6 +30,11 @@ func bearingIn(s *schema.Schema) bearing {
 		}
 	}
 	return b
+}
+
+// judgesBansAs reports whether the lifts that were noted under one schema are right under another.
+func (b bearing) judgesBansAs(other bearing) bool {
+	return maps.Equal(b.limiting, other.limiting) && maps.Equal(b.followed, other.followed)
 }
 
 func (b bearing) isBan(k tuple.Key) bool {

@@ -193,6 +193,9 @@ func (u *Undo) refresh(ctx context.Context, at *replica.Snapshot, rows []*row) e
 
 // decide returns what to do about some rows at a snapshot.
 func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (todo Undoing, _ error) {
+	if !u.judgesBansAs(bearingIn(at.Schema)) {
+		return todo, fault.New(codes.Aborted, "", "the undo stopped, since the schema's bans or arrows changed while it ran; run it again")
+	}
 	if err := u.follow(ctx, at); err != nil {
 		return todo, err
 	}
@@ -205,11 +208,11 @@ func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (t
 		}
 		return state
 	}
-	followed, lost := followedIn(at.Schema), u.lossesAt(at.Time)
+	lost := u.lossesAt(at.Time)
 	for _, r := range rows {
 		now, wanted := unexpired(r.now), unexpired(r.before)
 		update := tuple.Update{Tuple: tuple.Tuple{Key: r.Key, Payload: wanted.Payload}, Delete: !wanted.Exists}
-		related, unfit := u.relatedChange(r, wanted.Exists, followed, lost), at.Schema.CheckUpdate(update)
+		related, unfit := u.relatedChange(r, wanted.Exists, u.followed, lost), at.Schema.CheckUpdate(update)
 		switch {
 		case now == wanted:
 		case r.superseded != 0 || now != unexpired(r.left):
