@@ -790,3 +790,27 @@ Reading the halo, its file, subproblems, homes, covers and the proxy's keys foun
 | client `TestChecksLeaveASlowNodeAndReturn` | Stricter about the return, but **weaker** in two ways. It had come to make 80 checks before the fault, so it no longer covered a node that is slow from a client's first check. It would also have passed with a share of none. It now refuses that, and `TestChecksLeaveANodeThatIsSlowBeforeTheFirstCheckAndReturn` restores the old workload, and demands an eighth of the checks where the old test demanded 8%. Both passed 20 runs |
 | proxy `TestCallersThatEachWaitForAnAnswerAreNotHeldBack` | Stricter. One caller's 200th check had to be prompt. Now three quarters of every caller's next 100 must be |
 | check `TestOverAThousandChecksMayWaitForAnImport` and its neighbour | As strict. The assertions are the same, and the asker now always owns both ends of the check |
+
+## 2027-01-08: imports that are read ahead, and shared gates
+
+A tester (a model) that had written none of the code read the changes since 7574183c, and extended the judge. Its new imports have 137,000 rows, some of which grant, ban and nest existing objects. Other clients revoke and check those rows around each commit,
+and a node's log must show that it read one ahead. The judge also has AuthZEN evaluations, extended ids and nodes with one thread. Four of its 31 kinds of run use a build with invariants and lowered thresholds, so that overlays come often.
+
+| Commit | Runs | Faults | Commits | Answers | Runs that did not pass |
+|---|---|---|---|---|---|
+| 7cdaa14b | 34 | 640 | 89,797 | 1,904,215 | Two missed the limit on recovery. Three never reached the path that they are for |
+| b2b40a1a | 31 | 656 | 158,389 | 3,072,832 | Three found the fault in undo below. One ran out of time while lies were being planted in its clean record |
+| That, with the merging of imported lists | 6 | 200 | 29,258 | 780,511 | |
+| e5502d90 | 4 | 127 | 24,226 | 689,334 | One ran out of time in the same way |
+
+**No run found a wrong answer to a read, or a lost write.** On b2b40a1a, 53,228 calls were judged only for freshness, for lack of time. Two faults were found and fixed:
+
+- Reading found that [a check could miss an import while subjects were shed](bugs/shedding-drops-overlay-first.md).
+- The runs found that [an undo which raced a change of schema put back rows that it should skip](bugs/undo-judges-bans-by-old-schema.md).
+
+**The two slow recoveries** were the runs without a skeleton, whose nodes did not all answer within 90 s of a repair. The machine's load was 240 on 32 cores.
+We then ran both seeds on 7574183c and 7cdaa14b side by side. Each cluster's 12 nodes got about 2 cores while up to 22 threads waited, and the worst recoveries took 35 and 33 s.
+So we take the cause to be a lack of CPU, which we did not measure in the runs that failed.
+
+Batches also agreed with the reference under about 18,000 random schemas of nested gates, with long runs, conditions and cycles. [The changed tests](replaced-tests.md) are as strict.
+The judge has no Grants, quotas, or AuthZEN searches and batches. No run was seen to shed subjects that had an overlay.
