@@ -2,7 +2,7 @@
 
 State: fixed.
 
-**Found by** the [independent judge](../fault-tests.md), in one undo in each of two runs.
+**Found by** the [independent judge](../fault-tests.md), in one undo in each of three runs.
 
 **How it showed.** A document lost its link to another by mistake, and a ban on it was then lifted. While the undo of the mistake ran, a new schema added an arrow along that link.
 The undo put the link back, although under the schema of its commit the ban might have covered those whom the link lets in.
