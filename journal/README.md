@@ -45,6 +45,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 
 - [The skeleton, and a search in place of closures](skeleton.md)
 - [A skeleton that is extended while it serves](skeleton-tracks.md)
+- [Why a new arrow over every document failed checks](new-arrow.md)
 - [Edits of the skeleton that held up the log](skeleton-pages.md)
 - [Filling the skeleton, and following imports](skeleton-transfer.md)
 - [Saving the skeleton while it changes](saved-skeleton.md)
