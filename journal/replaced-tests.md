@@ -89,3 +89,6 @@ A fourth reviewer (a model), which wrote none of these changes, read each change
 | The two tests of an accepted loss in `simulated` | They share their steps | The same steps and waits |
 
 The other changes follow a new name or signature, or add cases.
+
+Another model read two later changes, and found both as strict. The body of `TestEmptyVotersFoundNoClusterBesideADemotedOne` moved unchanged into a helper.
+`TestAHaloTakesInTheUpperLevelsThatLongSearchesLack` now gives its asker a third of the top groups, where chance sometimes gave it none.
