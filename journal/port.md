@@ -96,3 +96,17 @@ These are medians, of the commits before and after each piece. Both had the comp
 ## Not timed
 
 The [dispatcher of rounds](rounds.md) by itself, top rates, capped memory, `heavy-writes` for its full ten minutes, and checks in a cluster of five regions. The gain on one node says little about that last one.
+
+## The finished version
+
+We timed 97ef0767 against the earlier versions once more, alternately, in three runs of 30 s with seed 90211. Each node had four cores of a quiet machine, and no verified answer was wrong.
+Cells are thousands of checks for each CPU-second.
+
+| Load | 97ef0767 | 3be771b | 0388a78 | The baseline, at 2,000 a second |
+|---|---|---|---|---|
+| `quillhouse`, 200,000 a second | 124, 121, 120 | 49, 74, 108 | 57, 61, 60 | 0.02, 0.07, 0.56 |
+| `mesh`, 100,000 | 60, 60, 59 | 34, 60, 56 | | |
+| `heavy-writes`, 120,000 | 77, 80, 81 | 41, 84, 77 | | |
+
+The nodes were stopped only 4 s after their loads, which was unfair to the old versions: they were probably still merging in their first runs. There 3be771b failed 13% of `quillhouse`'s checks and 0388a78 0.7%, and the baseline failed most in two runs.
+So compare with each one's best run. Our medians are then 112%, 100% and 95% of 3be771b's, twice 0388a78's, and about 200 times the baseline's.
