@@ -20,6 +20,9 @@ const (
 	probeInterval = 20 * time.Millisecond
 	// The writers' share is multiplied by shareCut after an interval in which checks were late, and otherwise grows by shareGain.
 	shareCut, shareGain = 0.85, 0.005
+
+	// The usual wait for a processor is a moving average of about averagedWaits.
+	averagedWaits = 8
 )
 
 // Processors tells when the process has time to spare.
@@ -38,6 +41,9 @@ type Governor struct {
 	started    time.Time
 	busy       atomic.Bool
 	wake       chan struct{}
+	// quiet is set while the node is known not to be busy. Only then may slices be longer than usual, by extension.
+	quiet     atomic.Bool
+	extension atomic.Int64
 
 	mu    sync.Mutex // guards the fields below
 	queue queue
@@ -56,6 +62,7 @@ func (g *Governor) clock() time.Duration { return time.Since(g.started) }
 
 // SetBusy says whether the node is answering checks. Slices give way in either case.
 func (g *Governor) SetBusy(busy bool) {
+	g.quiet.Store(!busy)
 	if g.busy.Swap(busy) != busy {
 		pause.Wake(g.wake)
 	}
@@ -95,7 +102,7 @@ func (g *Governor) await(j *job, join func(*queue, *job, time.Duration) *waiter)
 	case <-j.done:
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		g.queue.remove(w)
+		g.queue.abandon(w, g.clock())
 	}
 	return true
 }
@@ -107,6 +114,7 @@ func (g *Governor) Run(ctx context.Context) error {
 	}
 	defer g.stop()
 	var delay delay
+	var usualWait time.Duration
 	for admitted := g.clock(); ctx.Err() == nil; {
 		began := g.clock()
 		limit, forSlice := g.mostWait()
@@ -115,12 +123,14 @@ func (g *Governor) Run(ctx context.Context) error {
 		if late, ended := delay.observe(began, now, idle); ended {
 			g.adjust(late)
 		}
+		usualWait += (now - began - usualWait) / averagedWaits
+		further := g.extendSlices(usualWait)
 		if forSlice {
 			g.processors.AwaitRest(limit - (now - began))
 			now = g.clock()
 		}
 		missed := slicesIn(now - admitted - limit)
-		if admitted = now; !g.admit(missed) {
+		if admitted = now; !g.admit(max(missed, further)) {
 			g.sleep(ctx)
 			admitted = g.clock()
 		}
@@ -143,6 +153,22 @@ func (g *Governor) mostWait() (limit time.Duration, forSlice bool) {
 func slicesIn(lateness time.Duration) int {
 	return int(float64(min(max(lateness, 0), probeInterval)) * leastShare * float64(runtime.GOMAXPROCS(0)) / float64(slice))
 }
+
+// extendSlices fits a quiet node's slices to the wait between them, and returns how many more begin beside each.
+//
+// A job gets at most one slice for each wait. On a crowded machine that lasts milliseconds with no check in sight, so an
+// export or a merge would get a few percent of a thread. Slices of half the wait cannot themselves keep it long.
+func (g *Governor) extendSlices(usualWait time.Duration) (further int) {
+	length := min(usualWait/2, mostCharged)
+	if length <= slice || !g.quiet.Load() {
+		g.extension.Store(0)
+		return 0
+	}
+	g.extension.Store(int64(length - slice))
+	return min(runtime.GOMAXPROCS(0)-1, 1)
+}
+
+func (g *Governor) sliceLength() time.Duration { return slice + time.Duration(g.extension.Load()) }
 
 // admit begins one slice and those that were missed, and reports whether others wait.
 func (g *Governor) admit(missed int) (more bool) {

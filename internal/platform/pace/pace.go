@@ -13,6 +13,7 @@ package pace
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 )
@@ -22,6 +23,8 @@ const (
 	slice = 250 * time.Microsecond
 	// A slice that took longer than mostCharged has mostly waited, for a disk, a peer or a client.
 	mostCharged = 16 * slice
+	// never is the deadline of a job that has none.
+	never = time.Duration(math.MaxInt64)
 )
 
 // job is one call, or one piece of upkeep. Several goroutines may work on it.
@@ -29,8 +32,8 @@ type job struct {
 	governor *Governor
 	owner    Owner
 	done     <-chan struct{}
-	// began is by the governor's clock.
-	began time.Duration
+	// began and deadline are by the governor's clock.
+	began, deadline time.Duration
 	// resumed is when its latest slice began, and worked is the sum of its slices.
 	resumed, worked atomic.Int64
 }
@@ -39,7 +42,11 @@ type contextKey struct{}
 
 // Context returns a context whose work is paced, and charged to the owner.
 func (g *Governor) Context(ctx context.Context, owner Owner) context.Context {
-	return context.WithValue(ctx, contextKey{}, g.newJob(owner, ctx.Done()))
+	j := g.newJob(owner, ctx.Done())
+	if deadline, ok := ctx.Deadline(); ok {
+		j.deadline = deadline.Sub(g.started)
+	}
+	return context.WithValue(ctx, contextKey{}, j)
 }
 
 // Begin is Context for a client's call. It waits for the first slice, if the class must.
@@ -93,7 +100,7 @@ func Enter(ctx context.Context) bool {
 }
 
 func (g *Governor) newJob(owner Owner, done <-chan struct{}) *job {
-	j := &job{governor: g, owner: owner, done: done, began: g.clock()}
+	j := &job{governor: g, owner: owner, done: done, began: g.clock(), deadline: never}
 	j.resumed.Store(int64(j.began))
 	return j
 }
@@ -108,7 +115,7 @@ func (j *job) pacer() func() {
 	}
 	resumed := time.Duration(j.resumed.Load())
 	return func() {
-		if worked := j.governor.clock() - resumed; worked >= slice {
+		if worked := j.governor.clock() - resumed; worked >= j.governor.sliceLength() {
 			resumed = j.next(min(worked, mostCharged))
 		}
 	}

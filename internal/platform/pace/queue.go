@@ -14,6 +14,9 @@ const (
 	seniorityFactor = 64
 	// Where the oldest long job goes first, one slice in sharedSlice still goes round, so that an hour's export stops no other.
 	sharedSlice = 8
+	// An owner is overloaded for overloadTime after one of its jobs has waited into the last lastPart of its time, and given up.
+	// A client's own clock ends a call a little before the deadline that it sent.
+	overloadTime, lastPart = 5 * time.Second, 8
 
 	// A job that enters goes behind all of its owner's short ones that have begun, until it has waited for a second.
 	entryDelay = seniorityFactor*longWork + time.Second
@@ -51,13 +54,16 @@ type account struct {
 	// longSlices counts those that long jobs have had, and longWasLast says that one had the latest.
 	longSlices  int
 	longWasLast bool
+	// overloaded says that overloadedUntil was still to come when a job last resumed.
+	overloaded      bool
+	overloadedUntil time.Duration
 }
 
 type waiter struct {
 	account *account
-	// began is when its job did, and due is its place in line.
-	began, due time.Duration
-	line       *waiters
+	// began and deadline are its job's, and due is its place in line.
+	began, deadline, due time.Duration
+	line                 *waiters
 	// index is its place in the line's heap, or -1 once it has left.
 	index    int
 	admitted chan struct{}
@@ -72,6 +78,7 @@ func (q *queue) resume(j *job, worked, now time.Duration) *waiter {
 	a, excess := q.activate(j.owner), max(worked-slice, 0)
 	q.charge(a, excess)
 	q.overrun = min(q.overrun+excess, mostCharged)
+	a.overloaded = now < a.overloadedUntil
 	line, due := &a.long, now
 	if a.rule.inStep {
 		return a.push(line, j, due)
@@ -119,7 +126,7 @@ func (q *queue) deactivate(a *account) {
 }
 
 func (a *account) push(line *waiters, j *job, due time.Duration) *waiter {
-	w := &waiter{account: a, began: j.began, due: due, line: line, admitted: make(chan struct{})}
+	w := &waiter{account: a, began: j.began, deadline: j.deadline, due: due, line: line, admitted: make(chan struct{})}
 	heap.Push(line, w)
 	return w
 }
@@ -175,9 +182,26 @@ func (a *account) choose() *waiter {
 	a.longWasLast = true
 	a.longSlices++
 	if a.rule.oldestFirst && a.longSlices%sharedSlice != 0 {
-		return slices.MinFunc(a.long, func(v, w *waiter) int { return cmp.Compare(v.began, w.began) })
+		return slices.MinFunc(a.long, a.precedence)
 	}
 	return a.long[0]
+}
+
+// precedence puts the oldest job first. But when more come than can be done, the oldest are those about to time out, and every
+// other would wait until it was nearly as old. So an overloaded owner's jobs go by the time that they have left, most first.
+func (a *account) precedence(v, w *waiter) int {
+	if a.overloaded && v.deadline != w.deadline {
+		return cmp.Compare(w.deadline, v.deadline)
+	}
+	return cmp.Compare(v.began, w.began)
+}
+
+// abandon removes a waiter whose context has ended.
+func (q *queue) abandon(w *waiter, now time.Duration) {
+	if timedOut := w.deadline-now <= (w.deadline-w.began)/lastPart; timedOut {
+		w.account.overloadedUntil = now + overloadTime
+	}
+	q.remove(w)
 }
 
 func (q *queue) remove(w *waiter) {
