@@ -61,3 +61,14 @@ Each figure below is processor time from one pair of runs side by side, on a bus
 | Four processors in place of 32 for `lab/sim`, without the detector | 481 s | 452 s | No |
 
 Each step now prints its processor time. On a busy machine, compiling took 2,190 s, the plain tests 2,390, the upgrades 1,750, the tests in real time with the detector 460, lint 410 and the answers on the real clock 140.
+
+## A cheaper detector and compiler
+
+`perf` showed the detector's own loads and clocks, and Go ships a second build of it that uses vector instructions. Each figure is processor time from one pair of runs side by side, on a busy machine.
+
+| Try | Before | After | Kept |
+|---|---|---|---|
+| `GOAMD64=v3` for the builds with the detector (`TestSeeds/0`) | 38.2 s | 34.2 s | Yes |
+| Compiling gRPC with no collection below 1 GiB | 75 s | 66 s | Yes |
+| The same with no tables for debuggers | 75 s | 67 s | Yes |
+| The same with `GOGC=400` | 75 s | 76 s | No |
