@@ -86,7 +86,12 @@ func TestANodeWhoseClockStoodStillIsNotBelievedUntilItHasCaughtUp(t *testing.T) 
 				for _, v := range cluster.Voters {
 					cluster.Network.Cut(v.Name, frozen.Name)
 				}
-				cluster.Nodes[1].Client().MustWrite(testcluster.Delete(anaViews0))
+				revoked := cluster.Nodes[1].Client().MustWrite(testcluster.Delete(anaViews0))
+				for _, sound := range cluster.Nodes[1:] { // Once these have it, only the frozen node can allow.
+					if sound.Client().MustAllow(wire.AtLeast(revoked), anaViews0) {
+						t.Fatalf("%s missed the revocation", sound.Name)
+					}
+				}
 				lost.Store(int64(time.Minute))
 				for range 10 {
 					if anaViews(t.Context(), c) {

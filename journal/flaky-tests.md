@@ -33,3 +33,9 @@ The run with `-real-clock` also repeated the tests that never use that clock, in
 
 To find short deadlines, we stopped each package's test process for 0.1 to 0.6 s, about twice a second. No test failed. That left out `lab/sim`, `lab/e2e`, `gateway` and `skeleton`.
 At the lowest priority on the full machine, `TestANodeJoinsAndAnotherLeavesWithoutAFailure` once missed its 3 s of traffic, and the floor's test once timed out in a dial. Their packages now come first too.
+
+## A sound node was taken for the frozen one
+
+`TestANodeWhoseClockStoodStillIsNotBelievedUntilItHasCaughtUp` failed 13 of 192 runs. In each of 17 traced failures the frozen node had answered nothing, and no simulated time had passed.
+The client had rightly turned to the third node, which had yet to apply the revocation. The check had no token, so that broke no promise, and the test was wrong.
+It now first checks that both sound nodes have the revocation.
