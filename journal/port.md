@@ -110,3 +110,19 @@ Cells are thousands of checks for each CPU-second.
 
 The nodes were stopped only 4 s after their loads, which was unfair to the old versions: they were probably still merging in their first runs. There 3be771b failed 13% of `quillhouse`'s checks and 0388a78 0.7%, and the baseline failed most in two runs.
 So compare with each one's best run. Our medians are then 112%, 100% and 95% of 3be771b's, twice 0388a78's, and about 200 times the baseline's.
+
+The next figures are of 57cf7b1a on the same kind of machine, with seed 55103. Each is a single run, and only the first was verified.
+
+| Load, on four cores | Checks failed | p99, ms |
+|---|---|---|
+| Ten capped minutes of `heavy-writes`, beside 120,000 checks a second | None | 3.7 |
+| 100,000 checks a second beside 200 scans; 200 watchers; 16 importers | None | 5.5; 2.7; 5.9 |
+| Beside a new arrow; `onboarding`; a refill | None | 5.2; 5.3; 6.1 |
+| Beside 640 large writers | None | 9.5, and 17 with fresh tokens |
+
+Four grpc-go callers that each wait for their answer made these thousands of calls a second, in alternate runs of 5 s:
+
+| Connections | 0388a78 | 57cf7b1a |
+|---|---|---|
+| Four | 16.1, 15.4, 16.4, 16.5 | 17.9, 18.3, 18.3, 19.1 |
+| One | 16.4, 16.3, 15.8, 16.8 | 15.8, 17.0, 16.8, 17.8 |
