@@ -39,3 +39,5 @@ At the lowest priority on the full machine, `TestANodeJoinsAndAnotherLeavesWitho
 `TestANodeWhoseClockStoodStillIsNotBelievedUntilItHasCaughtUp` failed 13 of 192 runs. In each of 17 traced failures the frozen node had answered nothing, and no simulated time had passed.
 The client had rightly turned to the third node, which had yet to apply the revocation. The check had no token, so that broke no promise, and the test was wrong.
 It now first checks that both sound nodes have the revocation.
+
+The proxy's `TestHeadersDeadlinesAndStreamsArePassedOn` made the same mistake, and failed 7 of 192 runs, or 12 of 256 at 7574183c. Its read now has the write's token.

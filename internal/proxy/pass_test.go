@@ -150,7 +150,8 @@ func TestHeadersDeadlinesAndStreamsArePassedOn(t *testing.T) {
 			w.Errorf("the headers are %v", header)
 		}
 
-		rows, count := must.Get(w.client.ReadRelationships(w.Context(), &v1.ReadRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}})), 0
+		read := &v1.ReadRelationshipsRequest{Consistency: wire.AtLeast(first), RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}
+		rows, count := must.Get(w.client.ReadRelationships(w.Context(), read)), 0
 		_, err := rows.Recv()
 		for ; err == nil; _, err = rows.Recv() {
 			count++
