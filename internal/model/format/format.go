@@ -51,9 +51,12 @@ const (
 	//   - the labels of tangled hierarchies, referrals to their homes, and searches there.
 	//   - the kinds of relationship that resources' lists retain, in schemas.
 	Level4
+	// Level5 is that of the sixth. It adds:
+	//   - a version of the log's entries at which a voter of the fifth release stops.
+	Level5
 
 	// Newest is the highest level that this program reads.
-	Newest = Level4
+	Newest = Level5
 )
 
 // Limit gives the highest level that a process says it reads. Only tests, to hold a cluster at an old level, set one.

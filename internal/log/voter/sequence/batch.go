@@ -28,6 +28,7 @@ const (
 	level2Version = 4
 	level3Version = 5
 	level4Version = 6
+	level5Version = 7
 )
 
 // The bits of the byte after the version.
@@ -144,7 +145,10 @@ func (b *Batch) Encode() []byte {
 		data = binary.BigEndian.AppendUint64(append(append(data, v.ID[:]...), byte(v.Refusal)), uint64(v.Revision))
 	}
 	switch {
-	case b.Format >= format.Level4:
+	case b.Format >= format.Level5:
+		data[0] = level5Version
+		data = b.appendKeys(data)
+	case b.Format == format.Level4:
 		data[0] = level4Version
 		data = b.appendKeys(data)
 	case b.Format == format.Level3:
@@ -177,9 +181,9 @@ func (b *Batch) appendKeys(data []byte) []byte {
 func DecodeBatch(data []byte) (*Batch, error) {
 	r := reader{rest: data}
 	version := r.take(1)[0]
-	unknown := version < batchVersion || version > level4Version
+	unknown := version < batchVersion || version > level5Version
 	if unknown && !r.short {
-		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d to %d: upgrade it", version, batchVersion, level4Version)
+		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d to %d: upgrade it", version, batchVersion, level5Version)
 	}
 	flags := r.take(1)[0]
 	b := &Batch{
@@ -203,6 +207,8 @@ func DecodeBatch(data []byte) (*Batch, error) {
 		b.Format = format.Level3
 	case level4Version:
 		b.Format = format.Level4
+	case level5Version:
+		b.Format = format.Level5
 	}
 	lacksUptime := version == keyedVersion && b.Uptime == 0
 	if r.short || lacksUptime {
