@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 )
@@ -82,6 +83,41 @@ func TestAnExcerptStaysWithinItsSize(t *testing.T) {
 			if w.probeExcerpt(r.at); e.sizeBytes() > maxBytes || e.sizeBytes() < maxBytes-excerptedBytes {
 				t.Fatalf("it takes %d bytes of %d", e.sizeBytes(), maxBytes)
 			}
+		}
+	})
+}
+
+// A sweep frees numbers bucket by bucket. An excerpt that is made meanwhile records some that new objects then take.
+func TestAnExcerptThatIsMadeDuringASweepNamesNoOtherObject(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.stop()
+		w.stepTime = time.Millisecond
+		w.start()
+		w.grow()
+		var all []ident.ID
+		for n := range folders {
+			all = append(all, w.folder(n))
+		}
+		var excerpts []*Excerpt
+		w.extendAll()
+		for sweeps := w.State().Sweeps; w.State().Sweeps == sweeps; time.Sleep(20 * time.Millisecond) {
+			r, _ := w.Reader(w.newest().Revision)
+			excerpts = append(excerpts, makeExcerpt(&r, all, mostExcerptBytes, func() {}))
+		}
+		freed := func() (count int) {
+			w.locked(func() { count = w.table.Load().counts[0] })
+			return count
+		}
+		before := freed()
+		for n := range folders {
+			w.Extend(w.plan.Type("folder"), w.folder(folders+n))
+		}
+		if freed() >= before {
+			w.Fatal("no number was used again")
+		}
+		for _, e := range excerpts {
+			w.stamps.excerpt.Store(e)
+			w.probeExcerpt(w.newest().Revision)
 		}
 	})
 }

@@ -93,7 +93,8 @@ func (r *Reader) Open(n Number) Object {
 	if !ok {
 		return Object{}
 	}
-	o := Object{ID: b.id(n), IsWanted: b.form(n.position()).state() == wanted}
+	f := b.form(n.position()) // A position that has been freed keeps its ID until it is used again.
+	o := Object{ID: b.id(n), IsWanted: f != 0 && f.state() == wanted}
 	l, ok := r.table.stored(&b, n)
 	o.links, o.IsPlain = l.packed, ok && len(l.edits) == 0 && r.halo.stamps.get(list.Shorten(o.ID)) <= r.at
 	for run, rest, ok := l.packed.next(); ok; run, rest, ok = rest.next() {

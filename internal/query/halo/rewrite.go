@@ -40,6 +40,7 @@ func (r *rewrite) put(n number, f form, l packed) {
 	}
 	t.counts[was]--
 	t.counts[f]++
+	t.hasFreed = t.hasFreed || f == 0
 	r.listBytes += len(l) - len(r.old.list(n.position()))
 	r.patches = append(r.patches, patch{n.position(), f, l})
 }

@@ -107,7 +107,6 @@ func (s *sweep) run(ctx context.Context, scope Scope, head *replica.Snapshot) er
 	if err := errors.Join(s.eachBucket(ctx, t, s.pace, s.forgetUnreached), s.eachBucket(ctx, t, s.pace, s.markNumbers)); err != nil {
 		return err
 	}
-	t.epoch.Add(1)
 	return s.eachBucket(ctx, t, s.pace, s.free)
 }
 

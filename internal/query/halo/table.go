@@ -61,7 +61,7 @@ func (f form) hasList() bool        { return f.state() >= short }
 // wanted, so no queue or set of visited objects lies outside it. Readers take no lock.
 //
 // Invariant: every number in a list is that of an entry. A number is freed only when no list has it, and epoch rises
-// before it is used again.
+// between that and its next use. So a number that was found during an epoch names one object for all the rest of it.
 type table struct {
 	buckets []atomic.Pointer[header]
 	// long maps numbers to *longList.
@@ -82,6 +82,8 @@ type table struct {
 	guests  bitset
 	// cut is set once an object has been left out for want of room.
 	cut bool
+	// hasFreed is set if a number has been freed during this epoch.
+	hasFreed bool
 	// marks is told of every object that is named, while a sweep is under way.
 	marks   *marks
 	patches []patch
@@ -207,6 +209,10 @@ func (t *table) enter(b bucket, id ident.ID, f form) (number, bool) {
 	case f == 0 || t.isFull():
 		return 0, false
 	case position >= 0:
+		if t.hasFreed {
+			t.hasFreed = false
+			t.epoch.Add(1)
+		}
 		r := t.rewrite(index)
 		r.put(numberOf(index, position), f, nil)
 		b = r.result()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/query/halo"
 )
@@ -81,7 +82,11 @@ func (s *Searcher) visitExcerpted(index uint32, r *plan.Relation) {
 	shape := s.Shapes.Of(r)
 	if !ok || !shape.union {
 		s.noteOpened(id)
-		s.visitOpened(s.reader.Open(n), r)
+		o := s.reader.Open(n)
+		if invariants.Enabled {
+			invariants.Assert(o.ID == id || !s.reader.IsExact(), "a number of the halo has passed to another object within one epoch")
+		}
+		s.visitOpened(o, r)
 		return
 	}
 	s.pass(Set{id, r})

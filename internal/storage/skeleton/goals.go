@@ -3,6 +3,7 @@ package skeleton
 import (
 	"slices"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -219,7 +220,7 @@ func (e *Evaluator) beginMeeting(c *checking) {
 	}
 	e.counts.Meetings++
 	c.subject.mergeEdits(&e.kept)
-	e.seeds = e.appendSeeds(e.seeds[:0], c.SubjectType, &c.subject)
+	e.seeds = e.appendSeeds(e.seeds[:0], c.SubjectType, &c.subject, func(ident.ID) {}) // The roots have their numbers already.
 	c.meeting = e.takeMeeting()
 	c.meeting.begin(&e.View, e.roots, e.seeds, true)
 	c.meeting.conditions = &c.conditions

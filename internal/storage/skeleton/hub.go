@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"quillhouse.example/pemba/internal/model/invariants"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/platform/prefetch"
@@ -53,9 +55,15 @@ type hubPlace struct {
 	// Since the last hub was made, it has served so many meetings and failed so many long ones while it held.
 	// All long ones, which number payers, have marked credit groups.
 	served, failed, payers, credit atomic.Int64
-	// nominee is the middle of the last of those, as a set above a vertex.
-	nominee atomic.Uint64
+	// nominee is the middle of the last of those that found the next hub due.
+	nominee atomic.Pointer[site]
 	_       [24]byte
+}
+
+// site is where a hub may be made. It outlasts a view, so it has the plan without which its set's index means nothing.
+type site struct {
+	state
+	plan *plan.Plan
 }
 
 type hubs struct {
@@ -150,13 +158,13 @@ func (m *meeting) nominate(v *View) {
 }
 
 func (m *meeting) nominateAt(v *View, place *hubPlace, centre state) {
-	place.nominee.Store(uint64(centre.set)<<wordBits | uint64(centre.vertex))
 	if h := place.hub.Load(); h != nil && h.serves(v) {
 		place.failed.Add(1)
 	}
 	place.payers.Add(1)
 	place.credit.Add(int64(m.marks.count))
 	if place.isDue() {
+		place.nominee.Store(&site{centre, v.layout.plan})
 		pause.Wake(v.graph.hubs.wanted)
 	}
 }
@@ -171,7 +179,7 @@ func (f *follower) keepHubs() error {
 			return f.ctx.Err()
 		}
 		for i := range all.places {
-			if place := &all.places[i]; place.isDue() {
+			if place := &all.places[i]; place.isDue() && place.nominee.Load() != nil {
 				if err := f.replaceHub(place); err != nil {
 					return err
 				}
@@ -182,15 +190,14 @@ func (f *follower) keepHubs() error {
 
 // nextCentre closes the account of a place's hub. One that has served most of the meetings there is made again.
 // It may still not have repaid its making, if cuts void it soon.
-func (p *hubPlace) nextCentre() state {
+func (p *hubPlace) nextCentre() site {
 	usualMarks := p.credit.Swap(0) / max(p.payers.Swap(0), 1)
-	old, nominee, served, failed := p.hub.Load(), p.nominee.Load(), p.served.Swap(0), p.failed.Swap(0)
-	centre := state{Vertex(nominee), setIndex(nominee >> wordBits)}
+	old, centre, served, failed := p.hub.Load(), *p.nominee.Swap(nil), p.served.Swap(0), p.failed.Swap(0)
 	if old == nil {
 		return centre
 	}
-	if served > failed {
-		centre = old.centre
+	if served > failed && old.layout.plan == centre.plan {
+		centre.state = old.centre
 	}
 	if served > failed && served*usualMarks >= int64(old.links) {
 		p.doublings = 0
@@ -206,7 +213,7 @@ func (f *follower) replaceHub(place *hubPlace) error {
 	var at View
 	err := f.locked(func() error {
 		// The nominee may be of an earlier layout. While changes are being applied, some cuts have passed already.
-		if int(centre.set) < len(f.layout.sets) && f.layout.sets[centre.set].nested && !f.applying {
+		if centre.plan == f.layout.plan && f.layout.sets[centre.set].nested && !f.applying {
 			at, g.hubs.cuts = View{graph: g, layout: f.layout, revision: f.through.Revision}, []nesting{}
 		}
 		return nil
@@ -248,10 +255,13 @@ func (g *graph) limitHubs(maxBytes int) {
 	}
 }
 
-func (v *View) makeHub(centre state) *hub {
-	h := &hub{centre: centre, layout: v.layout, since: v.revision}
+func (v *View) makeHub(centre site) *hub {
+	if invariants.Enabled {
+		invariants.Assert(centre.plan == v.layout.plan, "a hub is made at a set of another plan")
+	}
+	h := &hub{centre: centre.state, layout: v.layout, since: v.revision}
 	for _, d := range [...]direction{down, up} {
-		reached := v.reachPlainly(centre, d, &h.links)
+		reached := v.reachPlainly(centre.state, d, &h.links)
 		h.sides[d] = make(hubSide, 2<<bits.Len(uint(len(reached)-1)))
 		for _, cell := range reached {
 			*h.sides[d].cell(Vertex(cell >> wordBits)) = cell

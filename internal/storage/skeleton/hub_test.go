@@ -144,3 +144,32 @@ func TestMeetingsThatMustFindALoneLinkEarnAHubThere(t *testing.T) {
 		w.expect(w.write(testcluster.Delete(lone)), check, "no", true)
 	})
 }
+
+// A set's index is its relation's place in a plan. Here that of a team's members becomes that of a group's.
+func TestAHubsCentreDoesNotOutliveItsPlan(t *testing.T) {
+	const depth, teams = 40, `definition user {}
+definition group {
+	relation member: user | group#member
+	relation admin: team#member
+}
+definition team { relation member: user | group#member | team#member }
+definition doc { relation viewer: group#admin }`
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, roomy)
+		w.setSchema(teams)
+		for level := range depth {
+			w.write(testcluster.Touch(fmt.Sprintf("team:%d#member@team:%d#member", level, level+1)))
+			w.write(testcluster.Touch(fmt.Sprintf("group:board#admin@team:%d#member", level), fmt.Sprintf("team:%d#member@group:desk#member", level)))
+		}
+		w.write(testcluster.Touch(fmt.Sprintf("team:%d#member@user:ana", depth), "group:desk#member@user:eve"))
+		settle()
+		queries := []reference.Query{query("team:0#member@user:ana")}
+		w.earnHubs(queries, 1)
+		w.setSchema("definition bill {\nrelation payer: user\nrelation payee: user\n}\n" + teams)
+		for range 200 {
+			w.holdBatchTo([]string{"yes", "no"}, w.head, append(queries, query("group:board#member@user:eve")), map[string]int{})
+			synctest.Wait()
+		}
+		w.earnHubs(queries, 1)
+	})
+}

@@ -1,6 +1,7 @@
 package skeleton
 
 import (
+	"cmp"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -10,6 +11,7 @@ import (
 )
 
 // reachable holds every nested set that the subject may be in, if all conditions hold, once complete is set.
+// It lacks those of the reader's unnumbered groups, so whatever concludes something from an absence must look there too.
 // Most subjects are in few, so a run of thousands of links is better tested against those than followed,
 // and a conditional way that leads to none of them need not be taken.
 type reachable struct {
@@ -37,14 +39,26 @@ func (all *reachable) narrowed(links int) int {
 
 // rulesOut reports whether the subject is known not to be in a set.
 func (r *Reader) rulesOut(s state) bool {
-	return r.reachable.complete && r.layout.sets[s.set].nested && !r.reachable.marks.has(s)
+	return r.reachable.complete && r.layout.sets[s.set].nested && !r.reachable.marks.has(s) && !r.wasUnnumbered(s.vertex)
 }
+
+// wasUnnumbered reports whether an object is one of the subject's own groups that the climb has had to leave out.
+func (r *Reader) wasUnnumbered(v Vertex) bool {
+	if len(r.unnumbered) == 0 {
+		return false
+	}
+	_, found := slices.BinarySearchFunc(r.unnumbered, r.graph.id(v), compareIDs)
+	return found
+}
+
+func compareIDs(a, b ident.ID) int { return cmp.Or(cmp.Compare(a.Hi, b.Hi), cmp.Compare(a.Lo, b.Lo)) }
 
 // climbAll goes on with the climb for so many more links, and reports whether it is complete.
 func (r *Reader) climbAll(effort int) bool {
 	all := &r.reachable
 	if !all.begun {
 		r.seed()
+		slices.SortFunc(r.unnumbered, compareIDs)
 		all.marks.reset()
 		all.begun, all.sets, all.vertices, all.left, all.credit = true, all.sets[:0], all.vertices[:0], 0, 0
 		all.add(r.seeds)
@@ -117,12 +131,9 @@ func (r *Reader) NarrowList(run list.Run) ([]int, bool) {
 	for _, s := range r.reachable.sets {
 		choose(r.graph.id(s.vertex))
 	}
-	r.eachGroup(r.subjectType, r.subject.list, func(_ *plan.Kind, held list.Run, i int, vertex Vertex) {
-		// The climb lacks a group that had no number then, although it may have one by now.
-		if _, climbed := slices.BinarySearch(r.reachable.sortedVertices(), vertex); !climbed {
-			choose(held.ID(i))
-		}
-	})
+	for _, id := range r.unnumbered {
+		choose(id)
+	}
 	r.spend(len(r.reachable.sets) + r.groupCount)
 	slices.Sort(r.chosen[start:])
 	return slices.Compact(r.chosen[start:]), true

@@ -58,11 +58,13 @@ type Reader struct {
 	marks           marks
 	meeting         meeting
 	// seeds holds the groups that the subject is directly in, once seeded is set.
-	seeds     []membership
-	seeded    bool
-	reachable reachable
-	work      int
-	loaded    loadedSets
+	seeds  []membership
+	seeded bool
+	// unnumbered holds the groups that seeds lacks, since they had no numbers. The log may give them some at any moment.
+	unnumbered []ident.ID
+	reachable  reachable
+	work       int
+	loaded     loadedSets
 	// chosen holds what NarrowList has returned.
 	chosen []int
 	// walked holds what Links has returned, and searched the links of one vertex.
@@ -104,17 +106,18 @@ func (r *Reader) Reset(v View, budget Budget) {
 	r.View, r.budget, r.subjectType, r.subject, r.work, r.refused = v, budget, nil, subject{}, 0, false
 	r.walked.reset()
 	r.marks.reset()
-	r.chosen, r.led = r.chosen[:0], nil
+	r.chosen, r.unnumbered, r.led = r.chosen[:0], r.unnumbered[:0], nil
 	r.queue, r.deferred, r.roots, r.seeds = r.queue[:0], r.deferred[:0], r.roots[:0], r.seeds[:0]
-	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.seeds), cap(r.reachable.sets), cap(r.reachable.parents), cap(r.chosen)) > keptScratch {
+	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.seeds), cap(r.unnumbered), cap(r.reachable.sets), cap(r.reachable.parents), cap(r.chosen)) > keptScratch {
 		r.queue, r.deferred, r.roots, r.namedIDs, r.named, r.chosen, r.seeds, r.reachable = nil, nil, nil, nil, nil, nil, nil, reachable{}
+		r.unnumbered = nil
 	}
 }
 
 // SizeBytes estimates the memory that the searches since Reset have filled, with the slack of slices that double.
 func (r *Reader) SizeBytes() int {
 	const markBytes, stateBytes, wayBytes = 8, 8, 80
-	cells, states := len(r.marks.cells), len(r.queue)+len(r.deferred)+len(r.roots)+2*len(r.seeds)
+	cells, states := len(r.marks.cells), len(r.queue)+len(r.deferred)+len(r.roots)+2*(len(r.seeds)+len(r.unnumbered))
 	if m := &r.meeting; m.begun {
 		cells += len(m.marks.cells) + m.marks.count
 		states += 2 * (len(m.below) + len(m.beside) + len(m.roots) + len(m.sown) + len(m.climbed) + len(m.seeds))

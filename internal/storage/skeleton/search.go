@@ -3,6 +3,7 @@ package skeleton
 import (
 	"slices"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
@@ -92,7 +93,8 @@ func (r *Reader) descendAll() {
 func (r *Reader) seed() {
 	if !r.seeded {
 		r.spend(r.groupCount)
-		r.seeds, r.seeded = r.appendSeeds(r.seeds[:0], r.subjectType, &r.subject), true
+		r.unnumbered, r.seeded = r.unnumbered[:0], true
+		r.seeds = r.appendSeeds(r.seeds[:0], r.subjectType, &r.subject, func(id ident.ID) { r.unnumbered = append(r.unnumbered, id) })
 	}
 }
 

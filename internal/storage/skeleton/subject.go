@@ -152,8 +152,8 @@ func (v *View) SubjectList(t *plan.Type, id ident.ID, limits list.Limits) (list.
 	return b.Finish(), v.Exact()
 }
 
-// appendSeeds appends the groups that a subject is directly in, but for those that have no links.
-func (v *View) appendSeeds(seeds []membership, t *plan.Type, s *subject) []membership {
+// appendSeeds appends the groups that a subject is directly in. Those that have no numbers, and so no links, it gives to leftOut.
+func (v *View) appendSeeds(seeds []membership, t *plan.Type, s *subject, leftOut func(ident.ID)) []membership {
 	everyone := setIndex(len(v.layout.plan.Relations)) + setIndex(t.Index)
 	if set := &v.layout.sets[everyone]; set.nested {
 		if vertex := v.graph.find(set.wildcard); vertex != 0 {
@@ -161,7 +161,7 @@ func (v *View) appendSeeds(seeds []membership, t *plan.Type, s *subject) []membe
 		}
 	}
 	add := func(kind *plan.Kind, vertex Vertex, conditional bool) {
-		if kind != nil && vertex != 0 {
+		if kind != nil {
 			for _, set := range v.layout.seeds[kind.Index] {
 				seeds = append(seeds, membership{state{vertex, set}, conditional})
 			}
@@ -177,7 +177,11 @@ func (v *View) appendSeeds(seeds []membership, t *plan.Type, s *subject) []membe
 		}
 	}
 	v.eachGroup(t, s.list, func(kind *plan.Kind, run list.Run, i int, vertex Vertex) {
-		if expired, conditional := run.Terms(i, v.time); !expired {
+		switch expired, conditional := run.Terms(i, v.time); {
+		case expired:
+		case vertex == 0:
+			leftOut(run.ID(i))
+		default:
 			add(kind, vertex, conditional)
 		}
 	})

@@ -290,11 +290,22 @@ func (w *world) evaluate(p *eval.Pass, lists source, q reference.Query, steps in
 }
 
 func (w *world) walk(p *eval.Pass, view skeleton.View, lists source, q reference.Query, steps int) string {
-	subject := lists.Plan.Type(q.Subject.Type)
-	out := p.Run(&eval.Query{
-		Resource: w.cluster.Of(q.Resource), Permission: lists.Plan.Type(q.Resource.Type).Relation(q.Permission), Context: q.Context,
+	return answerOf(p.Run(w.resolve(lists.snapshot, q), graphOf(lists, view), new(eval.Fetched), eval.Effort{Steps: steps}))
+}
+
+func (w *world) resolve(at *snapshot, q reference.Query) *eval.Query {
+	subject := at.Plan.Type(q.Subject.Type)
+	return &eval.Query{
+		Resource: w.cluster.Of(q.Resource), Permission: at.Plan.Type(q.Resource.Type).Relation(q.Permission), Context: q.Context,
 		Subject: w.cluster.Of(q.Subject.Object), SubjectType: subject, SubjectRelation: subject.Relation(q.Subject.Relation), SubjectName: q.Subject.ID,
-	}, eval.Graph{Lists: lists, Skeleton: view, Schema: lists.Schema, Time: lists.Time}, new(eval.Fetched), eval.Effort{Steps: steps})
+	}
+}
+
+func graphOf(lists source, view skeleton.View) eval.Graph {
+	return eval.Graph{Lists: lists, Skeleton: view, Schema: lists.Schema, Time: lists.Time}
+}
+
+func answerOf(out eval.Outcome) string {
 	switch {
 	case out.Verdict != eval.Open:
 		return [...]string{eval.No: "no", eval.Yes: "yes"}[out.Verdict]
