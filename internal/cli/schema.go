@@ -61,7 +61,7 @@ func newPlanCommand() *cobra.Command {
 		Long: `Evaluate the cluster's schema and the one in FILE on one snapshot, and show how they differ. Nothing is changed.
 The key needs the read and read-schema access.
 
-The exit status is 0 if no answer would change, 1 after an error, 2 if only a sample was examined and it
+The exit status is 0 if no answer would change, 1 after an error, 2 if only a part was examined and it
 showed no difference, 3 if answers would change, and 4 if WriteSchema would refuse the schema.`,
 		Example: "  pemba schema plan schema.zed --key secret",
 		Args:    cobra.ExactArgs(1),
@@ -94,6 +94,6 @@ showed no difference, 3 if answers would change, and 4 if WriteSchema would refu
 	}
 	client.register(cmd)
 	cmd.Flags().IntVar(&limits.Objects, "sample", 100_000, "the most objects of each type to examine, or 0 for all")
-	cmd.Flags().DurationVar(&limits.Time, "time", time.Minute, "how long to go on to further objects, or 0 for no limit")
+	cmd.Flags().DurationVar(&limits.Time, "time", time.Minute, "how long to compare answers, or 0 for no limit")
 	return cmd
 }

@@ -34,12 +34,20 @@ func (c *comparer) compare(ctx context.Context, resource tuple.Object, effects [
 			return err
 		}
 		var shifted [shifts][]subjectID
+		var named []subjectID
 		for _, class := range c.classes(r, c.data.number(itself)) {
+			if ctx.Err() != nil {
+				break
+			}
+			named = append(named, class[0])
 			if shift := shiftOf(c.data.subject(class[0])); shift != same {
 				shifted[shift] = append(shifted[shift], class...)
 			}
 		}
 		e.record(resource, shifted)
+		if err := cmp.Or(ctx.Err(), r.compareAssumed(resource, e, named)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -94,9 +102,14 @@ type reach struct {
 	err error
 }
 
+// evaluator needs no time, since reads leave out what has expired.
+func (r *reach) evaluator(s *schema.Schema) reference.Evaluator {
+	return reference.Evaluator{Schema: s, Source: source{r, s}}
+}
+
 // check counts a check that fails as conditional: it is not known to allow, nor to deny.
 func (r *reach) check(s *schema.Schema, q reference.Query) reference.Answer {
-	result, err := reference.Evaluator{Schema: s, Source: source{r, s}}.Check(q) // Reads leave out what has expired.
+	result, err := r.evaluator(s).Check(q)
 	if err != nil {
 		return reference.Conditional
 	}

@@ -5,7 +5,9 @@
 package preview
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -28,6 +30,8 @@ const (
 	workers = 16
 )
 
+var errLate = errors.New("the time is up")
+
 // Limits say when the objects of a type become a sample. Zero means no limit.
 type Limits struct {
 	Objects int
@@ -36,7 +40,9 @@ type Limits struct {
 
 // Plan compares a cluster's schema with another. It changes nothing.
 func Plan(ctx context.Context, conn grpc.ClientConnInterface, next *schema.Schema, limits Limits) (*Report, error) {
-	current, err := v1.NewSchemaServiceClient(conn).ReadSchema(ctx, &v1.ReadSchemaRequest{})
+	current, err := persist(ctx, func() (*v1.ReadSchemaResponse, error) {
+		return v1.NewSchemaServiceClient(conn).ReadSchema(ctx, &v1.ReadSchemaRequest{})
+	})
 	if err != nil && status.Code(err) != codes.NotFound {
 		return nil, err
 	}
@@ -51,6 +57,7 @@ func Plan(ctx context.Context, conn grpc.ClientConnInterface, next *schema.Schem
 		refusal = next.CheckArrows()
 	}
 	if r.Refusal = refusal; r.Refusal == nil {
+		r.Unassumable = data.memberships.dropped(strands)
 		if r.Blockers, err = findBlockers(ctx, data, strands); err == nil {
 			r.Effects, err = compareAll(ctx, data, affected(old, next, r.Blockers), limits)
 		}
@@ -98,35 +105,46 @@ func compareAll(ctx context.Context, data *snapshot, members []schema.Member, li
 	for range workers {
 		idle <- &comparer{data: data}
 	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if limits.Time > 0 {
+		defer time.AfterFunc(limits.Time, func() { stop(errLate) }).Stop()
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	began := time.Now()
 	for typeName, effects := range byType {
+		excuse := func(err error) error {
+			if err == nil || !errors.Is(context.Cause(ctx), errLate) {
+				return err
+			}
+			noteSampled(effects)
+			return nil
+		}
 		examine := func(id string) {
 			c := <-idle
 			group.Go(func() error {
 				defer func() { idle <- c }()
-				return c.compare(ctx, tuple.Object{Type: typeName, ID: id}, effects)
+				return excuse(c.compare(ctx, tuple.Object{Type: typeName, ID: id}, effects))
 			})
 		}
 		group.Go(func() error {
-			seen, sampled := map[string]bool{}, false
+			seen := map[string]bool{}
 			examine(anyOther)
 			err := data.scan(ctx, tuple.Filter{ResourceType: typeName}, func(t tuple.Tuple) bool {
-				if seen[t.Resource.ID] {
-					return true
-				}
-				enough := limits.Objects > 0 && len(seen) >= limits.Objects
-				late := limits.Time > 0 && time.Since(began) >= limits.Time
-				if sampled = enough || late; !sampled {
+				switch {
+				case seen[t.Resource.ID]:
+				case ctx.Err() != nil, limits.Objects > 0 && len(seen) >= limits.Objects:
+					noteSampled(effects)
+					return false
+				default:
 					seen[t.Resource.ID] = true
 					examine(t.Resource.ID)
 				}
-				return !sampled
+				return true
 			})
 			for _, e := range effects {
-				e.Examined, e.Sampled = len(seen), sampled
+				e.Examined = len(seen)
 			}
-			return err
+			return excuse(cmp.Or(err, ctx.Err()))
 		})
 	}
 	return effects, group.Wait()
@@ -141,19 +159,36 @@ func membersOf(s *schema.Schema) (members []schema.Member) {
 	return members
 }
 
+// onlyIn gives a type as a member without a name.
 func onlyIn(s, other *schema.Schema) []schema.Member {
-	return slices.DeleteFunc(membersOf(s), func(m schema.Member) bool { return other.Member(m) != nil })
+	var names []schema.Member
+	for _, d := range s.Definitions {
+		names = append(names, schema.Member{Type: d.Name})
+	}
+	return slices.DeleteFunc(append(names, membersOf(s)...), func(m schema.Member) bool { return other.CheckName(m.Type, m.Name) == nil })
+}
+
+func arrowsOf(r *schema.Relation) (arrows []*schema.Expr) {
+	r.Expr.Walk(func(e *schema.Expr) {
+		if e.Op == schema.OpArrow || e.Op == schema.OpArrowAll {
+			arrows = append(arrows, e)
+		}
+	})
+	return arrows
 }
 
 // affected returns the members of both schemas that depend, in either, on something that differs.
 func affected(old, next *schema.Schema, blockers []Blocker) []schema.Member {
-	differs := func(m schema.Member) bool {
+	var differs func(schema.Member) bool
+	differs = func(m schema.Member) bool {
 		before, after := old.Member(m), next.Member(m)
 		switch {
 		case before == nil || after == nil, (before.Expr == nil) != (after.Expr == nil):
 			return true
 		case before.Expr != nil:
-			return !before.Expr.Equal(after.Expr)
+			return !before.Expr.Equal(after.Expr) || slices.ContainsFunc(arrowsOf(before), func(arrow *schema.Expr) bool {
+				return differs(schema.Member{Type: m.Type, Name: arrow.Name})
+			})
 		}
 		losesRows := slices.ContainsFunc(blockers, func(b Blocker) bool { return b.Filter.ResourceType == m.Type && b.Filter.Relation == m.Name })
 		return losesRows || slices.ContainsFunc(before.Allowed, func(a schema.Allowed) bool {

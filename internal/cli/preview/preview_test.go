@@ -1,11 +1,17 @@
 package preview_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/cli/preview"
 	"quillhouse.example/pemba/internal/lab/must"
@@ -14,6 +20,9 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 const documents = `use self
@@ -210,6 +219,92 @@ func TestAPlanAgreesWithCheckingEveryPair(t *testing.T) {
 			if times == 0 {
 				t.Errorf("nobody would %v in any seed", shift)
 			}
+		}
+	})
+}
+
+func TestAPlanSeesChangesThatNoStoredMemberShows(t *testing.T) {
+	const signOn = `caveat paid(tier int) { tier >= 3 }
+definition user {}
+definition robot {}
+definition service {}
+definition group {
+	relation member: user | service | group#member
+	relation admin: user
+}
+definition doc {
+	relation team: group#member | group#member with paid
+	relation viewer: group#member
+	relation reader: group#member
+	relation banned: group#member
+	permission view = viewer - banned
+	permission manage = team->admin
+}`
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(signOn)
+		c.MustWrite(testcluster.Touch("doc:a#viewer@group:eng#member", "doc:a#reader@group:eng#member", "doc:a#banned@group:temps#member",
+			"group:all#member@group:ops#member", "doc:b#team@group:all#member", `doc:b#team@group:ops#member[paid:{"tier":2}]`, "group:ops#admin@user:ana"))
+		for _, edit := range []struct {
+			old, next string
+			verdict   preview.Verdict
+			want      string
+		}{
+			{" - banned", "", preview.Changes, "may gain it, such as:\n    service:* on doc:a, if assumed in [group:eng#member group:temps#member]\nAnswers"},
+			{"viewer - banned", "reader - banned", preview.NoChange, "doc#view, on all 2 objects, is the same."},
+			{">= 3", ">= 1", preview.Changes, "doc#manage, on all 2 objects, changes.\n  These gain it: 1 subject, on 1 object.\n    user:ana"},
+			{"definition robot {}", "", preview.Changes, "robot is removed"},
+			{" | service", "", preview.Changes, "group#member no longer takes service, so calls that assume that would fail."},
+		} {
+			next, out := must.Get(schema.Compile(strings.Replace(signOn, edit.old, edit.next, 1))), new(strings.Builder)
+			report := must.Get(preview.Plan(t.Context(), c.Conn, next, preview.Limits{}))
+			if report.Print(out); report.Verdict() != edit.verdict || !strings.Contains(out.String(), edit.want) {
+				t.Errorf("%+v gave:\n%s", edit, out)
+			}
+		}
+	})
+}
+
+// slowConn takes a second to begin each stream.
+type slowConn struct{ grpc.ClientConnInterface }
+
+func (c slowConn) NewStream(ctx context.Context, d *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	pause.For(ctx, time.Second)
+	return c.ClientConnInterface.NewStream(ctx, d, method, options...)
+}
+
+// shareWithTeams gives each of some documents many teams, and returns a schema that means the same as the one that it writes.
+func shareWithTeams(c *testcluster.Client, docs, teams int) *schema.Schema {
+	c.MustWriteSchema(documents)
+	var rows []string
+	for i := range docs * teams {
+		rows = append(rows, fmt.Sprintf("doc:%d#viewer@team:%d#member", i/teams, i))
+	}
+	c.MustWrite(testcluster.Touch(rows...))
+	return must.Get(schema.Compile(strings.Replace(documents, "viewer + parent->view", "parent->view + viewer", 1)))
+}
+
+func TestAPlanKeepsToItsTimeInsideOneObject(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const limit = 5 * time.Second
+		c := cluster.Nodes[0].Client()
+		next, began := shareWithTeams(c, 1, 30), time.Now()
+		report := must.Get(preview.Plan(t.Context(), slowConn{c.Conn}, next, preview.Limits{Time: limit}))
+		if took := time.Since(began); took > limit+time.Second/10 || report.Verdict() != preview.Unproved {
+			t.Errorf("after %v: %v", took, report.Verdict())
+		}
+	})
+}
+
+func TestAPlanWaitsOutAQuota(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "keys")
+	must.Do(os.WriteFile(path, []byte("ci read,read-schema,concurrency=4,rate=10 limited\n"), 0o600))
+	options := testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, path)) }}
+	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		node := cluster.Nodes[0]
+		next, limited := shareWithTeams(node.Client(), 100, 1), testcluster.Connect(t, node.API, "limited", grpc.WithContextDialer(node.Dial))
+		if report, err := preview.Plan(t.Context(), limited.Conn, next, preview.Limits{}); err != nil || report.Verdict() != preview.NoChange {
+			t.Errorf("the plan gave %+v and %v", report, err)
 		}
 	})
 }

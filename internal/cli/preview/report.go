@@ -46,9 +46,12 @@ type Report struct {
 	// Token is empty if the cluster has no schema.
 	Token string
 	// Refusal is why WriteSchema would refuse the change whatever the data. Nothing is evaluated then.
-	Refusal        error
-	Blockers       []Blocker
+	Refusal  error
+	Blockers []Blocker
+	// A type is added or removed as a member without a name.
 	Added, Removed []schema.Member
+	// Unassumable holds the forms of membership that calls could no longer assume.
+	Unassumable []schema.Strand
 	// Effects has each relation or permission that might change, as it would be once the blockers were deleted.
 	Effects []*Effect
 }
@@ -59,11 +62,57 @@ type Effect struct {
 	// Examined counts objects. Sampled says that there are more.
 	Examined int
 	Sampled  bool
+	// Intricate says that on some object the memberships that calls may assume were too many to compare.
+	Intricate bool
 
 	data *snapshot
-	// mu guards tallies while the plan is made.
-	mu      sync.Mutex
-	tallies [shifts]tally
+	// mu guards the two flags, and the rest, while the plan is made.
+	mu          sync.Mutex
+	tallies     [shifts]tally
+	assumptions [shifts]*Assumption
+}
+
+func noteSampled(effects []*Effect) {
+	for _, e := range effects {
+		e.mu.Lock()
+		e.Sampled = true
+		e.mu.Unlock()
+	}
+}
+
+func (e *Effect) noteIntricate() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.Intricate = true
+}
+
+func (e *Effect) recordAssumption(shift Shift, a *Assumption) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.assumptions[shift] = cmp.Or(e.assumptions[shift], a)
+}
+
+// Assumption returns an example of MayLose or MayGain, if only calls that assume memberships have one.
+func (e *Effect) Assumption(shift Shift) *Assumption {
+	if e.hasStored(shift) {
+		return nil
+	}
+	return e.assumptions[shift]
+}
+
+// hasStored reports whether some answer may shift in the direction of MayLose or MayGain with nothing assumed.
+func (e *Effect) hasStored(shift Shift) bool {
+	sure := Lose
+	if shift == MayGain {
+		sure = Gain
+	}
+	return e.tallies[sure].objects+e.tallies[shift].objects+e.tallies[MayDiffer].objects > 0
+}
+
+func (e *Effect) lacksExample() bool {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.ContainsFunc([]Shift{MayLose, MayGain}, func(shift Shift) bool { return !e.hasStored(shift) && e.assumptions[shift] == nil })
 }
 
 // tally is the answers that shift in one way.
@@ -111,7 +160,7 @@ func (e *Effect) Cases(shift Shift) []*Case {
 }
 
 func (e *Effect) changes() bool {
-	return slices.ContainsFunc(e.tallies[:], func(t tally) bool { return t.objects > 0 })
+	return e.assumptions != [shifts]*Assumption{} || slices.ContainsFunc(e.tallies[:], func(t tally) bool { return t.objects > 0 })
 }
 
 // Verdict sums up a report. Its value is the command's exit status, where 1 is for errors.
@@ -128,7 +177,7 @@ const (
 func (v Verdict) String() string {
 	return map[Verdict]string{
 		NoChange: "No answer would change.",
-		Unproved: "The sample showed no difference, but other objects may. To examine all, give --sample 0 --time 0.",
+		Unproved: "What was examined showed no difference, but the rest may. To examine all objects, give --sample 0 --time 0.",
 		Changes:  "Answers would change.",
 		Blocked:  "WriteSchema would refuse this schema.",
 	}[v]
@@ -139,9 +188,9 @@ func (r *Report) Verdict() Verdict {
 	switch {
 	case r.Refusal != nil || len(r.Blockers) > 0:
 		return Blocked
-	case len(r.Removed) > 0 || slices.ContainsFunc(r.Effects, (*Effect).changes):
+	case len(r.Removed)+len(r.Unassumable) > 0 || slices.ContainsFunc(r.Effects, (*Effect).changes):
 		return Changes
-	case slices.ContainsFunc(r.Effects, func(e *Effect) bool { return e.Sampled }):
+	case slices.ContainsFunc(r.Effects, func(e *Effect) bool { return e.Sampled || e.Intricate }):
 		return Unproved
 	}
 	return NoChange
@@ -166,16 +215,23 @@ func (r *Report) Print(w io.Writer) {
 		}
 	}
 	for _, m := range r.Added {
-		fmt.Fprintf(w, "%s#%s is new.\n", m.Type, m.Name)
+		fmt.Fprintf(w, "%s is new.\n", nameOf(m))
 	}
 	for _, m := range r.Removed {
-		fmt.Fprintf(w, "%s#%s is removed, so checks of it would fail.\n", m.Type, m.Name)
+		fmt.Fprintf(w, "%s is removed, so checks of it would fail.\n", nameOf(m))
+	}
+	for _, s := range r.Unassumable {
+		if !slices.ContainsFunc(r.Blockers, func(b Blocker) bool { return b.Strand == s }) {
+			fmt.Fprintf(w, "%s#%s no longer takes %s, so calls that assume that would fail.\n", s.Filter.ResourceType, s.Filter.Relation, s.Form)
+		}
 	}
 	for _, e := range r.Effects {
 		e.print(w)
 	}
 	fmt.Fprintln(w, r.Verdict())
 }
+
+func nameOf(m schema.Member) string { return strings.TrimSuffix(m.Type+"#"+m.Name, "#") }
 
 func (e *Effect) print(w io.Writer) {
 	outcome, extent := "is the same", "all"
@@ -186,7 +242,13 @@ func (e *Effect) print(w io.Writer) {
 		extent = "a sample of"
 	}
 	fmt.Fprintf(w, "%s#%s, on %s %s, %s.\n", e.Type, e.Name, extent, count(e.Examined, "object"), outcome)
+	if e.Intricate {
+		fmt.Fprintln(w, "  The memberships that calls may assume combine in too many ways, so not all were compared.")
+	}
 	for shift := range shifts {
+		if a := e.Assumption(shift); a != nil {
+			fmt.Fprintf(w, "  Calls that assume memberships %s, such as:\n    %s on %s, if assumed in %v\n", shift, a.Subject, a.Resource, a.Sets)
+		}
 		cases := e.Cases(shift)
 		if len(cases) == 0 {
 			continue

@@ -4,15 +4,19 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strconv"
 	"sync"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/cenkalti/backoff/v7"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -50,7 +54,8 @@ type snapshot struct {
 	at        *v1.ZedToken
 	old, next *schema.Schema
 	// usesSelf is set if a subject's own relationships can bear on its answers, so that no two are alike.
-	usesSelf bool
+	usesSelf    bool
+	memberships *memberships
 
 	// mu guards the fields below.
 	mu       sync.Mutex
@@ -62,6 +67,7 @@ type snapshot struct {
 
 func newSnapshot(client v1.PermissionsServiceClient, at *v1.ZedToken, old, next *schema.Schema) *snapshot {
 	s := &snapshot{client: client, at: at, old: old, next: next, objects: map[tuple.Object]object{}, ids: map[tuple.Subject]subjectID{}}
+	s.memberships = membershipsOf(old, next)
 	for _, either := range []*schema.Schema{old, next} {
 		for _, m := range membersOf(either) {
 			either.Member(m).Expr.Walk(func(e *schema.Expr) { s.usesSelf = s.usesSelf || e.Op == schema.OpSelf })
@@ -74,15 +80,9 @@ func newSnapshot(client v1.PermissionsServiceClient, at *v1.ZedToken, old, next 
 func (s *snapshot) scan(ctx context.Context, f tuple.Filter, visit func(tuple.Tuple) (more bool)) error {
 	request := &v1.ReadRelationshipsRequest{Consistency: wire.Exactly(s.at), RelationshipFilter: wire.Filter(f), OptionalLimit: pageRows}
 	for {
-		page, err := backoff.Retry(ctx, func() ([]*v1.ReadRelationshipsResponse, error) {
-			page, err := s.readPage(ctx, request)
-			if err != nil && status.Code(err) != codes.Unavailable {
-				err = backoff.Permanent(err)
-			}
-			return page, err
-		}, backoff.WithMaxTries(maxTries))
+		page, err := persist(ctx, func() ([]*v1.ReadRelationshipsResponse, error) { return s.readPage(ctx, request) })
 		if err != nil {
-			return backoff.AsRetryError(err).LastErr
+			return err
 		}
 		for _, row := range page {
 			t, err := wire.TupleOf(row.GetRelationship())
@@ -95,6 +95,29 @@ func (s *snapshot) scan(ctx context.Context, f tuple.Filter, visit func(tuple.Tu
 			return nil
 		}
 	}
+}
+
+// persist repeats a read a few times while the cluster is unavailable, and for as long as the key is over a quota.
+func persist[T any](ctx context.Context, read func() (T, error)) (T, error) {
+	result, err := backoff.Retry(ctx, func() (T, error) {
+		result, err := read()
+		for fault.ReasonOf(status.Convert(err)) == fault.OverQuota && pause.For(ctx, retryAfter(err)) {
+			result, err = read()
+		}
+		if err != nil && status.Code(err) != codes.Unavailable {
+			err = backoff.Permanent(err)
+		}
+		return result, err
+	}, backoff.WithMaxTries(maxTries))
+	if err != nil {
+		err = backoff.AsRetryError(err).LastErr
+	}
+	return result, err
+}
+
+func retryAfter(refusal error) time.Duration {
+	millis, _ := strconv.Atoi(fault.MetadataOf(status.Convert(refusal))[fault.RetryAfterMillis])
+	return time.Duration(max(millis, 1)) * time.Millisecond
 }
 
 func (s *snapshot) readPage(ctx context.Context, request *v1.ReadRelationshipsRequest) (page []*v1.ReadRelationshipsResponse, _ error) {
