@@ -39,7 +39,8 @@ func (s *Store) applyBatch(records []change.Record) error {
 	}
 	defer s.gate.leave()
 	if slices.ContainsFunc(records, isLandmark) {
-		return s.applyAndSave(records)
+		unused, err := s.applyAndSave(records)
+		return cmp.Or(err, s.retire(unused))
 	}
 	head := s.Checkpoint()
 	if err := s.commit(pebble.NoSync, func(b *batch) { b.advance(&head, records) }); err != nil {
@@ -56,7 +57,8 @@ func isLandmark(record change.Record) bool {
 	return isLoad || len(record.Terms) > 0 || !isCommon
 }
 
-func (s *Store) applyAndSave(records []change.Record) error {
+// applyAndSave returns the files of an import's shares that no slot needs.
+func (s *Store) applyAndSave(records []change.Record) (unused []*layer, _ error) {
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
 	s.applyMu.Lock()
@@ -66,7 +68,7 @@ func (s *Store) applyAndSave(records []change.Record) error {
 	if first := &records[0]; first.Kind == change.Import {
 		var err error
 		if imported, err = s.takeLinked(first.Revision, v.held()); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	last := &records[len(records)-1]
@@ -83,7 +85,7 @@ func (s *Store) applyAndSave(records []change.Record) error {
 	if imported.Parts != nil {
 		pause.Wake(s.mergeWanted)
 	}
-	return cmp.Or(err, s.discard(imported.unused...))
+	return imported.unused, err
 }
 
 // Reset durably removes every relationship, all history and the caller's state, and starts again from

@@ -270,6 +270,25 @@ func (l *layer) admit(file *segment.Segment) error {
 	return nil
 }
 
+// retire is discard, for layers that Pebble has stopped naming in a batch that may not be durable yet.
+func (s *Store) retire(layers []*layer) error {
+	if len(layers) == 0 {
+		return nil
+	}
+	return s.discardUnless(s.syncLog(), layers)
+}
+
+// discardUnless only closes the files if the batch that stops naming them has failed, and returns that failure.
+func (s *Store) discardUnless(failure error, layers []*layer) error {
+	if failure == nil {
+		return s.discard(layers...)
+	}
+	for _, l := range layers {
+		l.segment.Release()
+	}
+	return failure
+}
+
 // discard removes the files of layers that nothing durable names. Reads in progress keep them open. Their lists
 // leave memory at once, and a check that still wants one has it made from rows.
 func (s *Store) discard(layers ...*layer) (err error) {

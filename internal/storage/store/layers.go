@@ -214,20 +214,14 @@ func (s *Store) install(edit func(*Layers) (spent []*layer)) error {
 	var spent []*layer
 	s.applyMu.Lock()
 	s.headMu.Lock()
-	s.change(func(v *Layers) { spent = edit(v) })
+	s.change(func(v *Layers) { spent = s.keepLinked(edit(v)) })
 	s.headMu.Unlock()
 	err := s.write(pebble.NoSync, func(b *batch) { b.setManifest(s.layers.Load(), s.Applied()) })
 	s.applyMu.Unlock()
 	if err == nil {
 		err = s.syncLog()
 	}
-	if err == nil {
-		return s.discard(spent...)
-	}
-	for _, l := range spent {
-		l.segment.Release() // The manifest on the disk may still name its file.
-	}
-	return err
+	return s.discardUnless(err, spent)
 }
 
 // filesOpenedAtOnce keeps a solid-state disk busy.

@@ -24,7 +24,7 @@ func (e *MissingShareError) Error() string {
 type linked struct {
 	Load
 	missing ident.SlotSet
-	// unused holds the shares that no slot needed.
+	// unused holds the files of its shares that no slot needs. The shares in Pebble name them until the record is applied.
 	unused []*layer
 }
 
@@ -75,6 +75,19 @@ func (s *Store) link(record *change.Record) error {
 	s.linked[record.Revision] = result
 	s.noteImport()
 	return nil
+}
+
+// keepLinked takes over those of the spent layers whose import has yet to be applied, and returns the rest. A crash would
+// make them part of a share again. The caller holds applyMu and headMu.
+func (s *Store) keepLinked(spent []*layer) []*layer {
+	return slices.DeleteFunc(spent, func(l *layer) bool {
+		result, unapplied := s.linked[l.First]
+		if unapplied {
+			result.unused = append(result.unused, l)
+			s.linked[l.First] = result
+		}
+		return unapplied
+	})
 }
 
 // takeLinked returns what link found, unless some of the slots lack their share.

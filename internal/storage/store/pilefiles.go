@@ -155,6 +155,9 @@ func (s *Store) loadPiles() error {
 }
 
 func (s *Store) loadPile(p *pile) error {
+	if info, err := s.fs.Stat(p.dir); err != nil || !info.IsDir() {
+		return err
+	}
 	list, err := disk.ReadFile(s.fs, s.pilePath(p, pileList))
 	if err := disk.IgnoreNotExist(err); err != nil {
 		return err

@@ -240,19 +240,16 @@ func (s *Store) removeExpired(now tuple.Time) error {
 	return errors.Join(s.removePiles(func(p *pile) bool { return now > p.expires }), s.removeShares(func(share *stagedShare) bool { return now > share.Expires }))
 }
 
-// removeShares need not sync: a share whose file is gone counts as never staged.
 func (s *Store) removeShares(selected func(*stagedShare) bool) (err error) {
 	// Under applyMu, so that no deletion comes after saveShare has stored another under the same key.
 	s.applyMu.Lock()
-	removed := s.shares.take(selected)
-	for _, share := range removed {
+	var files []*layer
+	for _, share := range s.shares.take(selected) {
 		err = errors.Join(err, s.write(pebble.NoSync, func(b *batch) { b.delete(shareKey(share.ID)) }))
+		files = append(files, share.layers()...)
 	}
 	s.applyMu.Unlock()
-	for _, share := range removed {
-		err = errors.Join(err, s.discard(share.layers()...))
-	}
-	return err
+	return cmp.Or(err, s.retire(files))
 }
 
 // loadShares opens the shares whose files are there, and the piles.
@@ -278,13 +275,19 @@ func (s *Store) loadShares() error {
 	return s.loadPiles()
 }
 
+// openShare leaves out the slots of any file that is gone. Earlier releases removed some before they durably stopped naming them.
 func (s *Store) openShare(share *stagedShare) error {
 	layers, unnamed := share.layers(), share.Layer.ID == 0
+	var lost ident.SlotSet
 	for _, l := range layers {
 		if _, err := s.fs.Stat(s.pathOf(l)); errors.Is(err, fs.ErrNotExist) {
-			return s.write(pebble.Sync, func(b *batch) { b.delete(shareKey(share.ID)) })
+			lost = lost.Union(l.Slots)
 		}
 	}
+	if withdraw(&layers, lost, anyLayer); len(layers) == 0 {
+		return s.write(pebble.Sync, func(b *batch) { b.delete(shareKey(share.ID)) })
+	}
+	share.Slots, share.Layer, share.More = share.Slots.Minus(lost), layers[0], layers[1:]
 	for i, l := range layers {
 		if err := s.openSegment(l, &s.layers.Load().cluster, true, l.recognize); err != nil {
 			for _, opened := range layers[:i] {
@@ -293,8 +296,8 @@ func (s *Store) openShare(share *stagedShare) error {
 			return err
 		}
 	}
-	if s.shares.byID[share.ID] = share; !unnamed {
+	if s.shares.byID[share.ID] = share; !unnamed && lost.Empty() {
 		return nil
 	}
-	return s.write(pebble.NoSync, func(b *batch) { b.setCBOR(shareKey(share.ID), share) })
+	return s.write(pebble.Sync, func(b *batch) { b.setCBOR(shareKey(share.ID), share) })
 }
