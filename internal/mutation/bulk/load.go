@@ -144,6 +144,9 @@ func (c *committer) lookBack(ctx context.Context, through tuple.Revision) (err e
 	if err = c.Replica.AwaitDisk(ctx, through); err == nil {
 		c.committedAt, err = c.Store.CommittedAt(c.load.identity())
 	}
+	if errors.Is(err, store.ErrLoadsUnknown) {
+		return fault.Unavailable("%v; try again, or use another node", err)
+	}
 	if err != nil || c.committedAt != 0 || c.load.Since == 0 {
 		return err
 	}

@@ -92,11 +92,13 @@ func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus boo
 		return err
 	}
 	timelineErr := r.fillTimeline(ctx, routes)
+	// The names of imports come before any slot, so that they are in every region whose copy is counted.
+	mayFill := r.store.KnowsLoads() || errors.Is(timelineErr, errSlotsOnly)
 	if whole, lacking, err = r.disk.holds(ctx); err != nil {
 		return err
 	}
 	var fillErr error
-	if missing := wanted.Minus(whole).Minus(lacking); !missing.Empty() {
+	if missing := wanted.Minus(whole).Minus(lacking); mayFill && !missing.Empty() {
 		if fillErr = r.fill(ctx, routes, missing); fillErr == nil {
 			return mendErr
 		}
@@ -219,26 +221,34 @@ func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, request 
 	return offered, err
 }
 
-// fillTimeline copies the times and schemas of the revisions from before this disk started, if it lacks them.
+// errSlotsOnly is met at a node that an earlier release filled, since no other has slots without the timeline.
+var errSlotsOnly = errors.New("it has slots, but lacks that too")
+
+// fillTimeline copies the times, schemas and loads of the revisions from before this disk started, if it lacks them.
 func (r *Replica) fillTimeline(ctx context.Context, routes *Routes) error {
 	if r.store.HasTimeline() {
 		return nil
 	}
-	err := errors.New("there is no other node")
-	for _, table := range slices.Concat(routes.copyTables()...) {
-		peer := table.Owner(ident.Slot(rand.IntN(ident.Slots)))
-		if peer == routes.Self {
-			continue
-		}
-		err = r.fetch(ctx, peer, exportRequest{Timeline: true}, func(offer exportOffer, start startTransfer) error {
-			if !offer.Timeline {
-				return fmt.Errorf("%s lacks it too", peer.Name)
+	failure := errors.New("there is no other node")
+	var anySlot ident.SlotSet
+	anySlot.Add(ident.Slot(rand.IntN(ident.Slots)))
+	for peer := range routes.suppliers(&anySlot) {
+		err := r.fetch(ctx, peer, exportRequest{Timeline: true, Slots: ident.AllSlots()}, func(offer exportOffer, start startTransfer) error {
+			switch {
+			case offer.Timeline:
+				return start(func(recv receiver) (store.Span, error) { return r.store.IngestTimeline(ctx, recv) })
+			case offer.Slots.Empty():
+				return errors.New("it lacks that too")
+			default:
+				return errSlotsOnly
 			}
-			return start(func(recv receiver) (store.Span, error) { return r.store.IngestTimeline(ctx, recv) })
 		})
 		if err == nil {
 			return nil
 		}
+		if !errors.Is(failure, errSlotsOnly) {
+			failure = fmt.Errorf("%s: %w", peer.Name, err)
+		}
 	}
-	return fmt.Errorf("copy the history of past snapshots: %w", err)
+	return fmt.Errorf("copy the names of past imports, and the history of snapshots: %w", failure)
 }

@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -105,16 +107,40 @@ func (s *Store) CommittedAsAnyRun(load ImportID) (tuple.Revision, error) {
 	return s.lastLoad(anyRun[:])
 }
 
+// ErrLoadsUnknown reports that the store has started from a checkpoint, and IngestTimeline has yet to give it the loads before that.
+var ErrLoadsUnknown = errors.New("this node has yet to copy the names of past imports from another")
+
 func (s *Store) lastLoad(prefix []byte) (revision tuple.Revision, _ error) {
-	if _, err := s.TimeAt(max(1, s.Oldest())); err != nil {
-		return 0, fmt.Errorf("this node has yet to copy the record of past imports: %w", err)
-	}
+	var unknown error
 	err := s.iterate(within(loads.key(0), loads.end()), func(it *pebble.Iterator) {
-		for valid := it.Last(); valid && revision == 0; valid = it.Prev() {
+		unknown = checkLoadsKnown(it)
+		for valid := it.Last(); valid && revision == 0 && unknown == nil; valid = it.Prev() {
 			if bytes.HasPrefix(it.Value(), prefix) {
 				revision = tuple.Revision(numberOf(it.Key()))
 			}
 		}
 	})
-	return revision, err
+	return revision, cmp.Or(err, unknown)
+}
+
+// checkLoadsKnown judges what one iterator sees, so that no Reset can come in between.
+func checkLoadsKnown(it *pebble.Iterator) error {
+	if it.SeekGE(unknownLoadsKey) && bytes.Equal(it.Key(), unknownLoadsKey) {
+		return ErrLoadsUnknown
+	}
+	return nil
+}
+
+// KnowsLoads reports whether the store has every load up to the applied revision.
+func (s *Store) KnowsLoads() bool {
+	unknown, err := s.get(unknownLoadsKey)
+	return err == nil && unknown == nil
+}
+
+// markUnknownLoads is for a store of an earlier release, which showed that it lacked loads only by a hole in its times.
+func (s *Store) markUnknownLoads() error {
+	if s.Applied() < max(1, s.Oldest()) || !s.KnowsLoads() || s.HasTimeline() {
+		return s.Err()
+	}
+	return s.write(pebble.NoSync, func(b *batch) { b.set(unknownLoadsKey, uvarint(uint64(s.Applied()))) })
 }

@@ -122,3 +122,35 @@ func TestAKeptShareOutlastsItsFirstExpiryAndACrash(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadsAreUnknownFromAResetUntilAWholeTimelineHasCome(t *testing.T) {
+	source, s, load := newStore(t, vfs.NewMem()), openStore(t, vfs.NewMem()), ImportID{0xab}
+	applyOne(source, change.Body{Kind: change.Write, Metadata: load.Metadata()})
+	requireUnknown := func(when string) {
+		_, exportErr := s.ExportTimeline(t.Context(), new(pipe).send)
+		if _, err := s.CommittedAt(load); !errors.Is(err, ErrLoadsUnknown) || exportErr == nil || s.HasTimeline() {
+			t.Fatalf("%s, a search gave %v and an export %v", when, err, exportErr)
+		}
+	}
+	must.Do(s.Reset(source.Checkpoint()))
+	must.Do(s.db.Delete(unknownLoadsKey, nil)) // As an earlier release left it.
+	must.Do(s.Close())
+	s = openStore(t, s.fs)
+	applyOne(s, change.Body{Kind: change.Tick})
+	applyOne(source, change.Body{Kind: change.Tick})
+	must.Do(s.CollectGarbage(t.Context(), s.Applied()))
+	requireUnknown("after a sweep")
+
+	var frames pipe
+	must.Get(source.ExportTimeline(t.Context(), frames.send))
+	again := frames
+	_, _ = s.IngestTimeline(t.Context(), func() ([]byte, error) { // What it leaves is tested.
+		must.Do(s.Reset(source.Checkpoint()))
+		return frames.recv()
+	})
+	requireUnknown("after a reset during the copy")
+	must.Get(s.IngestTimeline(t.Context(), again.recv))
+	if at := must.Get(s.CommittedAt(load)); at != 2 || !s.HasTimeline() {
+		t.Errorf("after a whole copy, the load is at revision %d", at)
+	}
+}

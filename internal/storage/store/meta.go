@@ -30,6 +30,8 @@ var (
 	migratingKey = []byte("Amigrating")
 
 	timelineStart = []byte{byte(placements)}
+	// unknownLoadsKey holds a revision up to which the store may lack loads. It is absent if the store has them all.
+	unknownLoadsKey = loads.key(0)
 )
 
 // series is the first byte of a family of keys that continue with a number.
@@ -95,7 +97,7 @@ func (s *Store) load() error {
 	s.head.Store(&change.Checkpoint{})
 	for _, step := range []func() error{
 		s.raiseFormat, s.loadOldest, s.loadHead, s.clearScratch, s.loadLayers, s.loadShares, s.tidySegments,
-		s.finishMigration, s.moveHistory, s.openDelta, s.moveDelta, s.loadDeltas, s.forgetUnsavedTimes,
+		s.finishMigration, s.moveHistory, s.openDelta, s.moveDelta, s.loadDeltas, s.forgetUnsavedTimes, s.markUnknownLoads,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -205,6 +207,7 @@ func (b *batch) startAt(start *change.Checkpoint) {
 	b.setCluster(start)
 	b.setApplied(start)
 	b.setCBOR(termsKey, start.Terms)
+	b.set(unknownLoadsKey, uvarint(uint64(start.Revision)))
 	if start.SchemaRevision != 0 {
 		b.set(schemas.key(uint64(start.SchemaRevision)), []byte(start.SchemaText))
 	}

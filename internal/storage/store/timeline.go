@@ -63,7 +63,7 @@ func (s *Store) TimeAt(at tuple.Revision) (tuple.Time, error) {
 	return time, nil
 }
 
-// HasTimeline reports whether every revision that is kept is on the timeline. A copy that was cut short leaves a hole.
+// HasTimeline reports whether every revision that is kept is on the timeline, and every load. A copy that was cut short leaves a hole.
 func (s *Store) HasTimeline() bool {
 	if s.timelineIsWhole.Load() {
 		return true
@@ -71,7 +71,7 @@ func (s *Store) HasTimeline() bool {
 	s.oldestMu.Lock()
 	defer s.oldestMu.Unlock()
 	first, unseen := uint64(max(1, s.Oldest())), uint64(s.Applied())
-	if unseen < first {
+	if unseen < first || !s.KnowsLoads() {
 		return false
 	}
 	err := s.iterate(within(times.key(first), times.end()), func(it *pebble.Iterator) {

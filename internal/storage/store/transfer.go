@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -48,17 +49,17 @@ func (s *Store) Export(ctx context.Context, slots ident.SlotSet, send func(frame
 	return span, w.finish(span)
 }
 
-// ExportTimeline sends the times, schemas and placements of past revisions, as frames for IngestTimeline.
+// ExportTimeline sends the times, schemas, placements and loads of past revisions, as frames for IngestTimeline.
 func (s *Store) ExportTimeline(ctx context.Context, send func(frame []byte) error) (Span, error) {
 	span := Span{Applied: s.Applied()}
 	w := s.newFrameWriter(ctx, send)
 	err := s.iterate(within(timelineStart, times.end()), func(it *pebble.Iterator) {
-		span.Oldest = s.Oldest()
+		span.Oldest, w.err = s.Oldest(), checkLoadsKnown(it)
 		for valid := it.First(); valid && w.err == nil; valid = it.Next() {
 			w.add(it.Key(), it.Value())
 		}
 	})
-	if err != nil {
+	if err := cmp.Or(err, w.err); err != nil {
 		return Span{}, err
 	}
 	return span, w.finish(span)
@@ -135,6 +136,10 @@ func decodeVersion(key, value []byte, slots *ident.SlotSet) (_ row.Position, _ r
 
 // IngestTimeline durably adds what ExportTimeline sent, so that snapshots from before a Reset can be read.
 func (s *Store) IngestTimeline(ctx context.Context, recv func() ([]byte, error)) (Span, error) {
+	unknownThrough, err := s.getNumber(unknownLoadsKey)
+	if err != nil {
+		return Span{}, err
+	}
 	var rows [][2][]byte
 	commit := func(durability *pebble.WriteOptions) error {
 		defer func() { rows = rows[:0] }()
@@ -146,7 +151,7 @@ func (s *Store) IngestTimeline(ctx context.Context, recv func() ([]byte, error))
 	}
 	// Schemas and placements sort first, so a revision's time never arrives before them.
 	span, err := receive(ctx, recv, io.Discard, func(key, value []byte) error {
-		if len(key) != len(times.key(0)) || key[0] < byte(placements) || key[0] > byte(times) {
+		if len(key) != len(times.key(0)) || key[0] < byte(placements) || key[0] > byte(times) || bytes.Equal(key, unknownLoadsKey) {
 			return errBadTransfer
 		}
 		if key[0] == byte(times) {
@@ -165,5 +170,12 @@ func (s *Store) IngestTimeline(ctx context.Context, recv func() ([]byte, error))
 	}
 	s.oldestMu.Lock()
 	defer s.oldestMu.Unlock()
-	return span, cmp.Or(commit(pebble.Sync), s.raiseOldest(span.Oldest))
+	if err := cmp.Or(commit(pebble.NoSync), s.raiseOldest(span.Oldest)); err != nil {
+		return Span{}, err
+	}
+	// Another Reset would have removed what had arrived by then.
+	if now, err := s.getNumber(unknownLoadsKey); err != nil || now != unknownThrough || uint64(span.Applied) < now {
+		return Span{}, cmp.Or(err, ErrLoadsUnknown)
+	}
+	return span, s.write(pebble.Sync, func(b *batch) { b.delete(unknownLoadsKey) })
 }

@@ -1,0 +1,48 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/server/node"
+	"quillhouse.example/pemba/internal/storage/store"
+)
+
+func TestARefilledNodeNeverTakesACommittedLoadForANewOne(t *testing.T) {
+	options := testcluster.Options{Nodes: 2, Cells: 2, Configure: func(c *node.Config) { c.LogTail, c.History = time.Second, 10*time.Second }}
+	testcluster.Simulate(t, options, func(t *testing.T, c *testcluster.Cluster) {
+		keeper, emptied, ledger := c.Nodes[0], c.Nodes[1], testcluster.NewLedger(c.Nodes[0])
+		part := must.Get(loadRows(t, keeper, "once", 1))
+		commit := func(p *testcluster.Process) error {
+			_, err := loading.Client{Conn: p.Client().Conn}.Commit(t.Context(), loading.Commit{Load: part, Parts: []loading.ID{part}})
+			return err
+		}
+		must.Do(commit(keeper))
+		c.AwaitTrimmed(ledger.Write(1))
+		committedAt := must.Get(keeper.Node.Replica.Store().CommittedAt(store.ImportID(part)))
+		keeper.Stop()
+		emptied.Stop()
+		emptied.Disk = vfs.NewCrashableMem()
+		emptied.Start()
+		time.Sleep(3 * time.Minute) // Its history now begins after its disk did.
+		emptied.Crash()
+		emptied.Start()
+		time.Sleep(10 * time.Second)
+		if err := commit(emptied); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), "names of past imports") {
+			t.Errorf("a repeat through a node that has reached no other got %v", err)
+		}
+		keeper.Start()
+		c.AwaitSettled()
+		if at, err := emptied.Node.Replica.Store().CommittedAt(store.ImportID(part)); at != committedAt {
+			t.Errorf("the load was committed at revision %d, and the refilled node says %d: %v", committedAt, at, err)
+		}
+	})
+}
