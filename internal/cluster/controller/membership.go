@@ -5,21 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
-	"google.golang.org/grpc/codes"
-
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/placement"
-	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 const (
-	leaveMethod = "steward.leave"
 	// farewell is how long a node that has left goes on answering, for the nodes and clients that still send to it.
 	farewell = 10 * time.Second
 	// maxBackoff bounds the random pause after losing a race to change the placement.
@@ -135,51 +129,4 @@ func (s *Controller) propose(ctx context.Context, routes *replica.Routes, next *
 		_, err = s.replica.Await(ctx, revision)
 	}
 	return err
-}
-
-// Departure names the nodes that are to leave: either Nodes, or all of a Region.
-type Departure struct {
-	Nodes  []string
-	Region string
-}
-
-// Leave asks the node at a mesh address to start a departure. Nodes go once their slots have been copied,
-// which FetchStatus shows. A region goes at once, so it may be one that is lost.
-func Leave(ctx context.Context, endpoint *mesh.Endpoint, addr string, d Departure) error {
-	_, err := mesh.Call[Departure, struct{}](ctx, endpoint, addr, leaveMethod, d)
-	return err
-}
-
-func (s *Controller) leave(ctx context.Context, d Departure) (struct{}, error) {
-	proposed := false
-	return struct{}{}, s.edit(ctx, func(routes *replica.Routes) (next *placement.Placement, err error) {
-		// An attempt that seemed to fail may have succeeded.
-		p := routes.Placement
-		if proposed && p.Region(d.Region) == nil && !slices.ContainsFunc(d.Nodes, func(name string) bool { return p.Member(name) != nil }) {
-			return nil, nil
-		}
-		if d.Region == "" {
-			next, err = p.Leave(d.Nodes...)
-		} else if next, err = p.RemoveRegion(d.Region); err == nil {
-			err = s.checkSpare(ctx, d.Region)
-		}
-		if err != nil {
-			return nil, fault.New(codes.FailedPrecondition, "", "%v", err)
-		}
-		proposed = true
-		return next, nil
-	})
-}
-
-// checkSpare refuses to lose a region unless most of the others each hold every slot.
-func (s *Controller) checkSpare(ctx context.Context, region string) error {
-	status, err := s.Status(ctx)
-	if err != nil {
-		return err
-	}
-	status.Regions = slices.DeleteFunc(status.Regions, func(r RegionStatus) bool { return r.Name == region })
-	if len(status.Regions) == 0 || status.durableInMajority() == 0 {
-		return fmt.Errorf("region %q cannot be removed until most of the other regions are reachable and hold every slot", region)
-	}
-	return nil
 }

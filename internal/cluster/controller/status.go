@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -33,6 +34,10 @@ type Status struct {
 	// Format is the level in force.
 	Format  format.Level
 	Regions []RegionStatus
+	// Saved is the revision up to which enough regions have every row on disk, by placement.Copies. If too few have all the
+	// slots it is zero, and Shortage says so in a sentence. Both are unset if the node has not heard from the log lately.
+	Saved    tuple.Revision `cbor:",omitempty"`
+	Shortage string         `cbor:",omitempty"`
 }
 
 // RegionStatus is the state of one region's nodes.
@@ -103,10 +108,19 @@ func (s *Controller) Status(ctx context.Context) (*Status, error) {
 	if routes.Placement == nil {
 		return nil, fault.Unavailable("node %s has not yet reached the log", routes.Self.Name)
 	}
-	status := &Status{Placement: routes.Revision, Format: routes.Placement.Format(), Regions: make([]RegionStatus, len(routes.Placement.Regions()))}
+	status := s.surveyRegions(ctx, routes, routes.Placement.Regions())
+	status.judgeCover(routes.Placement)
+	if copies, err := s.replica.Copies(routes.Placement); err == nil {
+		status.judgeCopies(copies)
+	}
+	return status, ctx.Err()
+}
+
+func (s *Controller) surveyRegions(ctx context.Context, routes *replica.Routes, regions []*placement.Region) *Status {
+	status := &Status{Placement: routes.Revision, Format: routes.Placement.Format(), Regions: make([]RegionStatus, len(regions))}
 	heardAt := make([]time.Time, len(status.Regions))
 	var asking sync.WaitGroup
-	for i, region := range routes.Placement.Regions() {
+	for i, region := range regions {
 		asking.Go(func() {
 			status.Regions[i] = s.regionStatus(ctx, routes, region)
 			heardAt[i] = time.Now()
@@ -118,8 +132,7 @@ func (s *Controller) Status(ctx context.Context) (*Status, error) {
 			region.Nodes[j].Age += time.Since(heardAt[i])
 		}
 	}
-	status.judgeCover(routes.Placement)
-	return status, ctx.Err()
+	return status
 }
 
 func (s *Status) judgeCover(p *placement.Placement) {
@@ -236,14 +249,25 @@ func (s *Controller) describeRegion(ctx context.Context, routes *replica.Routes,
 	return status
 }
 
-// durableInMajority returns the revision up to which most of the regions each hold every slot.
-func (s *Status) durableInMajority() tuple.Revision {
-	durable := make([]tuple.Revision, len(s.Regions))
+func (s *Status) judgeCopies(copies placement.Copies) {
+	const effect = "large imports and restores are refused, and the voters keep the whole log, which in time fills their disks"
+	s.Saved = s.savedIn(copies)
+	whole := slices.DeleteFunc(slices.Clone(s.Regions), func(r RegionStatus) bool { return r.Durable == 0 && !r.Uncovered.Empty() })
+	if err := copies.CheckLayout(); err != nil {
+		s.Shortage = fmt.Sprintf("%v. Add nodes there, or remove voters. Until then %s.", err, effect)
+	} else if len(whole) < copies.Needed() {
+		s.Shortage = fmt.Sprintf("Every slot must be in %d of the %d regions, and is known to be in %d. While that lasts, %s.", copies.Needed(), copies.Regions(), len(whole), effect)
+	}
+}
+
+// savedIn returns the revision up to which as many regions as are needed each hold every slot, or zero.
+func (s *Status) savedIn(copies placement.Copies) tuple.Revision {
+	durable := make([]tuple.Revision, copies.Regions())
 	for i, region := range s.Regions {
 		if region.Placement == s.Placement {
 			durable[i] = region.Durable
 		}
 	}
 	slices.Sort(durable)
-	return durable[(len(durable)-1)/2]
+	return durable[len(durable)-copies.Needed()]
 }

@@ -1,10 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -17,10 +20,11 @@ const (
 	maxTailChanges = 20_000_000
 )
 
-// tendLog trims the log behind the tail, as far as a majority of regions could do without it.
+// tendLog trims the log behind the tail, as far as enough regions could do without it.
 func (s *Controller) tendLog(ctx context.Context) {
 	head := s.replica.Head()
 	expired := s.tail.mark(head.Revision, s.config.LogTail)
+	imported := s.tail.earlierImport()
 	routes := s.onDuty()
 	if routes == nil {
 		return
@@ -39,8 +43,9 @@ func (s *Controller) tendLog(ctx context.Context) {
 	s.remote = remote
 	s.mu.Unlock()
 
-	through := min(max(s.lastBefore(head.Time-tuple.Time(s.config.LogTail.Microseconds())), expired), status.durableInMajority())
-	if through <= s.tail.trimmed {
+	through := min(max(s.lastBefore(head.Time-tuple.Time(s.config.LogTail.Microseconds())), expired), status.Saved)
+	// A node that the log has moved past gives up its disk. One that crashed as an import was committed may have a needed copy of it.
+	if through <= s.tail.trimmed || status.Saved < imported {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, proposalTimeout)
@@ -64,9 +69,13 @@ func (s *Controller) lastBefore(t tuple.Time) tuple.Revision {
 	return revision
 }
 
-// tail measures how much the log has grown. All but changes belongs to the loop that trims.
+// tail measures how much the log has grown. All but the atomics belongs to the loop that trims.
 type tail struct {
-	changes          atomic.Int64
+	changes atomic.Int64
+	// imported is a revision that no large import has followed, and importedBefore is what it was at the last look.
+	imported       atomic.Uint64
+	importedBefore tuple.Revision
+
 	marks            []mark
 	expired, trimmed tuple.Revision
 }
@@ -78,16 +87,25 @@ type mark struct {
 }
 
 // Apply counts each record and each update as one change.
-func (t *tail) Apply(records []list.Resolved, _ *replica.Snapshot) {
+func (t *tail) Apply(records []list.Resolved, head *replica.Snapshot) {
 	n := len(records)
 	for i := range records {
 		n += len(records[i].Updates)
 	}
 	t.changes.Add(int64(n))
+	if slices.ContainsFunc(records, func(r list.Resolved) bool { return r.Kind == change.Import }) {
+		t.imported.Store(uint64(head.Revision))
+	}
 }
 
-// Reset needs to do nothing: what was missed makes the tail longer, until it ages out.
-func (*tail) Reset(*replica.Snapshot) {}
+// Reset takes any record that was missed for an import. Their changes make the tail longer, until it ages out.
+func (t *tail) Reset(head *replica.Snapshot) { t.imported.Store(uint64(head.Revision)) }
+
+// earlierImport returns the last import as of the previous call. Sound nodes have had time to save that one.
+func (t *tail) earlierImport() (earlier tuple.Revision) {
+	earlier, t.importedBefore = t.importedBefore, tuple.Revision(t.imported.Load())
+	return cmp.Or(earlier, t.importedBefore)
+}
 
 // mark notes the head, and returns the last noted revision that has fallen out of the tail, by size or by age.
 func (t *tail) mark(head tuple.Revision, keep time.Duration) tuple.Revision {

@@ -117,6 +117,9 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 	report.measureLags()
 	report.judgeStops()
 	report.Problems, report.Stops, report.Upgrade = diagnose(report), report.describeStops(), report.describeUpgrade()
+	if nodes != nil && nodes.Shortage != "" {
+		report.Problems = append(report.Problems, nodes.Shortage)
+	}
 	if nodesErr != nil {
 		report.Problems = append(report.Problems, "The nodes are unknown: "+nodesErr.Error()+".")
 	}

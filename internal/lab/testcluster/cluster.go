@@ -34,6 +34,8 @@ const (
 type Options struct {
 	// Regions is at most 5. Nodes counts those of one region, which are dealt into Cells.
 	Regions, Nodes, Cells int
+	// VoterOnlyRegions is how many of the last regions have no nodes.
+	VoterOnlyRegions int
 	// MemoryBytes is each node's budget for caches.
 	MemoryBytes int64
 	// RequestBytes is the room that each node's process has for requests. Zero means no limit.
@@ -89,6 +91,7 @@ func Start(t testing.TB, o Options) *Cluster {
 			c.initial = append(c.initial, member(fmt.Sprintf("%s-%d", region, i+1), region))
 		}
 	}
+	c.initial = c.initial[:len(c.initial)-o.VoterOnlyRegions*cmp.Or(o.Nodes, 1)]
 	placement.AssignCells(c.initial, cmp.Or(o.Cells, 1))
 	for _, v := range c.voters {
 		c.Voters = append(c.Voters, c.newProcess(member(v.Name, v.Region), true))

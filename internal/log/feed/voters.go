@@ -57,6 +57,9 @@ type voters struct {
 	reconsidered chan struct{}
 	// membershipIndex is the voter.Status.MembershipIndex of those in ranked, or zero if no voter has said.
 	membershipIndex uint64
+	// regions are theirs, as heard at learnedAt.
+	regions   []string
+	learnedAt time.Time
 	// entrusted holds the voters that may have proposals of this node, by address. Each context ends at their recall.
 	entrusted  map[string]choice
 	recalledAt time.Time
@@ -299,8 +302,9 @@ func (v *voters) learn(via string, members []message.Address, membershipIndex ui
 		slices.SortStableFunc(members, func(a, b message.Address) int { return place(a) - place(b) })
 	}
 	ranked := make([]*voterState, len(members))
+	v.regions, v.learnedAt = make([]string, len(members)), time.Now()
 	for i, m := range members {
-		ranked[i] = &voterState{addr: m.Addr}
+		ranked[i], v.regions[i] = &voterState{addr: m.Addr}, m.Region
 		if known := v.index(m.Addr); known >= 0 {
 			ranked[i] = v.ranked[known]
 		}
@@ -314,6 +318,18 @@ func (c *Client) Voters() []string {
 	c.voters.mu.Lock()
 	defer c.voters.mu.Unlock()
 	return c.voters.addrs()
+}
+
+// VoterRegions returns the region of each voter, whether or not it votes now, or nil if none has lately said who they are.
+// The result must not be modified.
+func (c *Client) VoterRegions() []string {
+	const life = 30 * time.Second
+	c.voters.mu.Lock()
+	defer c.voters.mu.Unlock()
+	if time.Since(c.voters.learnedAt) > life {
+		return nil
+	}
+	return c.voters.regions
 }
 
 func (v *voters) addrs() []string {

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -38,6 +39,7 @@ type Replica interface {
 	At(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	AwaitDisk(context.Context, tuple.Revision) error
 	Routes() *replica.Routes
+	Copies(*placement.Placement) (placement.Copies, error)
 	Vouch(context.Context, tuple.Revision) (ident.SlotSet, error)
 }
 

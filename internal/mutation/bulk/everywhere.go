@@ -60,9 +60,9 @@ func askEverywhere[Reply any](ctx context.Context, logger *slog.Logger, routes *
 	}
 }
 
-// majority returns a question's take for which any replies from a majority of regions are enough.
+// majority returns a question's take for which any replies from most of the regions with nodes are enough. No commit may rest on it.
 func majority[Reply any](routes *replica.Routes) func(string, Reply) bool {
-	answered := newHolding(routes)
+	answered := newHolding(routes, routes.Placement.Copies(nil))
 	return func(name string, _ Reply) bool {
 		answered.holders[name] = routes.Placement.Slots(name)
 		return answered.checkDurable() == nil

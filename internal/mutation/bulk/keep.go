@@ -87,8 +87,11 @@ func (im *Importer) keepAt(ctx context.Context, m *placement.Member, k keeping) 
 // survey renews the parts and finds who holds them all. It fails unless they are durable together: a node that
 // lacks one part cannot serve the others, or give them to anyone, until it has fetched that one.
 func (im *Importer) survey(ctx context.Context, k keeping) (holding, error) {
-	routes := im.Replica.Routes()
-	held, possible := newHolding(routes), newHolding(routes)
+	routes, copies, err := im.layout()
+	if err != nil {
+		return holding{}, err
+	}
+	held, possible := newHolding(routes, copies), newHolding(routes, copies)
 	lacking := map[store.ImportID]bool{}
 	im.keepEverywhere(ctx, routes, k, func(name string, node inventory) bool {
 		placed := routes.Placement.Slots(name)

@@ -73,7 +73,7 @@ func (p *part) receive(ctx context.Context, batch []tuple.Tuple, next func() ([]
 	if err != nil {
 		return err
 	}
-	if err := p.checkUpgraded(snap); err != nil {
+	if err := p.checkPossible(snap); err != nil {
 		return err
 	}
 	p.spool = p.Store.NewSpool(p.Replica.Cluster())
@@ -106,9 +106,13 @@ func (p *part) receive(ctx context.Context, batch []tuple.Tuple, next func() ([]
 	return finish()
 }
 
-func (im *Importer) checkUpgraded(snap *replica.Snapshot) error {
+// checkPossible refuses at the start what the cluster could not commit in the end.
+func (im *Importer) checkPossible(snap *replica.Snapshot) error {
 	if snap.Format < format.Level4 {
 		return fault.Unavailable("%s: a large import or a restore needs every voter and node to run this release; finish the upgrade first", im.unwritten)
+	}
+	if _, _, err := im.layout(); !errors.As(err, new(againError)) {
+		return err
 	}
 	return nil
 }
@@ -132,12 +136,13 @@ func (p *part) sizeBytes() int { return p.spool.SizeBytes() + len(p.fingerprints
 
 // restage stages the spool over the current placement, as far as that has not been done.
 func (p *part) restage(ctx context.Context) error {
-	if routes := p.Replica.Routes(); p.staging == nil || p.staging.routes.Revision != routes.Revision {
+	routes, copies, err := p.layout()
+	if err != nil {
+		return err
+	}
+	if p.staging == nil || p.staging.routes.Revision != routes.Revision || p.staging.copies.Needed() != copies.Needed() {
 		p.unstage(ctx)
-		if routes.Placement == nil {
-			return againError{errors.New("the cluster has no placement yet")}
-		}
-		p.staging = newStaging(routes, expiry(p.Replica.Head().Time, p.life))
+		p.staging = newStaging(routes, copies, expiry(p.Replica.Head().Time, p.life))
 		p.staging.pile, p.staging.at = p.pile, max(p.Replica.Head().Revision, routes.Revision)
 	}
 	return p.stage(ctx)

@@ -7,7 +7,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -38,8 +37,9 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 				return nil
 			}
 			return fault.New(codes.FailedPrecondition, "", "the cluster already has a schema, or has had one; restore into a new cluster, before any application writes to it")
-		case snap.Format < format.Level4:
-			return im.checkUpgraded(snap)
+		}
+		if err := im.checkPossible(snap); err != nil {
+			return err
 		}
 		body := change.Origin{Lineage: backup, Restoring: true}.Schema(schemaText)
 		_, err = im.commitRecord(ctx, change.Proposal{ReadAt: snap.Revision, Body: body})

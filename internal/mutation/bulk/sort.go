@@ -27,7 +27,7 @@ func (c *committer) sort(ctx context.Context, snap *replica.Snapshot) (store.Imp
 		return store.ImportID{}, &LostError{Parts: piled.lacking}
 	}
 	order := store.Sorting{Pile: c.load.Pile, Parts: c.load.Parts}
-	sorted, late := newHolding(piled.routes), c.stragglers.failures(time.Now())
+	sorted, late := newHolding(piled.routes, piled.copies), c.stragglers.failures(time.Now())
 	var all receipt
 	askEverywhere(ctx, c.Logger, piled.routes, question[receipt]{
 		about:  "sort its rows",

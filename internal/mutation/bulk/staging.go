@@ -10,6 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -33,6 +36,7 @@ func after(t tuple.Time, d time.Duration) tuple.Time { return t + tuple.Time(d.M
 // holding says where rows are staged, among the nodes of one placement.
 type holding struct {
 	routes *replica.Routes
+	copies placement.Copies
 	// holders maps each node that has staged its share to the slots of it that the node vouches for.
 	holders map[string]ident.SlotSet
 	// partly names the holders that have not staged the rows of all the slots that they are to keep.
@@ -41,8 +45,22 @@ type holding struct {
 	lacking []store.ImportID
 }
 
-func newHolding(routes *replica.Routes) holding {
-	return holding{routes: routes, holders: map[string]ident.SlotSet{}, partly: map[string]bool{}}
+func newHolding(routes *replica.Routes, copies placement.Copies) holding {
+	return holding{routes: routes, copies: copies, holders: map[string]ident.SlotSet{}, partly: map[string]bool{}}
+}
+
+// layout returns the current routes and their rule for copies. It fails if no import could meet that.
+func (im *Importer) layout() (*replica.Routes, placement.Copies, error) {
+	routes := im.Replica.Routes()
+	copies, err := im.Replica.Copies(routes.Placement)
+	if err != nil {
+		return nil, copies, againError{err}
+	}
+	if err := copies.CheckLayout(); err != nil {
+		return nil, copies, fault.New(codes.FailedPrecondition, "",
+			"%s: only nodes store a large import or a restore, and %v; add nodes there first", im.unwritten, err)
+	}
+	return routes, copies, nil
 }
 
 // staging is one dealing of a part's rows.
@@ -54,7 +72,7 @@ type staging struct {
 	at tuple.Revision
 	// ordered names the nodes that may have been sent a share, whether or not they said that they have it.
 	ordered map[string]bool
-	// dealt is set once every slot is staged in a majority of regions.
+	// dealt is set once every slot is staged in enough regions.
 	dealt bool
 	// patient is set once a dealing has failed. The next waits for every node, since it may need the slow ones.
 	patient bool
@@ -62,8 +80,8 @@ type staging struct {
 	took time.Duration
 }
 
-func newStaging(routes *replica.Routes, expires tuple.Time) *staging {
-	s := &staging{holding: newHolding(routes), expires: expires, ordered: map[string]bool{}}
+func newStaging(routes *replica.Routes, copies placement.Copies, expires tuple.Time) *staging {
+	s := &staging{holding: newHolding(routes, copies), expires: expires, ordered: map[string]bool{}}
 	_, _ = cryptorand.Read(s.id[:]) // It never fails.
 	return s
 }
@@ -203,7 +221,7 @@ func (p *part) deal(ctx context.Context, orders []order, failures map[string]int
 
 // durableWith reports whether the staging will be durable with only these branches, if those with no receipt yet succeed.
 func (s *staging) durableWith(branches []*branch) bool {
-	hoped := holding{routes: s.routes, holders: maps.Clone(s.holders)}
+	hoped := holding{routes: s.routes, copies: s.copies, holders: maps.Clone(s.holders)}
 	for _, b := range branches {
 		for _, t := range b.order.Targets {
 			if b.receipt.Staged == nil {
@@ -227,11 +245,10 @@ func (s *staging) note(targets []target, r receipt, failures map[string]int) {
 	}
 }
 
-// checkDurable fails unless every slot is staged, on a node whose copy counts, in a majority of regions.
+// checkDurable fails unless every slot is staged, on a node whose copy counts, in enough regions.
 func (s holding) checkDurable() error {
-	regions := s.routes.Placement.Regions()
 	var copies [ident.Slots]int
-	for _, region := range regions {
+	for _, region := range s.routes.Placement.Regions() {
 		var staged ident.SlotSet
 		for _, m := range region.Members {
 			staged = staged.Union(s.counted(m))
@@ -240,8 +257,8 @@ func (s holding) checkDurable() error {
 			copies[slot]++
 		}
 	}
-	if fewest := slices.Min(copies[:]); 2*fewest <= len(regions) {
-		return fmt.Errorf("some relationships could be stored in only %d of the %d regions, and a majority is needed", fewest, len(regions))
+	if fewest := slices.Min(copies[:]); fewest < s.copies.Needed() {
+		return fmt.Errorf("some relationships could be stored in only %d of the %d regions, and a majority is needed", fewest, s.copies.Regions())
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ func stagingOver(t *testing.T, regions int) *staging {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newStaging(&replica.Routes{Self: p.Member("a1"), Placement: p}, 0)
+	return newStaging(&replica.Routes{Self: p.Member("a1"), Placement: p}, p.Copies(nil), 0)
 }
 
 func (s *staging) hold(names ...string) {
@@ -85,7 +85,7 @@ func wideStaging(t *testing.T, cells, width int) *staging {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newStaging(&replica.Routes{Self: p.Member("0-0"), Placement: p}, 0)
+	return newStaging(&replica.Routes{Self: p.Member("0-0"), Placement: p}, p.Copies(nil), 0)
 }
 
 func TestNoRelaySendsMoreThanThreeCopies(t *testing.T) {
@@ -153,7 +153,7 @@ func TestACopyThatMayBeRemovedCountsOnlyWithItsHeirs(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		s := newStaging(&replica.Routes{Placement: p}, 0)
+		s := newStaging(&replica.Routes{Placement: p}, p.Copies(nil), 0)
 		s.hold(c.serving...)
 		for _, name := range c.copying {
 			s.holders[name], s.partly[name] = ident.SlotSet{}, c.partly

@@ -3,7 +3,9 @@ package replica
 import (
 	"context"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
@@ -25,6 +27,15 @@ const vouchMethod = "replica.vouch"
 type pledge struct {
 	Name  string
 	Slots ident.SlotSet
+}
+
+// Copies returns the rule for how many regions must have such rows, under a placement. It fails unless the log has been heard lately.
+func (r *Replica) Copies(p *placement.Placement) (placement.Copies, error) {
+	voters := r.log.VoterRegions()
+	if len(voters) == 0 || p == nil {
+		return placement.Copies{}, fault.Unavailable("node %s has not heard lately which regions the cluster has", r.config.Self.Name)
+	}
+	return p.Copies(voters), nil
 }
 
 // Vouch returns the slots that this node has with every import up to a revision, and is to keep under the placement of

@@ -59,11 +59,21 @@ func (r *Replica) proposeInitial(ctx context.Context) error {
 
 // ProposePlacement commits a placement, unless the log has had another since the given revision.
 func (r *Replica) ProposePlacement(ctx context.Context, p *placement.Placement, readAt tuple.Revision) (tuple.Revision, error) {
+	return r.proposePlacement(ctx, p, change.Proposal{ReadAt: readAt})
+}
+
+// ProposeFewerCopies is ProposePlacement, and conflicts also if the log lacks any row after the revision, because of an import or a trim.
+func (r *Replica) ProposeFewerCopies(ctx context.Context, p *placement.Placement, readAt tuple.Revision) (tuple.Revision, error) {
+	// No write can match this, but the log cannot tell that of an import.
+	return r.proposePlacement(ctx, p, change.Proposal{ReadAt: readAt, Absent: []change.Absent{{Filter: tuple.Filter{ResourceType: "no such type"}}}})
+}
+
+func (r *Replica) proposePlacement(ctx context.Context, p *placement.Placement, proposal change.Proposal) (tuple.Revision, error) {
 	encoded, err := p.Encode()
 	if err != nil {
 		return 0, err
 	}
-	proposal := change.Proposal{ReadAt: readAt, Body: change.Body{Kind: change.Placement, Data: encoded}}
+	proposal.Body = change.Body{Kind: change.Placement, Data: encoded}
 	_, _ = rand.Read(proposal.ID[:]) // It never fails.
 	return r.log.Propose(ctx, proposal)
 }

@@ -184,6 +184,9 @@ func (s *Sequencer) conflicts(p *Prepared) bool {
 	if p.Kind == change.Placement && p.Format() < s.state.Format() {
 		return true
 	}
+	if p.Kind == change.Placement && len(p.claims) > 0 && s.state.Trimmed > p.ReadAt { // It counts on the log for the rows since.
+		return true
+	}
 	readsPlacement := p.Kind == change.Placement || p.Kind == change.Import
 	if readsPlacement && s.state.PlacementRevision > p.ReadAt {
 		return true
