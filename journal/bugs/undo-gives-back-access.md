@@ -23,7 +23,11 @@ The handling of rounds, imports and arrows comes from the [unshipped work](../au
 **Tried and dropped.** Exempting no round of a partial deletion is simplest, but an application's key makes all its writes, so those rounds could then never be undone.
 Refusing every `--apply` with a time is simpler too, but breaks commands from the released manual that can have only one meaning, so a period with one write is still applied.
 
-**What remains.** A partial deletion that is abandoned, and made again on purpose within five minutes with the same key, filter and metadata, cannot be told from its own next round.
+**Found again**, by an independent tester (a model): a partial deletion was abandoned, and the user was then offboarded by an *unlimited* one. An undo of both with `--object` took the second for the first's next round, since the log had neither's limit.
+From format 5 a deletion that may be partial records its limit, and rounds must agree in it. `TestADeletionWithAnotherLimitIsNoRoundOfAnAbandonedOne` fails without that.
+Inferring the limit from how many rows each round removed would need no format, but cannot tell the two apart when few rows are left.
+
+**What remains.** Deletions from before format 5 have no limit to compare. A partial deletion that is abandoned, and made again on purpose within five minutes with the same key, filter, limit and metadata, cannot be told from its own next round.
 While a leader still runs 0d57b4c, it does not see the race with a deletion that finds nothing.
 
 **Cost.** More undos need `--allow-skips` or tokens. The leader keeps 160 bytes for each deletion of the last minute.

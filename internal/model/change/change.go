@@ -40,6 +40,8 @@ type Body struct {
 	Author string
 	// Filter is that of the deletion which a Write is, if the record has an Author.
 	Filter *tuple.Filter
+	// RoundLimit is the most that the deletion could remove, if it was allowed to leave the rest. It needs a Filter, and format.Level5.
+	RoundLimit uint32
 	// Cleared holds the filters of a Write that leaves them no matches but those that it sets. It needs an Author,
 	// no Filter, and format.Level4.
 	Cleared []tuple.Filter

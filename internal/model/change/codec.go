@@ -242,10 +242,13 @@ const (
 	noFilter byte = iota
 	deletionFilter
 	clearedFilters
+	roundFilter
 )
 
 func appendAuthor(b []byte, body *Body) []byte {
 	switch b = tuple.AppendString(b, body.Author); {
+	case body.Filter != nil && body.RoundLimit != 0:
+		return tuple.AppendFilter(binary.AppendUvarint(append(b, roundFilter), uint64(body.RoundLimit)), *body.Filter)
 	case body.Filter != nil:
 		return tuple.AppendFilter(append(b, deletionFilter), *body.Filter)
 	case len(body.Cleared) > 0:
@@ -339,6 +342,9 @@ func (d *decoder) author(body *Body) {
 	case noFilter:
 	case clearedFilters:
 		body.Cleared = readList(d.Count(), d.Filter)
+	case roundFilter:
+		body.RoundLimit = uint32(d.Uvarint())
+		fallthrough
 	default:
 		body.Filter = new(d.Filter())
 	}

@@ -23,6 +23,7 @@ func bodies() []Body {
 		{Kind: Tick},
 		{Kind: Write, Updates: updates, Metadata: []byte("why")},
 		{Kind: Write, Updates: updates[:1]},
+		{Kind: Write, Updates: updates, Author: "cleanup", Filter: &tuple.Filter{ResourceType: "doc"}, RoundLimit: 1000},
 		{Kind: Write, Updates: updates, Author: "sharing", Cleared: []tuple.Filter{{ResourceType: "doc", ResourceID: "a"}, {SubjectType: "doc", SubjectID: "a"}}},
 		{Kind: Write, Updates: updates, Metadata: []byte("why"), Author: "billing", Filter: &tuple.Filter{ResourceType: "doc"}},
 		{Kind: Write, Updates: updates, Metadata: []byte("why"), Author: "sessions", Filter: &tuple.Filter{ResourceType: "doc"}},

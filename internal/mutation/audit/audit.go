@@ -48,6 +48,8 @@ type Selection struct {
 	Since, Until                  tuple.Time
 	Author                        string
 	Filter                        tuple.Filter
+	// Hides, if set, picks the deletions' filters that the caller may not learn of.
+	Hides func(tuple.Filter) bool
 }
 
 func (s *Selection) picks(r *change.Record) bool {
@@ -146,9 +148,17 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 	return err
 }
 
+// FiltersOf returns those of a record's filters that the caller may see.
+func (s *Selection) FiltersOf(r *change.Record) []tuple.Filter {
+	if s.Hides == nil {
+		return r.Filters()
+	}
+	return slices.DeleteFunc(slices.Clone(r.Filters()), s.Hides)
+}
+
 // isConcernedBy reports whether a record has deleted by a filter that names the selected object or subject.
 func (s *Selection) isConcernedBy(r *change.Record) bool {
-	return slices.ContainsFunc(r.Filters(), func(f tuple.Filter) bool { return concerns(f, s.Filter) })
+	return slices.ContainsFunc(s.FiltersOf(r), func(f tuple.Filter) bool { return concerns(f, s.Filter) })
 }
 
 func beginsRestore(r *change.Record) bool {

@@ -135,6 +135,7 @@ func followedIn(s *schema.Schema) map[list]bool {
 type request struct {
 	author, metadata string
 	filter           tuple.Filter
+	limit            uint32
 }
 
 // deletion is a selected one, as of its latest round.
@@ -150,7 +151,7 @@ func (u *Undo) roundOf(ctx context.Context, r *change.Record, picked bool) (*del
 		return nil, nil
 	}
 	u.firstDeletion = cmp.Or(u.firstDeletion, r.Time)
-	asked := request{strings.Clone(r.Author), string(r.Metadata), copyOfFilter(*r.Filter)}
+	asked := request{strings.Clone(r.Author), string(r.Metadata), copyOfFilter(*r.Filter), r.RoundLimit}
 	round := u.deletions[asked]
 	if round != nil {
 		continues, err := u.continues(ctx, r, round)

@@ -80,7 +80,7 @@ func (u *Undo) followOutside(ctx context.Context, r *change.Record, picked bool)
 		for _, update := range updates {
 			if known := u.outside.byKey[update.Key]; known != nil {
 				known.superseded = r.Revision
-			} else if picked && !update.Delete && !u.selection.Filter.Matches(update.Key) && u.fillsVacancy(update.Key) {
+			} else if picked && grants(r, &update) && !u.selection.Filter.Matches(update.Key) && u.fillsVacancy(update.Key) {
 				update.Payload = tuple.Payload{Expires: update.Expires}
 				update = copyOf(update)
 				u.outside.add(&row{Key: update.Key, set: true, left: replica.Found{Exists: true, Payload: update.Payload}, leftAt: r.Revision})

@@ -92,11 +92,16 @@ func (u *Undo) note(ctx context.Context, r *change.Record, round *deletion, upda
 			u.sizeBytes += budget.Copies * (update.SizeBytes() + len(noted.left.Payload.Context))
 		}
 		noted.left, noted.leftAt, noted.deletion = replica.Found{}, r.Revision, round
-		if !update.Delete {
+		if grants(r, &update) {
 			noted.left, noted.set = replica.Found{Exists: true, Payload: update.Payload}, true
 		}
 	}
 	return u.held.Resize(ctx, u.sizeBytes)
+}
+
+// grants reports whether an update left a relationship that held. One that came expired only removed what was there.
+func grants(r *change.Record, update *tuple.Update) bool {
+	return !update.Delete && !update.ExpiredAt(r.Time)
 }
 
 // copyOf returns an update that does not hold a whole read of the log.

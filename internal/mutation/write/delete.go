@@ -10,6 +10,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -107,6 +108,9 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 			a.countMatch(t, m.more)
 		}
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata, Filter: &d.Filter}
+		if d.AllowPartial && a.snap.Format >= format.Level5 {
+			a.proposal.RoundLimit = uint32(m.limit)
+		}
 		last = &a.proposal
 		return nil
 	})

@@ -78,6 +78,7 @@ func (c *auditCall) open() (err error) {
 	if c.head.Format < format.Level2 {
 		return fault.Unavailable("the audit trail needs every node and voter to be upgraded first")
 	}
+	s.Hides = c.hides
 	if s.First, s.FirstInherited, err = c.place(r.First); err != nil {
 		return err
 	}
@@ -132,6 +133,20 @@ func (c *auditCall) permittedTo(key *auth.Key) error {
 	return key.RequireType(c.selection.Filter.ResourceType)
 }
 
+// hides reports whether a deletion's filter names anything that the key could not name itself. One with no resource type
+// is judged as it bears on the selected type.
+func (c *auditCall) hides(f tuple.Filter) bool {
+	switch key := callerOf(c.ctx).lastKey(); {
+	case !key.Limited():
+		return false
+	case f.ResourceType == "":
+		f.ResourceType = c.selection.Filter.ResourceType
+		return checkFilter(c.ctx, c.head.Schema, f) != nil
+	default:
+		return !key.Covers(f.ResourceType) || key.Reach(c.head.Schema).CheckSubject(f.SubjectType, f.SubjectRelation) != nil
+	}
+}
+
 func (c *auditCall) list() error {
 	matched := false
 	err := c.trail.List(c.ctx, c.head, c.selection, func(found audit.Change) error {
@@ -170,9 +185,9 @@ func (c *auditCall) entryOf(r *change.Record) (trail.Entry, error) {
 	case r.Kind == change.Import:
 		entry.Kind = trail.Import
 	case r.Filter != nil:
-		entry.Kind, entry.Filter = trail.Delete, r.Filter.String()
+		entry.Kind = trail.Delete
 	}
-	for _, f := range r.Cleared {
+	for _, f := range c.selection.FiltersOf(r) {
 		entry.Filter = strings.TrimSpace(entry.Filter + " " + f.String())
 	}
 	if len(r.Metadata) == 0 {
@@ -190,7 +205,10 @@ func (c *auditCall) undo() error {
 		return invalidf("an undo needs the token of a write, or a time to begin at")
 	}
 	metadata, err := undoMetadata(c.request)
-	if err := cmp.Or(err, c.checkTime(c.head)); err != nil {
+	if err := cmp.Or(err, c.awaitEnd()); err != nil {
+		return err
+	}
+	if err := c.checkTime(c.head); err != nil {
 		return err
 	}
 	undo, err := c.trail.Prepare(c.ctx, c.head, c.selection, metadata)
@@ -237,6 +255,23 @@ func (c *auditCall) undo() error {
 	return undo.Apply(c.ctx, preview, audit.Allowed{Parts: c.request.InParts, Skips: c.request.AllowSkips}, func(done audit.Undoing) error {
 		return c.sendUndoing(trail.Entry{Kind: trail.Undo}, done)
 	})
+}
+
+// nearEnd is how far ahead of the log a period may end, and be waited for. The log's time trails by up to an idle tick.
+const nearEnd = time.Second
+
+// awaitEnd refuses a period that ends at a fixed time in the future. Once that had passed, the same command would be
+// applied with no tokens, to more changes than it has now.
+func (c *auditCall) awaitEnd() (err error) {
+	s := &c.selection
+	for err == nil && s.Last == 0 && !c.request.Slides && s.Until >= c.head.Time {
+		if s.Until.UTC().Sub(c.head.Time.UTC()) > nearEnd {
+			return fault.New(codes.FailedPrecondition, "", "nothing was undone: the period has not ended, so it may yet take in a new revocation. "+
+				"The cluster's time is %s. Give an earlier --until, or none", c.head.Time.UTC().Format(time.RFC3339))
+		}
+		c.head, err = c.Replica.Await(c.ctx, c.head.Revision+1)
+	}
+	return err
 }
 
 // requireWhole refuses a part of a change that may not be safe without the rest.

@@ -387,3 +387,45 @@ func TestAnUndoThatCommitsAfterARivalHasSeenIt(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUndoShowsNoPeriodThatCouldEndBeforeItIsApplied(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		const menu = "doc:menu#viewer@user:bob"
+		c.MustWrite(testcluster.Touch(sharedPlan, menu))
+		time.Sleep(time.Second)
+		period := trail.Request{Since: time.Now(), Until: time.Now().Add(time.Minute)}
+		c.MustWrite(testcluster.Delete(menu))
+		if got, err := callTrail(t, c, trail.UndoMethod, period); status.Code(err) != codes.FailedPrecondition || len(got) > 0 {
+			t.Errorf("the preview of a period that has yet to end gave %v and %q", err, got)
+		}
+		c.MustWrite(testcluster.Delete(sharedPlan))
+		period.Until, period.Apply = time.Now().Add(time.Millisecond), true // The log's time has not got there.
+		expectTrail(t, c, trail.UndoMethod, period, "undo +"+menu, "undo +"+sharedPlan)
+	})
+}
+
+func TestADeletionWithAnotherLimitIsNoRoundOfAnAbandonedOne(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		for _, meant := range []*v1.DeleteRelationshipsRequest{{}, {OptionalLimit: 1}, {OptionalLimit: 5, OptionalAllowPartialDeletions: true}} {
+			rows := []string{sharedPlan, "doc:menu#viewer@user:ana"}
+			c.MustWrite(testcluster.Touch(rows...))
+			mistake := deleteBy(t, c, rowsOf("ana"), 1)
+			hit := slices.DeleteFunc(rows, func(row string) bool { return c.MustAllow(wire.Latest(), row) })[0]
+			meant.RelationshipFilter = rowsOf("ana")
+			offboarding := must(c.DeleteRelationships(t.Context(), meant)).GetDeletedAt().GetToken()
+			expectRefusal(t, c, trail.Request{First: mistake, Last: offboarding, Object: tuple.MustParse(hit).Resource.String(), Apply: true}, hit)
+		}
+	})
+}
+
+func TestARowThatCameExpiredReplacesNothing(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		const temporary, expired = sharedPlan + "[expiration:2999-01-01T00:00:00Z]", "doc:old#viewer@user:ana[expiration:1999-01-01T00:00:00Z]"
+		for _, object := range []string{"", "doc:plan"} {
+			c.MustWrite(testcluster.Touch(temporary))
+			request := only(overwriteWith(t, c, stagePart(t, c, sharedPlan, expired)).GetToken())
+			request.Object = object
+			expectTrail(t, c, trail.UndoMethod, request, "undo +"+temporary)
+		}
+	})
+}
