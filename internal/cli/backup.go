@@ -117,6 +117,9 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			for _, warning := range moment.Warnings {
+				fmt.Fprintln(cmd.ErrOrStderr(), warning)
+			}
 			f.report = func(t archive.Totals, took time.Duration) string { return restoreReport(moment, t, took) }
 			return f.run(cmd, moment.Rows, func(im *archive.Importer) (archive.Totals, error) { return im.Restore(cmd.Context(), moment) })
 		},

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"bufio"
 	"cmp"
 	"compress/gzip"
 	"context"
@@ -73,7 +72,13 @@ func backUp(
 	if err != nil {
 		return Manifest{}, explain(err, nil)
 	}
-	if err := cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(dir)), 0o700), os.Mkdir(dir, 0o700)); err != nil {
+	if part.Of > 1 {
+		release, err := claimPart(dir)
+		if err != nil {
+			return Manifest{}, err
+		}
+		defer release()
+	} else if err := makeDir(dir, syncDir); err != nil {
 		return Manifest{}, fmt.Errorf("a backup needs a directory of its own: %w", err)
 	}
 	defer func() {
@@ -108,8 +113,11 @@ func backUp(
 		return m, plain(err)
 	}
 	m.Checksum = m.checksum()
-	_, err = writeFile(dir, manifestFile, func(w io.Writer) error { return json.NewEncoder(w).Encode(m) })
-	return m, cmp.Or(err, syncDir(dir), syncDir(filepath.Dir(dir)))
+	text, err := json.Marshal(m)
+	if err = cmp.Or(err, syncDir(dir)); err != nil {
+		return m, err
+	}
+	return m, replaceFile(filepath.Join(dir, manifestFile), append(text, '\n'))
 }
 
 func chooseSnapshot(ctx context.Context, nodes []grpc.ClientConnInterface, request loading.Backup) (snapshot loading.Snapshot, _ error) {
@@ -165,39 +173,20 @@ func export(ctx context.Context, nodes []grpc.ClientConnInterface, at *v1.ZedTok
 	}
 }
 
-// writeFile durably writes a new file, and returns its checksum.
-func writeFile(dir, name string, write func(io.Writer) error) (string, error) {
-	file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return "", err
-	}
-	hash := sha256.New()
-	buffered := bufio.NewWriterSize(io.MultiWriter(file, hash), 1<<20)
-	err = cmp.Or(write(buffered), buffered.Flush(), file.Sync(), file.Close())
-	return hex.EncodeToString(hash.Sum(nil)), err
-}
-
-func syncDir(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(dir.Sync(), dir.Close())
-}
-
 func readManifest(dir string) (m Manifest, _ error) {
-	text, err := os.ReadFile(filepath.Join(dir, manifestFile))
+	path := filepath.Join(dir, manifestFile)
+	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return m, fmt.Errorf("%s is not a finished backup: it has no %s", dir, manifestFile)
 	}
 	if err = cmp.Or(err, json.Unmarshal(text, &m)); err != nil {
-		return m, fmt.Errorf("read the backup's %s: %w", manifestFile, err)
+		return m, fmt.Errorf("read the backup's %s: %w", path, err)
 	}
 	if m.Format != backupFormat && m.Format != partFormat {
-		return m, fmt.Errorf("the backup has format %d, and this release reads only up to %d; restore it with a newer one", m.Format, partFormat)
+		return m, fmt.Errorf("the backup in %s has format %d, and this release reads only up to %d; restore it with a newer one", dir, m.Format, partFormat)
 	}
 	if m.Checksum != "" && m.Checksum != m.checksum() {
-		return m, fmt.Errorf("the backup's %s is not as it was written: it is damaged or edited", manifestFile)
+		return m, fmt.Errorf("the backup's %s is not as it was written: it is damaged or edited", path)
 	}
 	return m, nil
 }

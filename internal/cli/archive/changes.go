@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
@@ -42,31 +43,36 @@ type fileEnd struct {
 	last       *trail.Change
 	wholeBytes int64
 	// flaw is set if a frame after that could not be read. A crash leaves one only past what the backup had reached.
-	flaw error
+	flaw   error
+	flawAt int64
 }
 
-// readChanges visits a file's chunks up to any flaw, including those of a last change that is not whole.
-func readChanges(path string, visit func(*trail.Chunk) error) (end fileEnd, _ error) {
-	file, err := os.Open(path)
+// read visits a file's chunks up to any flaw, including those of a last change that is not whole.
+func (f changesFile) read(visit func(*trail.Chunk) error) (end fileEnd, _ error) {
+	file, err := os.Open(f.path)
 	if err != nil {
 		return end, err
 	}
 	defer file.Close()
-	frames, offset := bufio.NewReader(file), int64(0)
+	offset, err := file.Seek(f.startBytes, io.SeekStart)
+	if err != nil {
+		return end, err
+	}
+	frames := bufio.NewReader(file)
 	for {
 		payload, err := readFrame(frames)
 		switch {
 		case errors.Is(err, io.EOF):
 			return end, nil
 		case errors.Is(err, io.ErrUnexpectedEOF), errors.Is(err, errChecksum):
-			end.flaw = fmt.Errorf("%s is damaged at byte %d: %w", path, offset, err)
+			end.flaw, end.flawAt = fmt.Errorf("%s is damaged at byte %d: %w", f.path, offset, err), offset
 			return end, nil
 		case err != nil:
 			return end, err
 		}
 		chunk, err := inflate(payload)
 		if err != nil {
-			return end, fmt.Errorf("%s cannot be decoded at byte %d: %w", path, offset, err)
+			return end, fmt.Errorf("%s cannot be decoded at byte %d: %w", f.path, offset, err)
 		}
 		if err := visit(chunk); err != nil {
 			return end, err
@@ -80,17 +86,20 @@ func readChanges(path string, visit func(*trail.Chunk) error) (end fileEnd, _ er
 
 var errChecksum = errors.New("a checksum is wrong")
 
+func isFrameHeader(header []byte) bool {
+	return crc32.Checksum(header[:8], castagnoli) == binary.BigEndian.Uint32(header[8:]) && binary.BigEndian.Uint32(header) <= maxChunkMessage
+}
+
 // readFrame returns the next payload, or io.EOF if there is no byte left.
 func readFrame(r io.Reader) ([]byte, error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(r, header[:]); err != nil {
 		return nil, err
 	}
-	length := binary.BigEndian.Uint32(header[:])
-	if crc32.Checksum(header[:8], castagnoli) != binary.BigEndian.Uint32(header[8:]) || length > maxChunkMessage {
+	if !isFrameHeader(header[:]) {
 		return nil, errChecksum
 	}
-	payload := make([]byte, length)
+	payload := make([]byte, binary.BigEndian.Uint32(header[:]))
 	switch _, err := io.ReadFull(r, payload); {
 	case errors.Is(err, io.EOF):
 		return nil, io.ErrUnexpectedEOF
@@ -119,6 +128,8 @@ type changesWriter struct {
 	// The file begins after first. Its last whole change is last, which ends at wholeBytes.
 	first, last           trail.Change
 	wholeBytes, sizeBytes int64
+	// unsure is set while the file may go on past sizeBytes, with frames that an earlier run never noted as durable.
+	unsure bool
 }
 
 func newChangesWriter(dir string) *changesWriter {
@@ -126,30 +137,47 @@ func newChangesWriter(dir string) *changesWriter {
 	return &changesWriter{dir: dir, deflater: deflater}
 }
 
-// open goes on after a file's last whole change, which must be no earlier than what the backup had reached.
+// open goes on after the change that the backup had reached, or from the file's start if that is later.
+//
+// Any frames after that may have met a sync that failed. Linux then reads them from its cache as if they were sound,
+// and no later sync writes them. So they are fetched again. They stay until then, since the cluster may be gone.
 func (w *changesWriter) open(path string, reached progress) error {
 	var first *trail.Change
-	end, err := readChanges(path, func(c *trail.Chunk) error {
+	end, err := changesFile{path: path}.read(func(c *trail.Chunk) error {
+		if first != nil && token.RevisionOf(c.After) >= reached.revision() {
+			return errReached
+		}
 		first = cmp.Or(first, &c.Changes[0])
 		return nil
 	})
 	switch {
-	case err != nil:
+	case err != nil && !errors.Is(err, errReached):
 		return err
 	case end.last == nil:
 		return cmp.Or(end.flaw, fmt.Errorf("%s is damaged: it is empty", path))
 	case end.last.Revision() < reached.revision():
 		return fmt.Errorf("%w; keep the directory, and follow into a new one", reached.shortfall(end.last, end.flaw))
 	}
+	w.unsure = err != nil || end.flaw != nil
 	if w.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0); err != nil {
 		return err
 	}
-	w.first, w.last, w.wholeBytes = *first, *end.last, end.wholeBytes
+	w.first, w.last, w.wholeBytes, w.sizeBytes = *first, *end.last, end.wholeBytes, end.wholeBytes
+	return w.note()
+}
+
+func (w *changesWriter) dropUnsure() error {
+	if !w.unsure {
+		return nil
+	}
 	return w.commit()
 }
 
-// begin starts a file for the changes after one. The file before must have been synced.
+// begin starts a file for the changes after one. Whatever was appended to the file before must have been committed.
 func (w *changesWriter) begin(after trail.Change) error {
+	if err := w.dropUnsure(); err != nil {
+		return err
+	}
 	start := trail.Chunk{After: after.Token, Changes: []trail.Change{{Token: after.Token, Time: after.Time, Kind: change.Tick}}}
 	path := filepath.Join(w.dir, changesName(after.Revision()))
 	if err := replaceFile(path, w.frame(start.Encode())); err != nil {
@@ -179,6 +207,9 @@ func (w *changesWriter) append(encoded []byte) error {
 	if chunk.After != w.last.Token {
 		return fmt.Errorf("the node sent the changes after %s, and not after %s", chunk.After, w.last.Token)
 	}
+	if err := w.dropUnsure(); err != nil {
+		return err
+	}
 	n, err := w.file.Write(w.frame(encoded))
 	w.sizeBytes += int64(n)
 	if err != nil {
@@ -192,25 +223,13 @@ func (w *changesWriter) append(encoded []byte) error {
 
 // commit removes what follows the last whole change, makes the rest durable, and only then notes how far that is.
 func (w *changesWriter) commit() error {
-	w.sizeBytes = w.wholeBytes
+	w.sizeBytes, w.unsure = w.wholeBytes, false
 	if err := cmp.Or(w.file.Truncate(w.wholeBytes), w.file.Sync()); err != nil {
 		return err
 	}
-	return progress{Token: w.last.Token, Time: w.last.Time.UTC()}.save(w.dir)
+	return w.note()
 }
 
-// replaceFile durably gives a file its whole content, or leaves it as it was.
-func replaceFile(path string, content []byte) error {
-	dir := filepath.Dir(path)
-	if err := os.RemoveAll(filepath.Join(dir, unfinishedFile)); err != nil {
-		return err
-	}
-	_, err := writeFile(dir, unfinishedFile, func(w io.Writer) error {
-		_, err := w.Write(content)
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return cmp.Or(os.Rename(filepath.Join(dir, unfinishedFile), path), syncDir(dir))
+func (w *changesWriter) note() error {
+	return progress{Token: w.last.Token, Time: w.last.Time.UTC()}.save(w.dir)
 }

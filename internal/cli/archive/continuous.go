@@ -33,7 +33,9 @@ func changesName(after tuple.Revision) string { return fmt.Sprintf(changesPatter
 
 // continuous is what such a directory holds, oldest first.
 type continuous struct {
-	bases   []base
+	bases []base
+	// damaged has the other bases, of which only the names can be trusted.
+	damaged []base
 	changes []changesFile
 	reached progress
 }
@@ -42,6 +44,7 @@ type base struct {
 	Manifest
 	dir      string
 	revision tuple.Revision
+	damage   error
 }
 
 // position returns the base's snapshot as a change, for others to follow.
@@ -53,6 +56,8 @@ type changesFile struct {
 	path      string
 	after     tuple.Revision
 	sizeBytes int64
+	// startBytes is where reading begins, if what comes before is damaged and not needed.
+	startBytes int64
 }
 
 // progress is the content of continuousFile. It names a change that is on the disk, with all before it, or none until
@@ -99,13 +104,14 @@ func listContinuous(dir string) (c continuous, _ error) {
 		path := filepath.Join(dir, entry.Name())
 		if revision, ok := revisionIn(entry.Name(), basePattern); ok {
 			manifest, err := readManifest(path)
-			if err != nil {
-				return c, err
-			}
-			if token.RevisionOf(manifest.Snapshot) != revision {
+			switch {
+			case err != nil:
+				c.damaged = append(c.damaged, base{dir: path, revision: revision, damage: err})
+			case token.RevisionOf(manifest.Snapshot) != revision:
 				return c, fmt.Errorf("%s holds another snapshot than its name says; give it back its name", path)
+			default:
+				c.bases = append(c.bases, base{Manifest: manifest, dir: path, revision: revision})
 			}
-			c.bases = append(c.bases, base{Manifest: manifest, dir: path, revision: revision})
 		} else if after, ok := revisionIn(entry.Name(), changesPattern); ok {
 			info, err := entry.Info()
 			if err != nil {
@@ -117,13 +123,40 @@ func listContinuous(dir string) (c continuous, _ error) {
 	return c, nil
 }
 
+// hasChanges reports whether a directory holds a file of changes.
+func hasChanges(dir string) bool {
+	entries, _ := os.ReadDir(dir) // Whoever reads the backup reports that.
+	return slices.ContainsFunc(entries, func(e os.DirEntry) bool {
+		_, ok := revisionIn(e.Name(), changesPattern)
+		return ok
+	})
+}
+
 func revisionIn(name, pattern string) (revision tuple.Revision, ok bool) {
 	_, err := fmt.Sscanf(name, pattern, &revision)
 	return revision, err == nil && name == fmt.Sprintf(pattern, revision)
 }
 
+// setAside counts the base of a revision among the damaged.
+func (c *continuous) setAside(revision tuple.Revision, damage error) {
+	if i := slices.IndexFunc(c.bases, func(b base) bool { return b.revision == revision }); i >= 0 {
+		c.damaged = append(c.damaged, base{dir: c.bases[i].dir, revision: revision, damage: damage})
+		c.bases = slices.Delete(c.bases, i, i+1)
+	}
+}
+
+// damageAfter returns what is wrong with the bases after a revision.
+func (c *continuous) damageAfter(revision tuple.Revision) (err error) {
+	for _, b := range c.damaged {
+		if b.revision > revision {
+			err = errors.Join(err, b.damage)
+		}
+	}
+	return err
+}
+
 // changesFrom returns the files that may hold changes after a revision.
-func (c continuous) changesFrom(revision tuple.Revision) []changesFile {
+func (c *continuous) changesFrom(revision tuple.Revision) []changesFile {
 	later := slices.IndexFunc(c.changes, func(f changesFile) bool { return f.after > revision })
 	if later < 0 {
 		later = len(c.changes)

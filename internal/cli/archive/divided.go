@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -62,6 +64,32 @@ func BackUpPart(ctx context.Context, nodes []grpc.ClientConnInterface, dir strin
 		}
 	}
 	return m, nil
+}
+
+// claimPart makes a part's directory, or empties the one that a run which was killed has left, and keeps other runs out of it.
+func claimPart(dir string) (release func(), _ error) {
+	if err := ensureDir(dir, syncDir); err != nil {
+		return nil, err
+	}
+	lock, err := lockDir(dir, fmt.Errorf("another backup is writing %s; stop it first, or let it finish", dir))
+	if err != nil {
+		return nil, err
+	}
+	release = func() {
+		_ = os.Remove(filepath.Join(dir, lockFile)) // One that stays does no harm.
+		_ = lock.Close()
+	}
+	if _, err = os.Stat(filepath.Join(dir, manifestFile)); !errors.Is(err, fs.ErrNotExist) {
+		release()
+		return nil, cmp.Or(err, fmt.Errorf("a backup needs a directory of its own, and %s is a finished part", dir))
+	}
+	for _, name := range []string{schemaFile, relationshipsFile} {
+		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+			release()
+			return nil, err
+		}
+	}
+	return release, nil
 }
 
 // isPartOf reports whether two manifests are those of parts of one backup.

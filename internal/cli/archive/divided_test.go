@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +44,26 @@ func TestADividedBackupIsRestoredByOneMachineOrSeveral(t *testing.T) {
 		})
 		must.Do(errors.Join(errs...))
 		f.want(rows)
+	})
+}
+
+func TestAKilledPartCanBeRunAgain(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		f, dir, first := through(t, cluster.Nodes[0], testSchema), t.TempDir(), loading.Member{Of: 2}
+		f.mustLoad(viewers(30))
+		asOf := pastMoment()
+		must.Get(f.backUpPart(dir, asOf, 0, 2))
+		must.Do(os.Rename(filepath.Join(partDir(dir, first), manifestFile), filepath.Join(partDir(dir, first), unfinishedFile)))
+		var beside error
+		must.Get(BackUpPart(f.Context(), f.Nodes, dir, asOf, first, func(int) { _, beside = f.backUpPart(dir, asOf, 0, 2) }))
+		if beside == nil || !strings.Contains(beside.Error(), "another backup is writing") {
+			f.Errorf("a run beside another gave %v", beside)
+		}
+		if _, err := f.backUpPart(dir, asOf, 0, 2); err == nil || !strings.Contains(err.Error(), "is a finished part") {
+			f.Errorf("a run over a finished part gave %v", err)
+		}
+		must.Get(f.backUpPart(dir, asOf, 1, 2))
+		start(t, "").mustRestore(dir).want(viewers(30))
 	})
 }
 

@@ -35,12 +35,8 @@ const (
 	// A node that sends nothing for firstSilence is left for the next. That doubles while all fail, in case they are only slow.
 	firstSilence = 3 * time.Second
 	maxSilence   = time.Minute
-	// tendInterval is how often the need for a new base is judged.
-	tendInterval = 10 * time.Second
 	// changesFileBytes is where a file of changes is ended, as it also is after a quarter of Keep.
 	changesFileBytes = 16 << 20
-	// leastChangesBytes is how much may follow a base, however small that is, before another is taken.
-	leastChangesBytes = 64 << 20
 )
 
 // Follower keeps a continuous backup current.
@@ -58,6 +54,8 @@ type Follower struct {
 	basing sync.Mutex
 	// reached is the last whole change that is on the disk.
 	reached atomic.Pointer[trail.Change]
+	// damage has what tend has found wrong with the files of bases, so that it reads each only once.
+	damage map[tuple.Revision]error
 }
 
 // Run takes a first base, unless the directory has one, and then follows the cluster until ctx ends. It outlasts any
@@ -68,6 +66,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
+	f.damage = map[tuple.Revision]error{}
 	w := newChangesWriter(f.Dir)
 	defer w.close()
 	err = f.resume(ctx, w)
@@ -79,7 +78,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		group.Go(func() error { return f.tend(running) })
 		err = group.Wait()
 	}
-	if ctx.Err() != nil && w.file != nil {
+	if ctx.Err() != nil && w.file != nil && !isLocal(err) {
 		f.Logger.Info("stopped", "reached", w.last.Time.UTC(), "token", w.last.Token)
 		return nil
 	}
@@ -88,7 +87,7 @@ func (f *Follower) Run(ctx context.Context) error {
 
 // claim makes the directory a continuous backup, unless it is one, and keeps other followers out of it.
 func (f *Follower) claim() (io.Closer, error) {
-	if err := os.MkdirAll(f.Dir, 0o700); err != nil {
+	if err := ensureDir(f.Dir, syncDir); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(f.Dir)
@@ -102,20 +101,33 @@ func (f *Follower) claim() (io.Closer, error) {
 	if !slices.ContainsFunc(entries, has) && slices.ContainsFunc(entries, foreign) {
 		return nil, fmt.Errorf("%s holds other files; a continuous backup needs a directory of its own", f.Dir)
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(f.Dir, lockFile))
-	if _, cannotCreate := errors.AsType[*fs.PathError](err); cannotCreate {
-		return nil, err
-	}
+	lock, err := lockDir(f.Dir, fmt.Errorf("another backup is following into %s; stop it first, or give this one a directory of its own", f.Dir))
 	if err != nil {
-		return nil, fmt.Errorf("another backup is following into %s; stop it first, or give this one a directory of its own", f.Dir)
+		return nil, err
 	}
 	if slices.ContainsFunc(entries, has) {
 		return lock, nil
 	}
-	if err := cmp.Or(progress{}.save(f.Dir), syncDir(filepath.Dir(filepath.Clean(f.Dir)))); err != nil {
+	if err := (progress{}).save(f.Dir); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
+}
+
+// lockDir keeps other backups out of a directory. It fails with taken if one is there.
+func lockDir(dir string, taken error) (io.Closer, error) {
+	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
+	if err != nil && !isLocal(err) {
+		return nil, taken
+	}
+	return lock, err
+}
+
+// isLocal reports whether an error is that of a file on this machine.
+func isLocal(err error) bool {
+	_, ofFile := errors.AsType[*fs.PathError](err)
+	_, ofRename := errors.AsType[*os.LinkError](err)
+	return ofFile || ofRename
 }
 
 func (f *Follower) resume(ctx context.Context, w *changesWriter) error {
@@ -124,7 +136,7 @@ func (f *Follower) resume(ctx context.Context, w *changesWriter) error {
 	case err != nil:
 		return err
 	case len(c.bases) == 0 && len(c.changes) > 0:
-		return fmt.Errorf("the backup in %s is damaged: it has changes, but no base; follow into a new directory", f.Dir)
+		return errors.Join(c.damageAfter(0), fmt.Errorf("the backup in %s is damaged: it has changes, but no base; follow into a new directory", f.Dir))
 	case len(c.bases) == 0:
 		return f.start(ctx, w)
 	case len(c.changes) == 0 && c.reached.Token != "":
@@ -137,19 +149,15 @@ func (f *Follower) resume(ctx context.Context, w *changesWriter) error {
 
 // start takes the first base. It reports a wrong endpoint or key at once, and outlasts any later failure, or the lack of a schema.
 func (f *Follower) start(ctx context.Context, w *changesWriter) error {
-	switch snapshot, err := chooseSnapshot(ctx, f.Nodes, loading.Backup{}); {
-	case status.Code(err) == codes.NotFound:
-	case err != nil:
+	if _, err := chooseSnapshot(ctx, f.Nodes, loading.Backup{}); err != nil && status.Code(err) != codes.NotFound {
 		return explain(err, nil)
-	case snapshot.Time.IsZero(): // Such a base would pass for any earlier moment.
-		return errors.New("the node runs an older release than this program; upgrade the cluster first")
 	}
 	for warned := false; ; warned = true {
 		b, err := f.takeBase(ctx, loading.Backup{})
 		if err == nil {
 			return w.begin(b.position())
 		}
-		if _, local := errors.AsType[*fs.PathError](err); local || !pause.For(ctx, pollInterval) {
+		if isLocal(err) || errors.Is(err, errNoTime) || !pause.For(ctx, pollInterval) {
 			return err
 		}
 		if !warned {
@@ -158,14 +166,19 @@ func (f *Follower) start(ctx context.Context, w *changesWriter) error {
 	}
 }
 
-// startOver takes a base, and goes on from there.
+// startOver takes a base, and goes on from there. If the cluster gives none, it stays where it was.
 func (f *Follower) startOver(ctx context.Context, w *changesWriter) error {
+	f.Logger.Warn("the cluster no longer has the next changes, so the backup will have a gap until a new base", "after", w.last.Time.UTC())
 	b, err := f.takeBase(ctx, loading.Backup{After: w.last.Token})
 	if err != nil {
-		return err
+		f.Logger.Warn("no base could be taken", "cause", err)
+		return nil
 	}
 	return w.begin(b.position())
 }
+
+// errNoTime refuses a base that would pass for any earlier moment.
+var errNoTime = errors.New("the node runs an older release than this program; upgrade the cluster first")
 
 func (f *Follower) takeBase(ctx context.Context, request loading.Backup) (b base, err error) {
 	f.basing.Lock()
@@ -177,42 +190,72 @@ func (f *Follower) takeBase(ctx context.Context, request loading.Backup) (b base
 	if b.Manifest, err = backUp(ctx, f.Nodes, unfinished, request, loading.Member{}, func(int) {}); err != nil {
 		return b, err
 	}
+	if b.Time.IsZero() {
+		return b, errors.Join(errNoTime, os.RemoveAll(unfinished))
+	}
 	b.revision = token.RevisionOf(b.Snapshot)
 	b.dir = filepath.Join(f.Dir, fmt.Sprintf(basePattern, b.revision))
-	if err := cmp.Or(os.Rename(unfinished, b.dir), syncDir(f.Dir)); err != nil {
+	if err := rename(unfinished, b.dir); err != nil {
 		return b, err
 	}
 	f.Logger.Info("saved a base", "relationships", b.Relationships, "token", b.Snapshot)
 	return b, nil
 }
 
+// streak counts the polls that have failed in a row, each at the node after the last.
+type streak struct {
+	failures int
+	// refusals is how many of the last were refused, and sinceGone how many there have been since a node said that the changes are gone.
+	refusals, sinceGone int
+}
+
+func (s *streak) add(err error) {
+	s.failures++
+	if s.refusals++; !isRefusal(err) {
+		s.refusals = 0
+	}
+	if s.sinceGone > 0 || status.Code(err) == codes.OutOfRange {
+		s.sinceGone++
+	}
+}
+
+// follow neither gives up nor makes a gap on the word of one node, before it has asked the others.
 func (f *Follower) follow(ctx context.Context, w *changesWriter) error {
-	node, failures := 0, 0
-	for next := time.Now(); pause.For(ctx, time.Until(next)); {
+	var failed streak
+	for node, next := 0, time.Now(); pause.For(ctx, time.Until(next)); {
 		next = time.Now().Add(pollInterval)
-		silence := min(firstSilence<<min(failures/len(f.Nodes), 8), maxSilence)
+		silence := min(firstSilence<<min(failed.failures/len(f.Nodes), 8), maxSilence)
+		before := w.last.Token
 		err := f.poll(ctx, f.Nodes[node], silence, w)
 		switch _, fromNode := status.FromError(err); {
+		case !fromNode:
+			return err
 		case ctx.Err() != nil:
 		case err == nil:
-			if failures > 0 {
+			if failed.failures > 0 {
 				f.Logger.Info("following again")
 			}
-			failures = 0
-		case status.Code(err) == codes.OutOfRange:
-			f.Logger.Warn("the cluster no longer has the next changes, so the backup will have a gap until a new base", "after", w.last.Time.UTC())
-			if err := f.startOver(ctx, w); err != nil {
-				f.Logger.Warn("no base could be taken", "cause", err)
-			}
+			failed = streak{}
 		case status.Code(err) == codes.InvalidArgument:
 			return fmt.Errorf("the cluster has another history than the backup in %s, so keep that, and follow into a new directory: %w", f.Dir, plain(err))
-		case !fromNode || isRefusal(err):
-			return explain(err, nil)
 		default:
-			if failures == 0 {
+			if failed.failures == 0 {
 				f.Logger.Warn("the backup cannot get changes, and will keep trying", "cause", plain(err))
 			}
-			node, failures = (node+1)%len(f.Nodes), failures+1
+			if w.last.Token != before { // What was gone elsewhere has come from here.
+				failed.sinceGone = 0
+			}
+			failed.add(err)
+			node = (node + 1) % len(f.Nodes)
+		}
+		switch len(f.Nodes) {
+		case failed.refusals:
+			return explain(err, nil)
+		case failed.sinceGone:
+			failed.sinceGone = 0
+			if err := f.startOver(ctx, w); err != nil {
+				return err
+			}
 		}
 		f.reached.Store(new(w.last))
 	}
@@ -221,7 +264,8 @@ func (f *Follower) follow(ctx context.Context, w *changesWriter) error {
 
 // poll saves the changes that a node has, as far as they are whole.
 func (f *Follower) poll(ctx context.Context, node grpc.ClientConnInterface, silence time.Duration, w *changesWriter) error {
-	if w.sizeBytes >= changesFileBytes || w.last.Time.UTC().Sub(w.first.Time.UTC()) > f.Keep/4 {
+	full := w.sizeBytes >= changesFileBytes || w.last.Time.UTC().Sub(w.first.Time.UTC()) > f.Keep/4
+	if full && !w.unsure {
 		if err := w.begin(w.last); err != nil {
 			return err
 		}
@@ -257,55 +301,4 @@ func (f *Follower) poll(ctx context.Context, node grpc.ClientConnInterface, sile
 		err = cmp.Or(w.commit(), err)
 	}
 	return err
-}
-
-// tend takes new bases and removes what is too old, beside the following.
-func (f *Follower) tend(ctx context.Context) error {
-	for pause.For(ctx, min(tendInterval, f.Keep/4)) {
-		c, err := listContinuous(f.Dir)
-		if err != nil {
-			return err
-		}
-		reached := f.reached.Load()
-		if c.needsBase(reached.Revision(), reached.Time.UTC().Add(-f.Keep)) {
-			// A base that was ahead of the changes might be of a history that the cluster then loses, and they do not follow.
-			if _, err := f.takeBase(ctx, loading.Backup{After: reached.Token, Exactly: true}); err != nil && ctx.Err() == nil {
-				f.Logger.Warn("no new base could be taken, so the changes go on growing", "cause", err)
-			}
-		}
-		if err := f.prune(c, reached.Time.UTC().Add(-f.Keep)); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-func (c continuous) needsBase(reached tuple.Revision, oldest time.Time) bool {
-	newest := c.bases[len(c.bases)-1]
-	var baseBytes, changesBytes int64
-	if info, err := os.Stat(filepath.Join(newest.dir, relationshipsFile)); err == nil {
-		baseBytes = info.Size()
-	}
-	for _, file := range c.changesFrom(newest.revision) {
-		changesBytes += file.sizeBytes
-	}
-	return reached > newest.revision && (newest.Time.Before(oldest) || changesBytes > max(baseBytes, leastChangesBytes))
-}
-
-// prune keeps the last base from before a time, and all that follows it.
-func (f *Follower) prune(c continuous, oldest time.Time) error {
-	f.basing.Lock()
-	defer f.basing.Unlock()
-	for ; len(c.bases) > 1 && c.bases[1].Time.Before(oldest); c.bases = c.bases[1:] {
-		doomed := filepath.Join(f.Dir, unfinishedBase) // So that no half of a base is ever seen.
-		if err := cmp.Or(os.RemoveAll(doomed), os.Rename(c.bases[0].dir, doomed), syncDir(f.Dir), os.RemoveAll(doomed)); err != nil {
-			return err
-		}
-	}
-	for _, file := range c.changes[:len(c.changes)-len(c.changesFrom(c.bases[0].revision))] {
-		if err := os.Remove(file.path); err != nil {
-			return err
-		}
-	}
-	return nil
 }

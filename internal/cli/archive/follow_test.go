@@ -57,10 +57,14 @@ func withFollower(t *testing.T, options testcluster.Options, keep time.Duration,
 	})
 }
 
+func (f *followed) follower() *Follower {
+	return &Follower{Nodes: f.Nodes, Dir: f.dir, Keep: f.keep, Logger: slog.New(slog.NewTextHandler(f.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))}
+}
+
 func (f *followed) follow() {
 	ctx, cancel := context.WithCancel(f.Context())
 	ended := make(chan error, 1)
-	follower := &Follower{Nodes: f.Nodes, Dir: f.dir, Keep: f.keep, Logger: slog.New(slog.NewTextHandler(f.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))}
+	follower := f.follower()
 	go func() { ended <- follower.Run(ctx) }()
 	stop := sync.OnceValue(func() error {
 		cancel()
@@ -489,7 +493,7 @@ func FuzzChanges(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded, raw []byte) {
 		path := filepath.Join(t.TempDir(), "changes")
 		_ = os.WriteFile(path, slices.Concat(w.frame(encoded), raw), 0o600)
-		end, _ := readChanges(path, func(c *trail.Chunk) error {
+		end, _ := changesFile{path: path}.read(func(c *trail.Chunk) error {
 			_, err := c.Last().Record()
 			return err
 		})

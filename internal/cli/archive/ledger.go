@@ -71,7 +71,7 @@ type entry struct {
 // openLedger locks and reads a ledger, which may be empty. If another run is using it, as one from another pipe may
 // be, this one gets an empty ledger beside it, or fails if it needs that very one.
 func openLedger(path string, needed bool) (*ledger, error) {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := ensureDir(filepath.Dir(path), syncDir); err != nil {
 		return nil, err
 	}
 	file, err := openLocked(path)

@@ -36,6 +36,8 @@ type Moment struct {
 	Rows int
 	// Time is zero for a backup of an early release.
 	Time time.Time
+	// Warnings tell the operator of damage that the moment does without, and of what it lacks besides rows.
+	Warnings []string
 
 	base base
 	// moreDirs has the other parts of a divided backup that this machine restores.
@@ -45,8 +47,8 @@ type Moment struct {
 	// The moment holds the changes through end, from the files.
 	end   tuple.Revision
 	files continuous
-	// The restored cluster inherits the trail and the idempotency keys of the files from these indexes on.
-	trailFrom, keysFrom int
+	// The restored cluster inherits the trail and the idempotency keys of the changes after these revisions.
+	trailAfter, keysAfter tuple.Revision
 	// schemaChanged is set if the base's schema is not the moment's.
 	schemaChanged bool
 }
@@ -70,6 +72,9 @@ func OpenPart(dir string, until Until, machine loading.Member) (m *Moment, err e
 		return nil, fmt.Errorf("%s has no parts, or was not divided; --part needs a backup that was taken with --part", dir)
 	case !errors.Is(err, fs.ErrNotExist):
 		return openContinuous(dir, until)
+	case hasChanges(dir):
+		return nil, fmt.Errorf("%s lacks its %s, which says how far its changes must reach. To restore those that are there, "+
+			`which may not be all, write {"format":%d} into that file`, dir, continuousFile, continuousFormat)
 	default:
 		if m, err = momentOf(base{dir: dir}); err == nil && m.base.Format == partFormat {
 			return nil, fmt.Errorf("%s is only part %v of a backup; name the directory that it is in", dir, m.base.Part)
@@ -86,26 +91,46 @@ func openContinuous(dir string, until Until) (*Moment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(c.bases) == 0 {
-		return nil, fmt.Errorf("%s is not a finished backup: it has no base", dir)
+	m, err := c.lastSoundBase(dir, until)
+	if err != nil {
+		return nil, errors.Join(c.damageAfter(0), err)
 	}
 	if len(c.changes) == 0 {
-		return nil, fmt.Errorf("%s has no files of changes. The base %s can be restored by itself", dir, c.bases[len(c.bases)-1].dir)
-	}
-	usable := slices.DeleteFunc(slices.Clone(c.bases), func(b base) bool { return until.excludes(new(b.position())) })
-	if len(usable) == 0 {
-		return nil, fmt.Errorf("the backup begins later than that, at %s", c.bases[0].Time.Format(time.RFC3339Nano))
-	}
-	m, err := momentOf(usable[len(usable)-1])
-	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%s has no files of changes. The base %s can be restored by itself", dir, m.base.dir)
 	}
 	m.files, m.Rows = c, -1
 	s := &search{Moment: m, until: until, last: m.base.position()}
 	if err := s.run(); err != nil {
-		return nil, err
+		return nil, errors.Join(c.damageAfter(m.base.revision), err)
+	}
+	if err := c.damageAfter(m.end); err != nil && until == (Until{}) { // That base was the last moment.
+		return nil, s.advise(err)
+	}
+	for _, b := range c.damaged {
+		m.Warnings = append(m.Warnings, fmt.Sprintf("The restore does not need a base that is damaged: %v.", b.damage))
 	}
 	return m, nil
+}
+
+// lastSoundBase returns the moment of the last base that is sound and not too late. It sets aside any that it finds damaged.
+func (c *continuous) lastSoundBase(dir string, until Until) (*Moment, error) {
+	for _, b := range slices.Backward(slices.Clone(c.bases)) {
+		if until.excludes(new(b.position())) {
+			continue
+		}
+		m, err := momentOf(b)
+		if err == nil {
+			return m, nil
+		}
+		c.setAside(b.revision, err)
+	}
+	switch {
+	case len(c.bases) > 0:
+		return nil, fmt.Errorf("the backup begins later than that, at %s", c.bases[0].Time.Format(time.RFC3339Nano))
+	case len(c.damaged) > 0:
+		return nil, fmt.Errorf("%s has no sound base", dir)
+	}
+	return nil, fmt.Errorf("%s is not a finished backup: it has no base", dir)
 }
 
 func momentOf(b base) (_ *Moment, err error) {
@@ -131,7 +156,7 @@ func (m *Moment) each(files []changesFile, visit func(*trail.Change) error) erro
 		if file.after >= m.end {
 			break
 		}
-		end, err := readChanges(file.path, func(chunk *trail.Chunk) error {
+		end, err := file.read(func(chunk *trail.Chunk) error {
 			for i := range chunk.Changes {
 				c := &chunk.Changes[i]
 				if c.Revision() > m.end {

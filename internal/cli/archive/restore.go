@@ -85,7 +85,7 @@ func (m *Moment) sendTrail(ctx context.Context, nodes []grpc.ClientConnInterface
 		chunk.Changes, sizeBytes = chunk.Changes[:0], 0
 		return retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) error { return loading.Client{Conn: node}.Inherit(ctx, request) })
 	}
-	err := m.each(m.files.changes[min(m.trailFrom, m.keysFrom):], func(c *trail.Change) error {
+	err := m.each(m.files.changesFrom(min(m.trailAfter, m.keysAfter)), func(c *trail.Change) error {
 		part := m.inheritedOf(*c)
 		if part.Kind == change.Tick && part.Key == nil {
 			return nil
@@ -105,11 +105,11 @@ func (m *Moment) sendTrail(ctx context.Context, nodes []grpc.ClientConnInterface
 // inheritedOf returns what a restored cluster keeps of a change. That is a Tick if it is at most a key.
 func (m *Moment) inheritedOf(c trail.Change) trail.Change {
 	revision := c.Revision()
-	if revision <= m.files.changes[m.keysFrom].after || m.Time.Sub(c.Time.UTC()) > keyLife {
+	if revision <= m.keysAfter || m.Time.Sub(c.Time.UTC()) > keyLife {
 		c.Key = nil
 	}
 	partOfImport := c.Kind == change.Import && c.More
-	if partOfImport || revision <= m.files.changes[m.trailFrom].after {
+	if partOfImport || revision <= m.trailAfter {
 		return trail.Change{Kind: change.Tick, Key: c.Key}
 	}
 	if c.Kind == change.Import {

@@ -37,7 +37,12 @@ type search struct {
 type tally struct{ changes, keys, sizeBytes int }
 
 func (s *search) run() error {
-	for i := range s.files.changes {
+	s.keysAfter = s.files.changes[0].after
+	for i, file := range s.files.changes {
+		if file.after != s.read && s.mayFollowGap(file) {
+			s.read, s.trailAfter = file.after, file.after
+		}
+		s.tallies = append(s.tallies, tally{})
 		err := s.readFile(i)
 		if errors.Is(err, errReached) {
 			break
@@ -61,11 +66,7 @@ func (s *search) advise(damage error) error {
 
 func (s *search) readFile(i int) error {
 	file := s.files.changes[i]
-	if file.after != s.read && s.mayFollowGap(file) {
-		s.read, s.trailFrom = file.after, i
-	}
-	s.tallies = append(s.tallies, tally{})
-	end, err := readChanges(file.path, func(chunk *trail.Chunk) (err error) {
+	end, err := file.read(func(chunk *trail.Chunk) (err error) {
 		if token.RevisionOf(chunk.After) != s.read {
 			return fmt.Errorf("the backup lacks the changes that lead up to %s, in %s", timeText(&chunk.Changes[0]), file.path)
 		}
@@ -78,6 +79,8 @@ func (s *search) readFile(i int) error {
 	switch {
 	case err != nil:
 		return err
+	case end.flaw != nil && s.stepOver(i, end):
+		return s.readFile(i)
 	case i < len(s.files.changes)-1:
 		return end.flaw
 	case s.read < s.files.reached.revision():
@@ -86,10 +89,27 @@ func (s *search) readFile(i int) error {
 	return nil
 }
 
+// stepOver moves the start of the first file past a flaw, if that has cost only changes from before the oldest base.
+// A base is taken in the middle of a file, so those cannot be moved away as earlier files can.
+func (s *search) stepOver(i int, end fileEnd) bool {
+	oldest := s.files.bases[0].revision
+	if i > 0 || s.files.changes[i].after >= oldest {
+		return false
+	}
+	rest, wholeAfter, found := s.files.changes[i].pastFlaw(end.flawAt, s.read)
+	if !found || wholeAfter > oldest {
+		return false
+	}
+	s.files.changes[i], s.read, s.trailAfter, s.keysAfter = rest, rest.after, wholeAfter, rest.after
+	s.Warnings = append(s.Warnings, fmt.Sprintf("The audit trail lacks some changes from before the base: %v.", end.flaw))
+	return true
+}
+
 // mayFollowGap reports whether the moment can do without the changes just before a file. Those before the oldest base
 // are removed. And the follower begins a file at a new base when the cluster no longer has the changes that lead there.
 func (s *search) mayFollowGap(file changesFile) bool {
-	atEarlierBase := file.after <= s.base.revision && slices.ContainsFunc(s.files.bases, func(b base) bool { return b.revision == file.after })
+	atEarlierBase := file.after <= s.base.revision &&
+		slices.ContainsFunc(slices.Concat(s.files.bases, s.files.damaged), func(b base) bool { return b.revision == file.after })
 	return atEarlierBase || file.after <= s.files.bases[0].revision
 }
 
@@ -137,10 +157,10 @@ func (s *search) chooseInherited() {
 	var later tally
 	for i, t := range slices.Backward(s.tallies) {
 		if later.changes >= maxInheritedChanges || later.sizeBytes >= maxInheritedBytes {
-			s.trailFrom = max(s.trailFrom, i+1)
+			s.trailAfter = max(s.trailAfter, s.files.changes[i+1].after)
 		}
 		if later.keys >= maxInheritedKeys {
-			s.keysFrom = max(s.keysFrom, i+1)
+			s.keysAfter = max(s.keysAfter, s.files.changes[i+1].after)
 		}
 		later = tally{later.changes + t.changes, later.keys + t.keys, later.sizeBytes + t.sizeBytes}
 	}

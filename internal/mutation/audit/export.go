@@ -65,9 +65,9 @@ func (t *Trail) Export(ctx context.Context, after token.Stamp, head *replica.Sna
 		}
 		return err
 	})
-	switch {
+	switch unsent := e.flush(); { // After a failure too: the caller may never get further.
 	case err == nil, errors.Is(err, errDone):
-		return e.flush()
+		return unsent
 	case errors.Is(err, change.ErrTrimmed):
 		return errForgotten()
 	}

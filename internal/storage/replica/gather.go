@@ -1,10 +1,11 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
@@ -62,7 +63,7 @@ func gatherAfter[T any](ctx context.Context, r *Replica, hedge time.Duration, at
 		answers    = make(chan *part[T])
 		unanswered = map[*part[T]]bool{}
 		parts      []part[T]
-		firstErr   error
+		failures   []*part[T]
 		late       <-chan time.Time
 	)
 	for round, awaited := 0, 0; !missing.Empty(); {
@@ -81,7 +82,7 @@ func gatherAfter[T any](ctx context.Context, r *Replica, hedge time.Duration, at
 				})
 			}
 			if len(unanswered) == 0 {
-				return nil, cmp.Or[error](firstErr, fault.Unavailable("no node holds %d of the slots that this read needs", missing.Len()))
+				return nil, whyMissing(missing, failures)
 			}
 			late = time.After(hedge)
 		}
@@ -91,8 +92,9 @@ func gatherAfter[T any](ctx context.Context, r *Replica, hedge time.Duration, at
 			if p.round == round {
 				awaited--
 			}
-			firstErr = cmp.Or(firstErr, p.err)
-			if p.slots = p.slots.Intersect(missing); p.err == nil && !p.slots.Empty() {
+			if p.slots = p.slots.Intersect(missing); p.err != nil {
+				failures = append(failures, p)
+			} else if !p.slots.Empty() {
 				parts, missing = append(parts, *p), missing.Minus(p.slots)
 			}
 		case <-late:
@@ -107,6 +109,29 @@ func gatherAfter[T any](ctx context.Context, r *Replica, hedge time.Duration, at
 		}
 	}
 	return parts, nil
+}
+
+// whyMissing returns the first failure that explains some missing slots. It says that a snapshot is gone only if every
+// holder of some slot has said so. One that gave no answer may keep a longer history, and callers give up for good at OutOfRange.
+func whyMissing[T any](missing ident.SlotSet, failures []*part[T]) error {
+	isGone := func(p *part[T]) bool { return fault.From(p.err).Code == codes.OutOfRange }
+	gone := missing
+	for _, p := range failures {
+		if !isGone(p) {
+			gone = gone.Minus(p.slots)
+		}
+	}
+	for _, p := range failures {
+		if isGone(p) && !p.slots.Intersect(gone).Empty() {
+			return p.err
+		}
+	}
+	for _, p := range failures {
+		if !isGone(p) {
+			return p.err
+		}
+	}
+	return fault.Unavailable("no node holds %d of the slots that this read needs", missing.Len())
 }
 
 // rounds chooses whom each round of one read asks.

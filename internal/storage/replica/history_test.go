@@ -75,3 +75,29 @@ func TestACrampedDiskShortensHistoryToTenMinutes(t *testing.T) {
 		ledger.VerifyAt(p, recent)
 	})
 }
+
+func TestASnapshotIsNotCalledGoneWhileASilentHolderMayHaveIt(t *testing.T) {
+	options := testcluster.Options{Regions: 3, Configure: func(c *node.Config) {
+		if c.Self.Region == "us-east" {
+			c.History = time.Minute
+		}
+	}}
+	simulate(t, options, func(t *testing.T, c *testcluster.Cluster) {
+		short := c.Nodes[0]
+		ledger := testcluster.NewLedger(short)
+		old := snapshotAt(t, short, ledger.Write(10))
+		ledger.Write(20)
+		time.Sleep(8 * time.Minute)
+		if oldest := short.Node.Replica.Store().Oldest(); oldest <= old.Revision {
+			t.Fatalf("the node with the short history keeps it from revision %d", oldest)
+		}
+		if err := ledger.Compare(short, old); err != nil {
+			t.Fatal(err)
+		}
+		c.Nodes[1].Crash()
+		c.Nodes[2].Crash()
+		if err := ledger.Compare(short, old); status.Code(err) != codes.Unavailable {
+			t.Errorf("while the nodes that have the snapshot are down, a read got %v", err)
+		}
+	})
+}

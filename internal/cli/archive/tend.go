@@ -1,0 +1,127 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/loading"
+)
+
+const (
+	// tendInterval is how often the need for a new base is judged.
+	tendInterval = 10 * time.Second
+	// leastChangesBytes is how much may follow a base, however small that is, before another is taken.
+	leastChangesBytes = 64 << 20
+)
+
+// tend takes new bases and removes what is too old, beside the following.
+func (f *Follower) tend(ctx context.Context) error {
+	for pause.For(ctx, min(tendInterval, f.Keep/4)) {
+		c, err := listContinuous(f.Dir)
+		if err != nil {
+			return err
+		}
+		for revision, damage := range f.damage {
+			c.setAside(revision, damage)
+		}
+		reached := f.reached.Load()
+		oldest := reached.Time.UTC().Add(-f.Keep)
+		if c.needsBase(reached.Revision(), oldest) {
+			// A base that was ahead of the changes might be of a history that the cluster then loses, and they do not follow.
+			switch _, err := f.takeBase(ctx, loading.Backup{After: reached.Token, Exactly: true}); {
+			case err == nil || ctx.Err() != nil:
+			case len(c.bases) == 0: // To follow on would tell the cluster that it has a backup.
+				return fmt.Errorf("the backup in %s has no sound base, and no new one could be taken: %w", f.Dir, err)
+			default:
+				f.Logger.Warn("no new base could be taken, so the changes go on growing", "cause", err)
+			}
+		}
+		if err := f.prune(c, oldest); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (c *continuous) needsBase(reached tuple.Revision, oldest time.Time) bool {
+	if len(c.bases) == 0 {
+		return true
+	}
+	newest := c.bases[len(c.bases)-1]
+	if reached <= newest.revision {
+		return false
+	}
+	var baseBytes, changesBytes int64
+	for name := range newest.SHA256 {
+		info, err := os.Stat(filepath.Join(newest.dir, name))
+		if err != nil {
+			return true
+		}
+		baseBytes += info.Size()
+	}
+	for _, file := range c.changesFrom(newest.revision) {
+		changesBytes += file.sizeBytes
+	}
+	return newest.Time.Before(oldest) || changesBytes > max(baseBytes, leastChangesBytes) || c.damageAfter(newest.revision) != nil
+}
+
+// prune keeps the last sound base from before a time, and all that follows it.
+//
+// Invariant: nothing is removed until the base that replaces it has been read back whole, and its name is durable.
+func (f *Follower) prune(c continuous, oldest time.Time) error {
+	f.basing.Lock()
+	defer f.basing.Unlock()
+	if len(c.bases) == 0 {
+		return nil
+	}
+	kept := c.bases[0]
+	for _, b := range c.bases {
+		if b.Time.Before(oldest) {
+			kept = b
+		}
+	}
+	bases := slices.DeleteFunc(slices.Concat(c.damaged, c.bases), func(b base) bool { return b.revision >= kept.revision })
+	changes := c.changes[:len(c.changes)-len(c.changesFrom(kept.revision))]
+	// If even the first base is recent, an earlier one is damaged or has been moved, and may be put back.
+	if !kept.Time.Before(oldest) || len(bases)+len(changes) == 0 {
+		return nil
+	}
+	if _, err := VerifyBackup(kept.dir); err != nil {
+		f.Logger.Warn("a base is damaged, so what comes before it is kept", "cause", err)
+		f.damage[kept.revision] = err
+		return nil
+	}
+	if err := syncDir(f.Dir); err != nil {
+		return err
+	}
+	for _, b := range bases {
+		if err := f.removeBase(b); err != nil {
+			return err
+		}
+	}
+	for _, file := range changes {
+		if err := os.RemoveAll(file.path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeBase takes its name away first, so that no half of a base is ever seen.
+func (f *Follower) removeBase(b base) error {
+	doomed := filepath.Join(f.Dir, unfinishedBase)
+	if err := os.RemoveAll(doomed); err != nil {
+		return err
+	}
+	if err := rename(b.dir, doomed); err != nil {
+		return err
+	}
+	delete(f.damage, b.revision)
+	return os.RemoveAll(doomed)
+}
