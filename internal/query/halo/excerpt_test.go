@@ -121,3 +121,48 @@ func TestAnExcerptThatIsMadeDuringASweepNamesNoOtherObject(t *testing.T) {
 		}
 	})
 }
+
+// Readers take no lock, so a sweep may free a number, and a new object take it, between any two of their steps.
+func TestANumberNamesOneObjectForAsLongAsItsReaderIsExact(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.stop()
+		w.stepTime = time.Millisecond
+		w.start()
+		w.grow()
+		type sighting struct {
+			Reader
+			number
+			id ident.ID
+		}
+		var seen []sighting
+		strangers, outdated := folders, 0
+		for i := range 2000 {
+			if i%97 == 0 {
+				w.load(w.moves(5), i%2 == 0)
+			}
+			w.write(w.moves(1))
+			strangers++
+			w.Extend(w.plan.Type("folder"), w.folder(strangers))
+			time.Sleep(20 * time.Millisecond)
+			r, ok := w.Reader(w.newest().Revision)
+			for n := i % 16; ok && n < strangers; n += 16 {
+				if found, ok := r.Find(w.folder(n)); ok {
+					seen = append(seen, sighting{r, found, w.folder(n)})
+				}
+			}
+			seen = slices.DeleteFunc(seen[max(0, len(seen)-1000):], func(s sighting) bool {
+				isOther := s.Open(s.number).ID != s.id
+				if isOther && s.IsExact() {
+					w.Fatalf("at step %d, a number has passed to another object", i)
+				}
+				if isOther {
+					outdated++
+				}
+				return isOther
+			})
+		}
+		if outdated == 0 {
+			t.Errorf("no number was used again in a halo of %+v", w.State())
+		}
+	})
+}

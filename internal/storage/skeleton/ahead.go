@@ -3,7 +3,6 @@ package skeleton
 import (
 	"context"
 	"maps"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -280,7 +279,7 @@ func (f *follower) editAhead(a *ahead, in directionSet, revision tuple.Revision)
 			}
 			if links += len(block[d].plain) + len(block[d].guarded); links > turnLinks {
 				links = 0
-				runtime.Gosched()
+				f.keeper.yield()
 			}
 		}
 	}

@@ -310,3 +310,34 @@ func TestSubjectsListsStaySparedWhileAnImportIsReadAfterItsCommit(t *testing.T) 
 		}
 	})
 }
+
+// The first import joins two hierarchies that the labels tell apart. Its read ends while the second is being made.
+func TestAnImportThatIsReadLateIsLabelledWhileTheNextIsMade(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		rows := []string{"group:low40#member@user:eve"}
+		for i := range 40 {
+			rows = append(rows, fmt.Sprintf("group:high%d#member@group:high%d#member", i, i+1), fmt.Sprintf("group:low%d#member@group:low%d#member", i, i+1))
+		}
+		w.write(testcluster.Touch(rows...))
+		settle()
+		w.stallImports.Store(true)
+		joined := w.commitStaged(w.stage(testcluster.Touch("group:high40#member@group:low0#member")), asSmall)
+		time.Sleep(skeleton.ImportWait + time.Second/2)
+		rows = nil
+		for i := range 40_000 {
+			rows = append(rows, fmt.Sprintf("group:%d#member@user:%d", i%200, i/200))
+		}
+		var paused atomic.Bool
+		w.PauseFloodsWith(func() {
+			if w.IsImporting() && !paused.Swap(true) {
+				w.stallImports.Store(false)
+				time.Sleep(time.Second)
+			}
+		})
+		w.commitStaged(w.announce(testcluster.Touch(rows...)), asSmall)
+		if time.Sleep(time.Second / 4); !w.IsImporting() {
+			t.Fatal("the second import is not being made")
+		}
+		w.expect(joined, "group:high0#member@user:eve", "yes", true)
+	})
+}

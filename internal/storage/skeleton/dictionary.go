@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
@@ -60,6 +61,9 @@ func (c *cells) settle(id ident.ID, v Vertex) {
 }
 
 func (g *graph) find(id ident.ID) Vertex {
+	if invariants.Enabled {
+		g.interleave()
+	}
 	c := g.shard(id).table.Load()
 	if c == nil {
 		return 0
@@ -90,6 +94,9 @@ func (g *graph) appendCells(b prefetch.Burst, names []name) prefetch.Burst {
 
 // guess follows appendCells. It gives each name its likely number, and adds to a burst the ID and one entry of that.
 func (g *graph) guess(b prefetch.Burst, names []name, d direction) prefetch.Burst {
+	if invariants.Enabled {
+		g.interleave()
+	}
 	for i := range names {
 		n := &names[i]
 		if c := g.shard(n.id).table.Load(); c != nil {

@@ -120,3 +120,18 @@ func (k *Keeper) HasHubAbove(group ident.ID) bool {
 	g := k.published().graph
 	return g.hubs.bottleneck(g.label(g.find(group))).hub.Load() != nil
 }
+
+// Interleave has every user of the view's graph call a function between its steps, in a build that checks invariants.
+func (v *View) Interleave(step *func()) {
+	if v.graph != nil {
+		v.graph.between.Store(step)
+	}
+}
+
+// IsImporting reports whether an import's links are being made as edits.
+func (k *Keeper) IsImporting() bool {
+	f := k.serving.Load()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.graph.importing
+}

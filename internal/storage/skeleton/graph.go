@@ -18,6 +18,7 @@ import (
 	"unsafe"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/hugepage"
@@ -98,6 +99,8 @@ type graph struct {
 	overlays   atomic.Pointer[overlays]
 	hubs       hubs
 	sharpening sharpening
+	// between is a test's, and is called only in a build that checks invariants.
+	between atomic.Pointer[func()]
 
 	// The rest is the writer's, and the padding keeps it out of the readers' cache lines.
 	_ [64]byte
@@ -116,7 +119,7 @@ type graph struct {
 	// chains lists the vertices that have edits. spareChains is empty, and has the memory of the last fold's list.
 	chains, spareChains []chain
 	labelling
-	// While importing is set, new nesting edges are only gathered. No reader can see them.
+	// While importing is set, the nesting edges of new edits are only gathered. No reader can see those, unlike a read's.
 	importing bool
 	imported  []nesting
 	scratch   scratch
@@ -163,6 +166,13 @@ func (g *graph) raiseOldest(p part, to tuple.Revision) {
 	g.oldest[p].Store(max(g.oldest[p].Load(), uint64(to)))
 }
 
+// interleave precedes each look at a number or an entry. Readers take no lock, so the writer may do anything there.
+func (g *graph) interleave() {
+	if step := g.between.Load(); step != nil {
+		(*step)()
+	}
+}
+
 func (g *graph) shelf(v Vertex) *shelf { return g.shelves[v>>(shelfBits+blockBits)%shelves] }
 
 func (g *graph) entryPage(v Vertex, d direction) *atomic.Pointer[entries] {
@@ -188,6 +198,9 @@ func (g *graph) idPlace(v Vertex) *ident.ID {
 
 // entry returns where a vertex's links are. All that it leads to is in the table, which was current both before and after.
 func (g *graph) entry(v Vertex, d direction) (*slabTable, entry) {
+	if invariants.Enabled {
+		g.interleave()
+	}
 	for {
 		words, at := g.table.Load(), entry(0)
 		if all := g.entryPage(v, d).Load(); all != nil {
@@ -201,6 +214,9 @@ func (g *graph) entry(v Vertex, d direction) (*slabTable, entry) {
 
 // loadEntries is entry, for the links down from many vertices, whose waits for memory overlap. The room must suffice.
 func (g *graph) loadEntries(room []entry, vertices []Vertex) *slabTable {
+	if invariants.Enabled {
+		g.interleave()
+	}
 	room = room[:len(vertices)]
 	for {
 		words := g.table.Load()
@@ -335,7 +351,11 @@ func (g *graph) change(from Vertex, d direction, e edit, revision tuple.Revision
 	if isPlain := !e.remove && e.Payload == (tuple.Payload{}); !isPlain {
 		g.hubs.cut(nesting{g.target(e.Edge), from})
 	}
-	if !e.remove {
+	switch {
+	case e.remove:
+	case g.importing:
+		g.imported = append(g.imported, nesting{g.target(e.Edge), from})
+	default:
 		g.noteNesting(g.target(e.Edge), from)
 	}
 }

@@ -70,7 +70,7 @@ type Keeper struct {
 	sizeBytes atomic.Int64
 	saves     atomic.Int64
 	readAhead atomic.Int64
-	// yield is called between the slices of a flood.
+	// yield is called between the slices of a flood, and of other work that must not give way to checks.
 	yield func()
 	// narrowBits is the most that a narrow graph gives to a number. Tests lower it.
 	narrowBits int

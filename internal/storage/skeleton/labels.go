@@ -99,10 +99,6 @@ type labelling struct {
 }
 
 func (g *graph) noteNesting(parent, child Vertex) {
-	if g.importing {
-		g.imported = append(g.imported, nesting{parent, child})
-		return
-	}
 	if g.unflooded = append(g.unflooded, nesting{parent, child}); g.sinceRelabel != nil {
 		g.sinceRelabel = append(g.sinceRelabel, nesting{parent, child})
 	}
