@@ -19,3 +19,11 @@ func Assert(holds bool, format string, args ...any) {
 		panic("broken invariant: " + fmt.Sprintf(format, args...))
 	}
 }
+
+// Recovered is told of a panic that the shipped program survives. A build that checks invariants does not, since the
+// test that met it might pass. Unlike Assert, it needs no guard.
+func Recovered(cause any) {
+	if Enabled {
+		panic(cause)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/query/subproblem"
@@ -176,6 +177,7 @@ func (t *task) pass(effort eval.Effort, u *turn) bool {
 func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	defer func() {
 		if cause := recover(); cause != nil {
+			invariants.Recovered(cause)
 			t.engine.Logger.Error("a check hit a bug", "panic", cause, "stack", string(debug.Stack()))
 			*p = pass{}
 			out = eval.Outcome{Err: fault.New(codes.Internal, "", "the check hit a bug in Pemba; the node's log has the details")}

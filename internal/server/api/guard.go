@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
@@ -165,6 +166,7 @@ func authorizationOf(ctx context.Context) string { return headersOf(ctx)("author
 // otherwise retry the request on each node until it had stopped them all.
 func (s *Server) finish(method string, err *error) {
 	if cause := recover(); cause != nil {
+		invariants.Recovered(cause)
 		s.Logger.Error("a request hit a bug", "method", method, "panic", cause, "stack", string(debug.Stack()))
 		*err = fault.New(codes.Internal, "", "the request hit a bug in Pemba; the node's log has the details")
 	}

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/platform/budget"
 )
 
@@ -60,7 +62,10 @@ func (s *Server) handleWeb(w http.ResponseWriter, r *http.Request) {
 func (s *stream) serveWeb(r *http.Request) (err error) {
 	w := &webResponse{stream: s, header: http.Header{}, bodiless: r.Method == http.MethodHead}
 	defer func() {
-		if recover() != nil { // That is how net/http's handlers abandon a response.
+		if cause := recover(); cause != nil {
+			if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) { // That is how net/http's handlers abandon a response.
+				invariants.Recovered(cause)
+			}
 			w.abort()
 		}
 	}()
