@@ -112,7 +112,8 @@ func parseHolder(text string) (h Holder, err error) {
 	return h, err
 }
 
-// holders returns those of the subjects that are in the userset because a relationship names them.
+// holders returns those of the subjects that are in the userset, other than by a wildcard alone. One that no grant names, as
+// with self or an exemption from a ban, is there through the userset itself.
 func holders(e reference.Evaluator, set tuple.Subject, subjects []tuple.Subject) ([]Holder, error) {
 	answers := map[tuple.Subject]reference.Answer{}
 	var found []Holder
@@ -123,11 +124,18 @@ func holders(e reference.Evaluator, set tuple.Subject, subjects []tuple.Subject)
 			return nil, err
 		}
 		answers[subject] = result.Answer
-		h := Holder{marked: marked{subject, result.Answer == reference.Conditional}}
-		for _, grant := range e.Grants(q) {
+	}
+	for _, subject := range subjects {
+		answer := answers[subject]
+		h := Holder{marked: marked{subject, answer == reference.Conditional}}
+		for _, grant := range e.Grants(reference.Query{Resource: set.Object, Permission: set.Relation, Subject: subject}) {
 			if grant.Subject == subject {
 				h.Through = append(h.Through, tuple.Subject{Object: grant.Resource, Relation: grant.Relation})
 			}
+		}
+		public := answers[tuple.Subject{Object: tuple.Object{Type: subject.Type, ID: tuple.Wildcard}}]
+		if hasMore := answer != public && answer != reference.No && public != reference.Yes; hasMore && h.Through == nil && subject.Relation == "" {
+			h.Through = []tuple.Subject{set}
 		}
 		if h.Through != nil {
 			found = append(found, h)

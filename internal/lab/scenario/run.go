@@ -1,12 +1,17 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // Run returns a line for each assertion or expected relation that does not hold at the given time, and for
@@ -16,9 +21,14 @@ func (s *Scenario) Run(now tuple.Time) (failures []string, err error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, t := range s.Tuples {
+		if err := checkStoredContext(t); err != nil {
+			return nil, fmt.Errorf("relationship %s: %w", t.Key, err)
+		}
+	}
 	failures = deadArrows(evaluator.Schema, true)
 	for _, a := range s.Assertions {
-		switch got, err := evaluator.Check(a.Query); {
+		switch got, err := checkAsServer(evaluator, a.Query); {
 		case err != nil:
 			failures = append(failures, fmt.Sprintf("line %d: %v: %v", a.Line, a.Query, err))
 		case got.Answer == a.Want:
@@ -33,6 +43,27 @@ func (s *Scenario) Run(now tuple.Time) (failures []string, err error) {
 	}
 	unmet, err := s.runExpected(now)
 	return append(failures, unmet...), err
+}
+
+// checkStoredContext refuses one that a write could not carry.
+func checkStoredContext(t tuple.Tuple) error {
+	if len(t.Context) > tuple.MaxContextBytes {
+		return fmt.Errorf("its context is %d bytes, but the maximum is %d", len(t.Context), tuple.MaxContextBytes)
+	}
+	r, err := wire.Relationship(t)
+	return cmp.Or(err, wire.CheckNesting("its context", r.GetOptionalCaveat().GetContext()))
+}
+
+// checkAsServer refuses the ids and the context that a server would.
+func checkAsServer(e reference.Evaluator, q reference.Query) (reference.Result, error) {
+	context, err := structpb.NewStruct(q.Context)
+	if size := proto.Size(context); size > tuple.MaxRequestContextBytes {
+		err = fmt.Errorf("the context is %d bytes, but the maximum is %d", size, tuple.MaxRequestContextBytes)
+	}
+	if err := cmp.Or(err, e.Schema.CheckIDs(q.Resource.ID, q.Subject.ID)); err != nil {
+		return reference.Result{}, err
+	}
+	return e.Check(q)
 }
 
 // Warnings returns a line for each arrow that matches nothing, yet widens no access.
@@ -58,18 +89,26 @@ func (s *Scenario) runExpected(now tuple.Time) (failures []string, err error) {
 	undecided := Scenario{Schema: s.Schema, imports: s.imports, Tuples: slices.Clone(s.Tuples)}
 	var subjects []tuple.Subject
 	seen := map[tuple.Subject]bool{}
-	for i, t := range undecided.Tuples {
-		if undecided.Tuples[i].Context = ""; !seen[t.Subject] {
-			seen[t.Subject] = true
-			subjects = append(subjects, t.Subject)
+	consider := func(some ...tuple.Subject) {
+		for _, subject := range some {
+			if !seen[subject] {
+				seen[subject], subjects = true, append(subjects, subject)
+			}
 		}
+	}
+	for i, t := range undecided.Tuples {
+		undecided.Tuples[i].Context = ""
+		consider(t.Subject, tuple.Subject{Object: t.Subject.Object}, tuple.Subject{Object: t.Resource}) // Any object may be a self.
+	}
+	for _, e := range s.Expected {
+		consider(tuple.Subject{Object: e.Userset.Object})
 	}
 	evaluator, err := undecided.Evaluator(now)
 	if err != nil {
 		return nil, err
 	}
 	for _, e := range s.Expected {
-		if err := evaluator.Schema.CheckName(e.Userset.Type, e.Userset.Relation); err != nil {
+		if err := cmp.Or(evaluator.Schema.CheckIDs(e.Userset.ID, ""), evaluator.Schema.CheckName(e.Userset.Type, e.Userset.Relation)); err != nil {
 			return failures, fmt.Errorf("%v: %w", e.Userset, err)
 		}
 		found, err := holders(evaluator, e.Userset, subjects)

@@ -55,6 +55,9 @@ func TestMistakesAreNamed(t *testing.T) {
 		{"- doc:roadmap#view@user:bo", "- doc:roadmap#view@user:cy", "is conditional on [ip], not no"},
 		{"- doc:roadmap#view@user:bo", "- doc:roadmap#veiw@user:bo", "`veiw` not found"},
 		{"- doc:roadmap#view@user:bo", `- doc:roadmap#view@user:bo with {"ip": 1}`, "single quotes"},
+		{"- doc:roadmap#view@user:bo", "- doc:roadmap#view@user:ana.", "extended_ids"},
+		{"- doc:roadmap#view@user:bo", `- 'doc:roadmap#view@user:bo with {"note": "` + strings.Repeat("x", 5000) + `"}'`, "the maximum is 4096"},
+		{"validation:", "validation:\n  doc:road.map#view: []", "extended_ids"},
 		{"assertFalse:", "assertFalsy:", "assertFalsy not found"},
 		{"validation:", "---\nvalidation:", "second YAML document"},
 		{"validation:", "---\n# Nothing.\n---\n---\nvalidation:", "second YAML document"},
@@ -102,4 +105,32 @@ func FuzzLoad(f *testing.F) {
 			t.Errorf("one file gave both %q and %q", first, second)
 		}
 	})
+}
+
+func TestAValidationListsThoseWhomNoGrantNames(t *testing.T) {
+	got := run(t, `schema: |-
+  use self
+  definition user { permission act_as = self }
+  definition doc {
+    relation owner: user
+    relation viewer: user:*
+    relation locked: user:*
+    permission edit = owner->act_as
+    permission view = viewer - (locked - owner)
+  }
+relationships: |-
+  doc:plan#owner@user:ana
+  doc:plan#viewer@user:*
+  doc:plan#locked@user:*
+validation:
+  doc:plan#edit: []
+  doc:plan#view: []
+  doc:plan#viewer: ["[user:*] is <doc:plan#viewer>"]
+  user:bo#act_as: []`)
+	const want = `doc:plan#edit: found, but not expected: "[user:ana] is <doc:plan#edit>"
+doc:plan#view: found, but not expected: "[user:ana] is <doc:plan#view>"
+user:bo#act_as: found, but not expected: "[user:bo] is <user:bo#act_as>"`
+	if got != want {
+		t.Error(got)
+	}
 }

@@ -11,6 +11,9 @@ import (
 // MaxContextBytes bounds the Context of a relationship that a client writes. It is SpiceDB's default.
 const MaxContextBytes = 25_000
 
+// MaxRequestContextBytes bounds the context of a check, as a message.
+const MaxRequestContextBytes = 4096
+
 // maxStoredLevels is more than the largest metadata can have, at two bytes for each. Earlier releases did not bound nesting.
 const maxStoredLevels = 1 << 15
 

@@ -74,13 +74,23 @@ func (c *call) charge(ctx context.Context, sizeBytes int) error {
 }
 
 // tryList is list for an operand that the cover can do without. It returns nil if that is too wide, or depends on itself.
-func (c *call) tryList(ctx context.Context, o operand, allowance int) (*set, error) {
-	if allowance < 2*c.tried[o] || len(c.walking) == maxNesting || slices.Contains(c.walking, o) {
+func (c *call) tryList(ctx context.Context, o operand, links int) (*set, error) {
+	if links < 2*c.tried[o] || len(c.walking) == maxNesting || slices.Contains(c.walking, o) {
 		return c.sets[o], nil
 	}
-	found, err := c.list(ctx, o, allowance)
+	found, err := c.list(ctx, o, allowance{links: links})
 	if errors.Is(err, errTooWide) {
-		c.tried[o], err = allowance, nil
+		c.tried[o], err = links, nil
+	}
+	return found, err
+}
+
+// listBan returns nil for one that holds on over maxBans resources, or whose way to them would take half the memory that is left.
+func (c *call) listBan(ctx context.Context, o operand) (*set, error) {
+	const linkBytes = 2*entryBytes + 2*stringBytes
+	found, err := c.list(ctx, o, allowance{max(c.sizes.maxBans, (c.sizes.memoryBytes-c.heldBytes)/2/linkBytes), c.sizes.maxBans})
+	if errors.Is(err, errTooWide) {
+		c.tried[o], err = max(c.tried[o], c.sizes.maxBans), nil
 	}
 	return found, err
 }

@@ -42,7 +42,7 @@ type Engine struct {
 // sizes are the engine's tuning, which tests shrink.
 type sizes struct {
 	memoryBytes int
-	// maxBans is how many relationships are followed to list the resources that one leaf excludes.
+	// maxBans is the most resources that one leaf may exclude, if they are to be listed.
 	maxBans int
 	// Under fewDoubts objects are checked without trying to list what they depend on. A check costs about as much as linksPerCheck links.
 	fewDoubts, linksPerCheck int

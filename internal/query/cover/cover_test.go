@@ -157,3 +157,25 @@ func TestAnIntersectionIsListedByTheWildcardsThatAreStored(t *testing.T) {
 		t.Errorf("got %s, after reading %v", got, w.read)
 	}
 }
+
+func TestABanIsExactUpToItsLimitOfResources(t *testing.T) {
+	const limit = 500
+	for _, banned := range []int{limit, limit + 1} {
+		nested, direct := []string{"folder:top#viewer@user:ana", "folder:bad#banned@user:ana"}, []string{"folder:top#viewer@user:ana"}
+		for i := range banned {
+			nested = append(nested, fmt.Sprintf("folder:%d#parent@folder:bad", i), fmt.Sprintf("doc:%d#parent@folder:%[1]d", i), fmt.Sprintf("doc:%d#parent@folder:bad", i))
+			direct = append(direct, fmt.Sprintf("folder:bad%d#banned@user:ana", i))
+		}
+		for i := range limit / 5 { // Deciding these has the ban tried first with a lower allowance.
+			direct = append(direct, fmt.Sprintf("folder:%d#parent@folder:top", i))
+		}
+		for typeName, rows := range map[string][]string{"doc": nested, "folder": direct} {
+			w := worldOf(caseOf(foldersWith(withBans+"\npermission blocked = banned + parent->blocked", "permission view = parent->view - parent->blocked"), rows))
+			e, q := w.engine(), anaViews("parent")
+			e.sizes.maxBans, q.Type = limit, typeName
+			if c := must.Get(e.Cover(t.Context(), w.snapshot, q)); c.Exact != (banned == limit) || c.Exact != (len(c.ExceptIDs) == banned) {
+				t.Errorf("with %d of type %s banned: %.80s", banned, typeName, describe(c))
+			}
+		}
+	}
+}

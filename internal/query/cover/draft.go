@@ -41,7 +41,7 @@ func (d *draft) goesThrough(l leaf) bool { return slices.Contains(d.Through, l.n
 
 // listGrants lists the covering leaves, or their parents.
 func (d *draft) listGrants(ctx context.Context) (err error) {
-	whole := func(o operand) (*set, error) { return d.list(ctx, o, math.MaxInt) }
+	whole := func(o operand) (*set, error) { return d.list(ctx, o, allowance{links: math.MaxInt}) }
 	for i, l := range d.formula.leaves {
 		switch {
 		case err != nil || !l.covering:
@@ -63,16 +63,16 @@ func (d *draft) listOthers(ctx context.Context) (err error) {
 	for _, p := range slices.Concat(d.parents...) {
 		count += len(p.ids)
 	}
-	allowance := max(d.sizes.maxBans, count*d.sizes.linksPerCheck)
+	links := max(d.sizes.maxBans, count*d.sizes.linksPerCheck)
 	for i, l := range d.formula.leaves {
 		if count == 0 || l.covering {
 			continue
 		}
 		if d.goesThrough(l) {
-			d.parents[i], err = d.parentsOf(l, func(o operand) (*set, error) { return d.tryList(ctx, o, allowance) })
+			d.parents[i], err = d.parentsOf(l, func(o operand) (*set, error) { return d.tryList(ctx, o, links) })
 		}
 		if l.hinders && err == nil {
-			d.listed[i], err = d.tryList(ctx, l.operand, d.sizes.maxBans)
+			d.listed[i], err = d.listBan(ctx, l.operand)
 		}
 		if err != nil {
 			return err

@@ -22,12 +22,17 @@ var errTooWide = errors.New("the operand holds on too many objects")
 // So the walk never revises an answer, and only checks judge a cycle through an exclusion.
 type walk struct {
 	*call
+	root  operand
 	nodes map[operand]*node
 	// queue holds the ways on which objects are waiting.
 	queue []*way
-	// allowance is how many more relationships the walk may follow.
-	allowance int
+	allowance
+	// resources holds those that relationships have led to, if they are limited.
+	resources set
 }
+
+// allowance is how many more relationships a walk may follow and, unless that is zero, on how many objects its root may hold.
+type allowance struct{ links, maxResources int }
 
 // node is an operand in a walk.
 type node struct {
@@ -71,12 +76,12 @@ func (b *batch) parts(yield func(lookup.Truth, []string) bool) {
 // wayBytes estimates the memory of a way and its share of the nodes.
 const wayBytes = 512
 
-// list returns the set of an operand, or errTooWide if that takes more than so many relationships.
-func (c *call) list(ctx context.Context, root operand, allowance int) (*set, error) {
+// list returns the set of an operand, or errTooWide if that takes more than is allowed.
+func (c *call) list(ctx context.Context, root operand, allowed allowance) (*set, error) {
 	if known := c.sets[root]; known != nil {
 		return known, nil
 	}
-	w := &walk{call: c, nodes: map[operand]*node{}, allowance: allowance}
+	w := &walk{call: c, root: root, nodes: map[operand]*node{}, allowance: allowed}
 	c.walking = append(c.walking, root)
 	defer func() { c.walking = c.walking[:len(c.walking)-1] }()
 	if err := w.plan(ctx, root); err != nil {
@@ -201,7 +206,10 @@ func (w *walk) cross(ctx context.Context, y *way, from batch) (to batch, _ error
 		}
 		to.sure = slices.Grow(to.sure, len(ids))
 		err := w.read(ctx, y.filter, ids, func(link *replica.Link) error {
-			if w.allowance--; w.allowance < 0 {
+			if w.maxResources > 0 && y.to.operand == w.root {
+				w.resources.add(link.ResourceID)
+			}
+			if w.links--; w.links < 0 || len(w.resources.ids) > w.maxResources {
 				return errTooWide
 			}
 			if link.Payload == nil || link.Payload.Caveat == "" {

@@ -86,6 +86,17 @@ type way struct {
 	terms Terms
 }
 
+// ways holds the best way to a place, and the most lasting one. That becomes the best if a condition follows.
+type ways struct{ best, lasting *way }
+
+// before returns the one that is best if a relationship follows it.
+func (ws ways) before(next tuple.Payload) *way {
+	if ws.lasting.terms.and(next).isBetterThan(ws.best.terms.and(next)) {
+		return ws.lasting
+	}
+	return ws.best
+}
+
 // place is a set in one of its roles. With a target it is an arrow: the set's relationships lead on to that.
 type place struct {
 	set    tuple.Subject
@@ -101,7 +112,7 @@ const leastRows = 1000
 type listing struct {
 	reader
 	Query
-	ways map[place]*way
+	ways map[place]ways
 	// found holds the places in the order in which they were found, and pending those that are to be visited.
 	found, pending []place
 	rows           map[tuple.Subject][]tuple.Tuple
@@ -111,7 +122,7 @@ type listing struct {
 // List returns up to the limit of grants, with bans first and otherwise the nearest first. It reports whether there may be more.
 // The query must be valid under the snapshot's schema. The memory of the result stays charged to the context's grant.
 func List(ctx context.Context, graph Graph, at *replica.Snapshot, q Query) (grants []Grant, more bool, _ error) {
-	l := &listing{reader: newReader(ctx, graph, at), Query: q, ways: map[place]*way{}, rows: map[tuple.Subject][]tuple.Tuple{}}
+	l := &listing{reader: newReader(ctx, graph, at), Query: q, ways: map[place]ways{}, rows: map[tuple.Subject][]tuple.Tuple{}}
 	l.reach(place{set: q.Set}, &way{to: q.Set.Object})
 	for len(l.pending) > 0 && !l.exhausted() {
 		some := l.pending[:min(len(l.pending), concurrentReads)]
@@ -120,7 +131,10 @@ func List(ctx context.Context, graph Graph, at *replica.Snapshot, q Query) (gran
 			return nil, false, err
 		}
 		for _, p := range some {
-			l.visit(p)
+			ws := l.ways[p]
+			if l.visit(p, ws.best); ws.lasting != ws.best {
+				l.visit(p, ws.lasting)
+			}
 		}
 	}
 	for _, bans := range [...]bool{true, false} {
@@ -135,12 +149,19 @@ func List(ctx context.Context, graph Graph, at *replica.Snapshot, q Query) (gran
 
 func (l *listing) reach(p place, w *way) {
 	l.step()
-	known := l.ways[p]
-	if known == nil {
-		l.found = append(l.found, p)
+	known, isKnown := l.ways[p]
+	next := known
+	if !isKnown {
+		l.found, next = append(l.found, p), ways{w, w}
 	}
-	if known == nil || w.terms.isBetterThan(known.terms) {
-		l.ways[p], l.pending = w, append(l.pending, p)
+	if w.terms.isBetterThan(next.best.terms) {
+		next.best = w
+	}
+	if end := next.lasting.terms.end(); w.terms.end() > end || (w == next.best && w.terms.end() == end) {
+		next.lasting = w
+	}
+	if next != known {
+		l.ways[p], l.pending = next, append(l.pending, p)
 	}
 }
 
@@ -159,8 +180,7 @@ func (l *listing) readAll(ctx context.Context, places []place) error {
 	return err
 }
 
-func (l *listing) visit(p place) {
-	w := l.ways[p]
+func (l *listing) visit(p place, w *way) {
 	if e := l.definitionOf(p.set).Expr; e != nil {
 		eachLeaf(e, p.role, func(leaf *schema.Expr, r role) {
 			if leaf.Op != schema.OpSelf {
@@ -185,7 +205,7 @@ func (l *listing) appendGrants(grants []Grant, p place) []Grant {
 		eachLeaf(e, p.role, func(leaf *schema.Expr, r role) {
 			if l.step(); leaf.Op == schema.OpSelf {
 				self := tuple.Key{Resource: p.set.Object, Relation: p.set.Relation, Subject: tuple.Subject{Object: p.set.Object}}
-				grants = append(grants, Grant{Tuple: tuple.Tuple{Key: self}, role: r, way: l.ways[p]})
+				grants = append(grants, Grant{Tuple: tuple.Tuple{Key: self}, role: r, way: l.ways[p].best})
 			}
 		})
 	}
@@ -193,7 +213,7 @@ func (l *listing) appendGrants(grants []Grant, p place) []Grant {
 		l.step()
 		isUnopened := !l.Opens(t.Subject.Type) && l.definitionOf(tuple.Subject{Object: t.Subject.Object, Relation: p.target}) != nil
 		if p.target == "" || isUnopened {
-			grants = append(grants, Grant{Tuple: t, role: p.role, Unopened: p.target, way: l.ways[p]})
+			grants = append(grants, Grant{Tuple: t, role: p.role, Unopened: p.target, way: l.ways[p].before(t.Payload)})
 		}
 	}
 	return grants

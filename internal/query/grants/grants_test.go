@@ -16,6 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
@@ -159,7 +160,7 @@ func officeWith(rows ...string) *world {
 		definition group { relation member: user | group#member }
 		definition folder {
 			relation parent: folder | folder with open | folder with expiration
-			relation viewer: user | user with expiration | group#member
+			relation viewer: user | user with open | user with expiration | group#member
 			relation banned: user | group#member
 			relation exempt: user
 			permission view = (viewer + parent->view) - (banned - exempt)
@@ -227,5 +228,43 @@ func TestOnlyGroupsThatCouldTakeAPermissionAwayCountTowardsItsLimit(t *testing.T
 		if err := new(Grounds).Add(t.Context(), w, w, w.at, check.Request{Resource: k.Resource, Permission: "view", Subject: k.Subject}); status.Code(err) != want {
 			t.Errorf("with many groups as %s: %v", relation, err)
 		}
+	}
+}
+
+func TestAGrantThatIsConditionalAnywayComesByItsMostLastingWay(t *testing.T) {
+	w := officeWith("folder:low#parent@folder:brief[expiration:2030-01-01T00:00:00Z]", "folder:brief#parent@folder:mid", "folder:low#parent@folder:mid[open]",
+		"folder:mid#parent@folder:top[open]", "folder:mid#viewer@user:ana[open]", "folder:top#viewer@user:bo", "folder:mid#viewer@user:cy")
+	found, _, err := List(t.Context(), w, w.at, Query{must.Get(tuple.ParseSubject("folder:low#view")), false, everyType, 9})
+	var got []string
+	for _, g := range found {
+		got = append(got, fmt.Sprint(g.Subject, g.Through(), g.Terms().Expires != 0))
+	}
+	if want := []string{"user:ana [folder:mid] false", "user:cy [folder:brief folder:mid] true", "user:bo [folder:mid folder:top] false"}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q and %v", got, err)
+	}
+}
+
+// outOfSteps is a world in which the checks of one relation are too long.
+type outOfSteps struct {
+	*world
+	relation string
+}
+
+func (w outOfSteps) CheckAll(ctx context.Context, at *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
+	outcomes, err := w.world.CheckAll(ctx, at, requests)
+	for i, r := range requests {
+		if r.Permission == w.relation {
+			outcomes[i] = check.Outcome{Err: fault.New(codes.FailedPrecondition, "MAXIMUM_DEPTH_EXCEEDED", "too long")}
+		}
+	}
+	return outcomes, err
+}
+
+func TestGroundsAreRefusedIfABanCannotBeChecked(t *testing.T) {
+	w := officeWith("folder:low#viewer@user:ana")
+	var g Grounds
+	err := g.Add(t.Context(), w, outOfSteps{w, "banned"}, w.at, check.Request{Resource: w.rows[0].Resource, Permission: "view", Subject: w.rows[0].Subject})
+	if status.Code(err) != codes.ResourceExhausted {
+		t.Errorf("the grounds are %v, with the error %v", g, err)
 	}
 }

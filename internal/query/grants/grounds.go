@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -208,6 +209,9 @@ func (p *proof) followLeads(ctx context.Context) error {
 	}
 	outcomes, err := p.checker.CheckAll(ctx, p.at, requests)
 	for i := 0; err == nil && i < len(leads); i++ {
+		if fault.ReasonOf(status.Convert(outcomes[i].Err)) == "MAXIMUM_DEPTH_EXCEEDED" { // It has an answer, which the claim may rest on.
+			return errTooWide()
+		}
 		var truth lookup.Truth
 		truth, err = lookup.TruthOf(outcomes[i])
 		if l := &leads[i]; truth != lookup.Unknown && l.in == (truth == lookup.True) {
