@@ -28,12 +28,20 @@ func library() []cel.EnvOption {
 	}
 }
 
+// mappingBits come before an IPv4 address in its IPv6 form.
+const mappingBits = 96
+
 func inCIDR(ip, cidr ref.Val) ref.Val {
 	network, err := netip.ParsePrefix(string(cidr.(types.String)))
 	if err != nil {
 		return types.NewErr("%q is not a network in CIDR form", cidr)
 	}
-	return types.Bool(network.Contains(ip.(address).Addr))
+	if first := network.Addr(); first.Is4In6() { // An address is unmapped as it is read.
+		if network = netip.PrefixFrom(first.Unmap(), network.Bits()-mappingBits); !network.IsValid() {
+			return types.NewErr("%q is an IPv4 network in IPv6 form, so its length must be from %d to 128", cidr, mappingBits)
+		}
+	}
+	return types.Bool(network.Contains(ip.(address).WithZone("")))
 }
 
 // isSubtree reports whether every path of keys in part leads to an equal value in whole.
