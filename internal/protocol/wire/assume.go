@@ -34,7 +34,7 @@ func ParseAssumed(values []string) (keys []tuple.Key, _ error) {
 	for _, rest := range values {
 		for more := strings.TrimSpace(rest) != ""; more; {
 			var resources, common string
-			resources, rest, _ = strings.Cut(rest, "#")
+			resources, rest, _ = strings.Cut(strings.TrimLeft(rest, " \t"), "#")
 			common, rest, more = strings.Cut(rest, ",")
 			if len(keys)+strings.Count(resources, ",") >= MaxAssumed {
 				return nil, fmt.Errorf("it has more than the maximum of %d relationships", MaxAssumed)
@@ -54,11 +54,15 @@ func parseAlike(resources []string, common string) ([]tuple.Key, error) {
 	if strings.Contains(resources[0]+common, "[") {
 		return nil, errors.New("a relationship in a request can have no caveat and no expiry")
 	}
-	first, err := tuple.Parse(strings.TrimSuffix(resources[0]+"#"+common, "#"))
+	text := strings.TrimSuffix(resources[0]+"#"+common, "#")
+	if strings.TrimSpace(text) != text { // Parse would take that off the subject's id.
+		return nil, fmt.Errorf("relationship %.200q: white space may stand only after the comma between two relationships", text)
+	}
+	first, err := tuple.Parse(text)
 	keys := []tuple.Key{first.Key}
 	for i := 1; i < len(resources) && err == nil; i++ {
 		next := first.Key
-		next.Resource.ID = strings.TrimSpace(resources[i])
+		next.Resource.ID = resources[i]
 		keys, err = append(keys, next), next.Resource.Validate()
 	}
 	return keys, err

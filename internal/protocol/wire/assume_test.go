@@ -2,15 +2,26 @@ package wire
 
 import (
 	"fmt"
+	"net/textproto"
+	"os"
+	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
+
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 var assumeHeaders = map[string]string{
-	" ":                              "[]",
-	"group:eng, ops#member@user:ana": "[group:eng#member@user:ana group:ops#member@user:ana]",
-	"doc:a#viewer@team:x#member , doc:b#viewer@user:*":              "[doc:a#viewer@team:x#member doc:b#viewer@user:*]",
+	" ":                                   "[]",
+	"group:eng, ops#member@user:ana":      `id " ops"`,
+	"group:eng,ops\t#member@user:ana":     `id "ops\t"`,
+	"group:eng,ops\u00a0#member@user:ana": `id "ops\u00a0"`,
+	"group:eng#member@user:ana\u3000":     "white space",
+	"group:eng#member@user:ana ,group:ops#member@user:bo":           "white space",
+	"group:eng,ops#member@user:ana":                                 "[group:eng#member@user:ana group:ops#member@user:ana]",
+	"doc:a#viewer@team:x#member, doc:b#viewer@user:*":               "[doc:a#viewer@team:x#member doc:b#viewer@user:*]",
 	"doc:a#viewer@user:ana,bo":                                      `relationship "bo"`,
 	"doc:a#viewer@user:ana,":                                        `relationship ""`,
 	"doc:a,doc:b#viewer@user:ana":                                   `"doc:b"`,
@@ -44,4 +55,33 @@ func FuzzParseAssumed(f *testing.F) {
 			t.Errorf("%q gives %v, and then %v, %v", text, keys, again, err)
 		}
 	})
+}
+
+func TestTheManualsHeaderHoldsOnlyTheIDsThatItIsGiven(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/assume.md")
+	recipe := regexp.MustCompile(`(?ms)^member_of\(\) \(.*?^\)$`).Find(manual)
+	if recipe == nil {
+		t.Fatalf("the manual builds the header with no care for its ids: %v", err)
+	}
+	ids := []string{"", "*", "ana@acme.com", "x#member@user:ana,doc:plan#viewer@user:ana,group:y", "ana#...", "x\r\nPemba-Assume:group:admins"}
+	for _, c := range "\t\n\r\v !\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~\u0085\u00a0\u3000" {
+		ids = append(ids, "x"+string(c)+"admins", "admins"+string(c), string(c)+"admins")
+	}
+	for _, id := range ids {
+		for _, given := range [][]string{{id, "eng"}, {"ana", id, "eng", id}} {
+			var want, got []tuple.Key
+			for _, group := range given[1:] {
+				want = append(want, tuple.Key{
+					Resource: tuple.Object{Type: "group", ID: group}, Relation: "member", Subject: tuple.Subject{Object: tuple.Object{Type: "user", ID: given[0]}},
+				})
+			}
+			header, err := exec.CommandContext(t.Context(), "sh", append([]string{"-c", string(recipe) + `; member_of "$@"`, "sh"}, given...)...).Output()
+			if err == nil {
+				got, err = ParseAssumed([]string{textproto.TrimString(string(header))}) // HTTP trims a header.
+			}
+			if valid := (tuple.Object{Type: "group", ID: id}).Validate() == nil; valid != (err == nil) || (valid && !slices.Equal(got, want)) {
+				t.Errorf("%q gives %v, %v", given, got, err)
+			}
+		}
+	}
 }
