@@ -86,6 +86,13 @@ func RevisionOf(text string) tuple.Revision {
 	return tuple.Revision(binary.BigEndian.Uint64(raw[1:]))
 }
 
+// IsPlausible reports whether a text has the form of a token, with a revision that a log could reach in 25 years.
+// One in 268 million random texts of that length does.
+func IsPlausible(text string) bool {
+	revision := RevisionOf(text)
+	return revision != 0 && revision < 1<<44
+}
+
 // BeginsAsOne reports whether a text starts with a token's format, and the leading zeros of its revision.
 func BeginsAsOne(text string) bool {
 	return strings.HasPrefix(strings.TrimSpace(text), encoding.EncodeToString([]byte{tokenFormat}))

@@ -2,6 +2,7 @@ package authzen_test
 
 import (
 	"encoding/json"
+	"maps"
 	"net/http"
 	"regexp"
 	"slices"
@@ -175,5 +176,33 @@ func TestTheDescriptionsNeedNoKeyAndNameWhatIsServed(t *testing.T) {
 				t.Errorf("the schema %s is missing", match[1])
 			}
 		}
+	})
+}
+
+func TestATokenIsHeededOrRefusedWhereverItStands(t *testing.T) {
+	simulate(t, 0, func(_ *testing.T, client *testcluster.Client, c caller) {
+		token := share(client)
+		c.expect("evaluation", ask("doc:plan", "view", "user:ana", body{"pembaToken": token}), "true")
+		c.expect("evaluation", ask("doc:plan", "view", "user:ana", body{"pemba_token": token, "copy": token, "nonce": "AQzz" + token[4:]}), "true")
+		for _, call := range []string{"evaluation", "evaluations", "search/resource", "search/subject", "search/action"} {
+			for _, misplaced := range []body{
+				{"context": body{"pembaToken": token[1:]}},
+				{"context": body{"pembaToken": token[1:], "pemba_token": token}},
+				{"context": body{"pemba-token": token}},
+				{"context": body{"zedToken": token + "." + token}},
+				{"pemba_token": token},
+				{"options": body{"tokens": []string{token}}},
+				{"consistency": body{"atLeastAsFresh": body{"token": token}}},
+				{"consistency": body{"fullyConsistent": true}},
+				{"evaluations": []body{{"pemba_token": token}}},
+			} {
+				request := ask("doc:plan", "view", "user:ana", nil)
+				maps.Copy(request, misplaced)
+				c.expect(call, request, "400")
+			}
+		}
+		batch := ask("doc:plan", "view", "user:ana", body{"pemba_token": token[1:]})
+		batch["evaluations"] = []body{{"context": body{"pemba_token": token}}}
+		c.expect("evaluations", batch, "400") // So an item's own token does not displace the batch's.
 	})
 }

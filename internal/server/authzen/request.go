@@ -8,12 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/structpb"
-
-	"quillhouse.example/pemba/internal/protocol/wire"
 )
-
-// tokenKey names the token in the context of a request.
-const tokenKey = "pemba_token"
 
 // object is part of a request. Fields that nobody asks for are ignored, as the standard requires, and null is absent.
 // It is not decoded into a struct because encoding/json would take an unknown "ID" for "id".
@@ -75,21 +70,13 @@ func (o object) arguments() *structpb.Struct {
 	arguments := map[string]*structpb.Value{}
 	maps.Copy(arguments, o.object("context").fields)
 	delete(arguments, tokenKey)
+	delete(arguments, camelTokenKey)
 	for _, entity := range []string{"subject", "action", "resource"} {
 		for name, value := range o.object(entity).object("properties").fields {
 			arguments[entity+"_"+name] = value
 		}
 	}
 	return &structpb.Struct{Fields: arguments}
-}
-
-func (o object) token() string { return o.object("context").optionalText(tokenKey) }
-
-func atLeastAsFresh(token string) *v1.Consistency {
-	if token == "" {
-		return nil
-	}
-	return wire.AtLeast(&v1.ZedToken{Token: token})
 }
 
 // question is one evaluation.
@@ -115,6 +102,6 @@ func (o object) evaluation(item *structpb.Value) (question, error) {
 		merged.fields[name] = cmp.Or(field[*structpb.Value_StructValue](own, name, "an object"), o.fields[name])
 	}
 	q, err := merged.question()
-	q.token = cmp.Or(q.token, o.token()) // An item's own context must not make its answer older than the batch asked.
+	q.token = joined(q.token, o.token()) // An item's own context must not make its answer older than the batch asked.
 	return q, err
 }
