@@ -1,17 +1,17 @@
 # A key file that was cut short gave a key that could be guessed
 
-State: fixed. X18.
+State: fixed.
 
-**Found by** earlier tests and a reading of the journal and documents.
+**Found by** an independent tester (a model), working on the keys. Earlier tests had found a shorter cut.
 
-**How it showed.** A file that was cut six characters into its last secret started a node that took those six as the key. In hexadecimal that is 24 bits.
+**How it showed.** A file that was cut six characters into its last secret started a node that took those six as the key. After a first fix, a file that ended after `quillhouse-production-deploy-` still made that a read-write key, under a clean status.
 
-**Cause.** A secret with nothing after it was believed from six characters on, a bound that had been chosen to suit the tests' short secrets.
+**Cause.** A secret with nothing after it was believed from six characters on, and after the first fix from 24. No length is safe, since a secret may begin with any number of plain words.
 
-**Fix.** The bound is 24 characters, which leaves a random part too long to guess after a short plain prefix. Shorter secrets still work if their line is ended. A beginning of any secret that the node has seen is refused at any length.
+**Fix.** A secret counts only if something follows it. Otherwise the line is an error that says to end it, which shows in status and prevents a start. A running node keeps such a secret if it is in force already, so an editor that drops the newline fails no call.
 
-**Tried and dropped.** Requiring a final newline would catch every cut, but secret stores and editors often save files without one.
+**Rejected.** The bound of 24 characters was chosen over a final newline, to spare those files. It left the leak.
 
-**Cost.** A file that ends in a shorter secret with no newline now keeps a node from starting, with a message that says to end the line. A secret whose first 24 characters are all plain words is still not protected.
+**Cost.** A file with no final newline, which some editors and stores of secrets write, now keeps a node from starting. The changelog has the step.
 
 **Test.** `TestNoCutOfTheFileMakesANewKey` cuts a file at every byte, and fails without the fix.

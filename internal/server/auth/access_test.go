@@ -4,27 +4,26 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"quillhouse.example/pemba/internal/lab/must"
 )
 
 func TestNoCutOfTheFileMakesANewKey(t *testing.T) {
-	const secret = "s3cr3t-of-a-length-that-is-usual"
-	const text = "web check:docs/*,doc " + secret
-	keys, err := NewKeyring("", save(t, filepath.Join(t.TempDir(), "keys"), text))
-	if err != nil {
-		t.Fatalf("a file without a final newline: %v", err)
-	}
+	const text = "web check:docs/*,doc a-plain-prefix-of-any-length-at-all-6f1c0e4b9d2a\n"
+	path := filepath.Join(t.TempDir(), "keys")
 	for cut := range len(text) {
-		if n, _ := keys.load(keyFile{text: text[:cut]}); n > 0 {
-			t.Errorf("on a reload, %q gave a key", text[:cut])
-		}
-		_, err := NewKeyring("", save(t, keys.path, text[:cut]))
-		if guessable := cut-len(text)+len(secret) < 24; guessable && err == nil {
+		if _, err := NewKeyring("", save(t, path, text[:cut])); err == nil {
 			t.Errorf("at a start, %q gave a key", text[:cut])
 		}
+		keys := must.Get(NewKeyring("", save(t, path, text)))
+		lacksOnlyItsEnd := cut == len(text)-1
+		if n, bad := keys.load(keyFile{text: text[:cut]}); (n > 0) != lacksOnlyItsEnd || bad.Count == 0 {
+			t.Errorf("on a reload, %q gave %d keys, and %d errors", text[:cut], n, bad.Count)
+		}
 	}
-	for _, whole := range []string{text, "web read-only s3cr3t\n", "web read-only s3cr3t", "web read-only s3 ", "web read-only s\r"} {
-		if n, bad := keys.load(keyFile{text: whole}); n != 1 {
-			t.Errorf("%q gave no key: %s", whole, bad.Summary)
+	for _, whole := range []string{text, "web read-only s3 ", "web read-only s\r", text + "# The end"} {
+		if _, err := NewKeyring("", save(t, path, whole)); err != nil {
+			t.Errorf("%q gave no key: %v", whole, err)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func expect(t *testing.T, keys *Keyring, header, method string, want codes.Code)
 
 func TestAuthorize(t *testing.T) {
 	keys, err := NewKeyring("direct", save(t, filepath.Join(t.TempDir(), "keys"),
-		"\ufeff# Who may call.\r\n\r\n  web \t read-only  reader \r\nadmin read-write writer\nlast check "+strings.Repeat("k", minUnendedSecretBytes)))
+		"\ufeff# Who may call.\r\n\r\n  web \t read-only  reader \r\nadmin read-write writer\n"))
 	if err != nil {
 		t.Fatal(err)
 	}

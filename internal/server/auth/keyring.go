@@ -20,9 +20,6 @@ const (
 	pollInterval = 500 * time.Millisecond
 	// describedErrors bounds how many of a file's errors are spelt out.
 	describedErrors = 3
-	// minUnendedSecretBytes is the shortest new secret that is believed with nothing after it. It may be
-	// what is left of a longer one, so it must be too long to guess, even if that began with a few plain words.
-	minUnendedSecretBytes = 24
 )
 
 // Keyring holds the keys that a node accepts. It is safe for concurrent use.
@@ -31,8 +28,6 @@ type Keyring struct {
 	path   string
 	// first is the file at the start; Run tracks it from there.
 	first keyFile
-	// secrets holds all those that the file has given. Only load uses it.
-	secrets map[string]bool
 	// accounts holds that of each name that the file has given. Only load uses it.
 	accounts map[string]*pace.Account
 	table    atomic.Pointer[table]
@@ -64,7 +59,8 @@ func (e *FileErrors) add(description string) {
 // Each line of the file is "NAME ACCESS SECRET". Blank lines and lines that start with # are ignored.
 // A name may have several lines, so that its secret can be replaced.
 func NewKeyring(secret, path string) (*Keyring, error) {
-	r := &Keyring{secret: strings.TrimSpace(secret), path: path, secrets: map[string]bool{}, accounts: map[string]*pace.Account{}}
+	r := &Keyring{secret: strings.TrimSpace(secret), path: path, accounts: map[string]*pace.Account{}}
+	r.table.Store(newTable())
 	if path != "" {
 		r.first = r.first.reread(path)
 	}
@@ -149,25 +145,16 @@ func (r *Keyring) addLine(to *table, line string, unended bool) (err error) {
 	switch key.access, err = parseAccess(fields[1]); {
 	case err != nil:
 		return err
-	case unended && strings.HasSuffix(line, key.secret) && r.looksCut(key.secret):
-		return errors.New("the file seems to be cut short inside this secret; if the secret is whole, end the line")
 	case to.find(key.secret) != nil:
 		return errors.New("another key has the same secret")
 	}
-	to.add(key)
-	r.secrets[key.secret] = true
-	return nil
-}
-
-// looksCut judges a new secret at the very end of the file: it is short enough to guess, or a part of an earlier one.
-func (r *Keyring) looksCut(secret string) bool {
-	if r.secrets[secret] {
-		return false
+	if !unended || !strings.HasSuffix(line, key.secret) {
+		to.add(key)
+		return nil
 	}
-	for earlier := range r.secrets {
-		if strings.HasPrefix(earlier, secret) {
-			return true
-		}
+	// Nothing tells a whole secret from the beginning of one. One that is in force is not made any weaker by staying.
+	if r.table.Load().find(key.secret) != nil {
+		to.add(key)
 	}
-	return len(secret) < minUnendedSecretBytes
+	return errors.New("the file may be cut short inside this secret; if the secret is whole, end the line with a newline")
 }
