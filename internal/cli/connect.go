@@ -3,9 +3,7 @@ package cli
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
-	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -21,6 +19,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"quillhouse.example/pemba/internal/protocol/wire"
+
+	pemfiles "quillhouse.example/pemba/internal/platform/credentials"
 )
 
 const (
@@ -88,15 +88,9 @@ func (f *clientFlags) tlsConfig() (*tls.Config, error) {
 	if f.caFile == "" {
 		return config, nil
 	}
-	pem, err := os.ReadFile(f.caFile)
-	if err != nil {
-		return nil, err
-	}
-	config.RootCAs = x509.NewCertPool()
-	if !config.RootCAs.AppendCertsFromPEM(pem) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", f.caFile)
-	}
-	return config, nil
+	var err error
+	config.RootCAs, err = pemfiles.ReadAuthorities(f.caFile)
+	return config, err
 }
 
 // dial returns a connection to --endpoint that sends the key with every call.

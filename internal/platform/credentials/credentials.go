@@ -9,7 +9,6 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -68,15 +67,11 @@ func (d *Directory) TLS() *tls.Config {
 func (d *Directory) Expires() time.Time { return d.TLS().Certificates[0].Leaf.NotAfter }
 
 func read(dir string) (*tls.Config, error) {
-	authorities, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	trusted, err := ReadAuthorities(filepath.Join(dir, AuthorityFile))
 	if err != nil {
 		return nil, err
 	}
-	trusted := x509.NewCertPool()
-	if !trusted.AppendCertsFromPEM(authorities) {
-		return nil, fmt.Errorf("%s holds no certificate", AuthorityFile)
-	}
-	member, err := tls.LoadX509KeyPair(filepath.Join(dir, MemberFile), filepath.Join(dir, MemberFile))
+	member, err := ReadPair(filepath.Join(dir, MemberFile), filepath.Join(dir, MemberFile))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", MemberFile, err)
 	}

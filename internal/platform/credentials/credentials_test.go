@@ -3,11 +3,13 @@ package credentials_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/platform/credentials"
 )
 
@@ -77,5 +79,22 @@ func TestFilesSavedOnWindowsLoad(t *testing.T) {
 	}
 	if _, err := credentials.Load(dir); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestAFileThatIsCutInsideALaterCertificateIsRefused(t *testing.T) {
+	dir, other := t.TempDir(), t.TempDir()
+	issue(t, dir, true)
+	issue(t, other, true)
+	second := must.Get(os.ReadFile(filepath.Join(other, credentials.AuthorityFile)))
+	for _, name := range []string{credentials.AuthorityFile, credentials.MemberFile} {
+		path := filepath.Join(dir, name)
+		first := must.Get(os.ReadFile(path))
+		for kept := 1; kept <= len(second); kept++ {
+			must.Do(os.WriteFile(path, slices.Concat(first, second[:kept]), 0o600))
+			if _, err := credentials.Load(dir); (err == nil) != (kept >= len(second)-1) {
+				t.Fatalf("%s with %d of the second certificate's %d bytes: %v", name, kept, len(second), err)
+			}
+		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"crypto"
 	"crypto/ed25519"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -34,7 +33,7 @@ func Issue(dir string) (created bool, err error) {
 		}
 		created = true
 	}
-	authority, err := tls.LoadX509KeyPair(certFile, keyFile)
+	authority, err := ReadPair(certFile, keyFile)
 	if err != nil {
 		return false, fmt.Errorf("renewing needs the authority's %s beside its %s: %w", AuthorityKeyFile, AuthorityFile, err)
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/platform/config"
+
+	"quillhouse.example/pemba/internal/platform/credentials"
 )
 
 // rereadInterval is how long a certificate is used before its files are read again.
@@ -80,7 +82,7 @@ type certificate struct {
 
 func (c *certificate) read() error {
 	c.readAt = time.Now()
-	pair, err := tls.LoadX509KeyPair(c.certFile, c.keyFile)
+	pair, err := credentials.ReadPair(c.certFile, c.keyFile)
 	if err != nil {
 		return fmt.Errorf("read the certificate for clients from %s and %s: %w", c.certFile, c.keyFile, err)
 	}
