@@ -40,8 +40,8 @@ func Assume(ctx context.Context, relationships ...Relationship) (context.Context
 
 // request returns the check as a standard call, which can have headers of its own.
 func (check *Check) request() (request *v1.CheckPermissionRequest, err error) {
-	of := Resources{Subject: check.Subject, SubjectRelation: check.SubjectRelation, Context: check.Context, Token: check.Token, FullyConsistent: check.FullyConsistent}
-	request = &v1.CheckPermissionRequest{Consistency: of.consistency(), Resource: wire.Object(tuple.Object(check.Resource)), Permission: check.Permission, Subject: of.subject()}
+	of := Resources{Subject: check.Subject, SubjectRelation: check.SubjectRelation, Context: check.Context}
+	request = &v1.CheckPermissionRequest{Resource: wire.Object(tuple.Object(check.Resource)), Permission: check.Permission, Subject: of.subject()}
 	request.Context, err = of.arguments()
 	return request, err
 }
@@ -67,9 +67,16 @@ func (c *Client) startAlone(ctx context.Context, check *Check, receiver router.R
 		receiver.Checked(nil, err)
 		return
 	}
+	token, fully := check.Token, check.FullyConsistent
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, router.CheckTimeout)
 		defer cancel()
-		receiver.Checked(c.checkAlone(ctx, request))
+		var reply *checkstream.Reply
+		err := consistently(token, fully, func(at *v1.Consistency) (_ Token, err error) {
+			request.Consistency = at
+			reply, err = c.checkAlone(ctx, request)
+			return Token(reply.Token), err
+		})
+		receiver.Checked(reply, err)
 	}()
 }

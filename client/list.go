@@ -47,10 +47,19 @@ type Through struct{ Relation, ObjectType string }
 // Cover returns a whole cover, in terms of the relations that the application keeps a copy of.
 // That copy may lag, so pass what it selects through [Client.Filter].
 func (c *Client) Cover(ctx context.Context, of Resources, through ...string) (cover Cover, err error) {
-	request := &listing.CoverRequest{Consistency: of.consistency(), ResourceObjectType: of.Type, Permission: of.Permission, Subject: of.subject(), Through: through}
+	request := &listing.CoverRequest{ResourceObjectType: of.Type, Permission: of.Permission, Subject: of.subject(), Through: through}
 	if request.Context, err = of.arguments(); err != nil {
 		return Cover{}, err
 	}
+	err = consistently(of.Token, of.FullyConsistent, func(at *v1.Consistency) (Token, error) {
+		request.Consistency = at
+		cover, err = c.wholeCover(ctx, request)
+		return cover.Token, err
+	})
+	return cover, err
+}
+
+func (c *Client) wholeCover(ctx context.Context, request *listing.CoverRequest) (cover Cover, err error) {
 	for try := 1; ; try++ {
 		if cover, err = c.receiveCover(ctx, request); err == nil {
 			return cover, nil
@@ -100,11 +109,16 @@ type Filtered struct {
 
 // Filter returns those of up to 10,000 ids that are among the resources. It fails if the check of any does.
 func (c *Client) Filter(ctx context.Context, of Resources, ids []string) (_ Filtered, err error) {
-	request := &listing.FilterRequest{Consistency: of.consistency(), ResourceObjectType: of.Type, Permission: of.Permission, Subject: of.subject(), Ids: ids}
+	request := &listing.FilterRequest{ResourceObjectType: of.Type, Permission: of.Permission, Subject: of.subject(), Ids: ids}
 	if request.Context, err = of.arguments(); err != nil {
 		return Filtered{}, err
 	}
-	reply, err := listing.NewListServiceClient(c).Filter(ctx, request)
+	var reply *listing.FilterResponse
+	err = consistently(of.Token, of.FullyConsistent, func(at *v1.Consistency) (Token, error) {
+		request.Consistency = at
+		reply, err = listing.NewListServiceClient(c).Filter(ctx, request)
+		return Token(reply.GetCheckedAt().GetToken()), err
+	})
 	return Filtered{reply.GetIds(), reply.GetConditionalIds(), Token(reply.GetCheckedAt().GetToken())}, err
 }
 
@@ -118,22 +132,17 @@ type Count struct {
 
 // Count counts the resources, up to a limit of at most 100,000. A limit of 0 means 1,000.
 func (c *Client) Count(ctx context.Context, of Resources, limit uint32) (_ Count, err error) {
-	request := &listing.CountRequest{Consistency: of.consistency(), ResourceObjectType: of.Type, Permission: of.Permission, Subject: of.subject(), OptionalLimit: limit}
+	request := &listing.CountRequest{ResourceObjectType: of.Type, Permission: of.Permission, Subject: of.subject(), OptionalLimit: limit}
 	if request.Context, err = of.arguments(); err != nil {
 		return Count{}, err
 	}
-	reply, err := listing.NewListServiceClient(c).Count(ctx, request)
+	var reply *listing.CountResponse
+	err = consistently(of.Token, of.FullyConsistent, func(at *v1.Consistency) (Token, error) {
+		request.Consistency = at
+		reply, err = listing.NewListServiceClient(c).Count(ctx, request)
+		return Token(reply.GetCountedAt().GetToken()), err
+	})
 	return Count{int(reply.GetCount()), int(reply.GetConditionalCount()), reply.GetMore(), Token(reply.GetCountedAt().GetToken())}, err
-}
-
-func (r *Resources) consistency() *v1.Consistency {
-	switch {
-	case r.FullyConsistent:
-		return wire.Latest()
-	case r.Token != "":
-		return wire.AtLeast(&v1.ZedToken{Token: string(r.Token)})
-	}
-	return nil
 }
 
 func (r *Resources) subject() *v1.SubjectReference {

@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,8 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 const anaViews0 = "doc:0#viewer@user:ana"
@@ -100,6 +104,39 @@ func TestTheTokenOfALostWriteIsRefusedHoweverItIsCombined(t *testing.T) {
 		}
 		if result, err := c.Check(t.Context(), viewAt(client.Newer(kept, now))); !result.Allowed {
 			t.Errorf("with a token from before the copy: %v", err)
+		}
+	})
+}
+
+func TestEveryCallThatIsFullyConsistentHasItsTokenJudged(t *testing.T) {
+	keys := filepath.Join(t.TempDir(), "keys")
+	must.Do(os.WriteFile(keys, []byte("sso read-write,assume "+testcluster.Key+"\n"), 0o600))
+	o := testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring("", keys)) }}
+	simulate(t, o, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		voter, node := cluster.Voters[0], cluster.Nodes[0]
+		kept := must.Get(c.Write(t.Context(), sharing(t)))
+		voterDisk, nodeDisk := voter.CopyDisk(), node.CopyDisk()
+		lost := client.Token(node.Client().MustWrite(testcluster.Delete(anaViews0)).GetToken())
+		restartAll(cluster, func() { voter.Disk, node.Disk = voterDisk, nodeDisk })
+		time.Sleep(10 * time.Second) // The revisions pass the lost one.
+
+		assuming := must.Get(client.Assume(t.Context(), client.Relationship{Resource: view(1).Resource, Relation: "viewer", Subject: view(1).Subject}))
+		errorOf := func(_ any, err error) error { return err }
+		for token, want := range map[client.Token]codes.Code{kept: codes.OK, lost: codes.InvalidArgument, kept[1:]: codes.InvalidArgument} {
+			of := client.Resources{Type: "doc", Permission: "view", Subject: view(0).Subject, Token: token, FullyConsistent: true}
+			latest := view(0)
+			latest.FullyConsistent = true
+			for call, err := range map[string]error{
+				"filter":  errorOf(c.Filter(t.Context(), of, []string{"0"})),
+				"cover":   errorOf(c.Cover(t.Context(), of)),
+				"count":   errorOf(c.Count(t.Context(), of, 0)),
+				"check":   errorOf(c.Session(token).Check(t.Context(), latest)),
+				"assumed": errorOf(c.Session(token).Check(assuming, latest)),
+			} {
+				if status.Code(err) != want {
+					t.Errorf("%s: got %v, want %v", call, err, want)
+				}
+			}
 		}
 	})
 }
