@@ -16,7 +16,9 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/jackc/pgx/v5"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/client"
@@ -128,5 +130,107 @@ func parents(ctx context.Context, l library.Library, at *v1.Consistency) (rows [
 		}
 		r := must.Get(found, err).GetRelationship()
 		rows = append(rows, r.GetResource().GetObjectId()+" in "+r.GetSubject().GetObject().GetObjectId())
+	}
+}
+
+// mayView asks at the newest snapshot.
+func mayView(ctx context.Context, l library.Library, user, document string) bool {
+	return must.Get(l.Pemba.Check(ctx, client.Check{
+		Resource: client.Object{Type: "document", ID: document}, Permission: "view", Subject: client.Object{Type: "user", ID: user}, FullyConsistent: true,
+	})).Allowed
+}
+
+// withOpenFolder returns a library whose documents are in a folder that Ana may view.
+func (s stores) withOpenFolder(documents ...string) library.Library {
+	l, ctx := s.connect(), s.t.Context()
+	must.Do(l.SetUp(ctx))
+	must.Get(l.Write(ctx, library.Add("folder:open", "viewer", "user:ana")))
+	for _, id := range documents {
+		must.Do(l.Create(ctx, id, "open", "Notes"))
+	}
+	must.Get(l.Deliver(ctx))
+	return l
+}
+
+// before returns a server that runs a function before each unary call, and fails the call if that fails.
+func (s stores) before(each func(request any) error) library.Library {
+	return s.connect(grpc.WithUnaryInterceptor(
+		func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			if err := each(request); err != nil {
+				return err
+			}
+			return invoke(ctx, method, request, reply, conn, options...)
+		}))
+}
+
+func TestAWidelySharedDocumentIsDeletedAndItsBansLast(t *testing.T) {
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder("wide", "plan")
+	must.Get(l.Write(ctx, library.Add("document:wide", "viewer", "user:zed"), library.Add("document:wide", "banned", "user:zed"),
+		library.Add("document:wide", "banned", "user:ana")))
+	for batch := range 101 { // One call deletes at most 100,000.
+		shares := make([]*v1.RelationshipUpdate, 1000)
+		for i := range shares {
+			shares[i] = library.Add("document:wide", "viewer", fmt.Sprintf("user:%d-%d", batch, i))
+		}
+		must.Get(l.Write(ctx, shares...))
+	}
+	must.Do(errors.Join(l.Delete(ctx, "wide"), l.Move(ctx, "plan", "private")))
+	_, err := s.before(func(any) error {
+		if mayView(ctx, l, "zed", "wide") || mayView(ctx, l, "ana", "wide") {
+			t.Error("a ban went before its grant")
+		}
+		return nil
+	}).Deliver(ctx)
+	if left := parents(ctx, l, wire.Latest()); err != nil || !slices.Equal(left, []string{"plan in private"}) {
+		t.Errorf("%d relationships are left: %v", len(left), err)
+	}
+}
+
+func TestAChangeThatIsRefusedHoldsUpOnlyItsOwnDocument(t *testing.T) {
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder("odd", "plan")
+	must.Do(errors.Join(l.Move(ctx, "odd", "full"), l.Move(ctx, "odd", "last"), l.Move(ctx, "plan", "private")))
+	_, err := s.before(func(request any) error {
+		if strings.Contains(fmt.Sprint(request), "open") && strings.Contains(fmt.Sprint(request), "full") {
+			return status.Error(codes.FailedPrecondition, "the object is too large")
+		}
+		return nil
+	}).Deliver(ctx)
+	if got := parents(ctx, l, wire.Latest()); err == nil || !slices.Equal(got, []string{"odd in open", "plan in private"}) {
+		t.Errorf("Pemba has %q: %v", got, err)
+	}
+	must.Get(l.Deliver(ctx))
+	if got := parents(ctx, l, wire.Latest()); !slices.Equal(got, []string{"odd in last", "plan in private"}) {
+		t.Errorf("once it takes the change, Pemba has %q", got)
+	}
+}
+
+func TestAServerThatStallsInADeliveryIsGivenUp(t *testing.T) {
+	t.Parallel()
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder()
+	must.Do(l.Create(ctx, "plan", "open", "Notes"))
+	stalled, woken := make(chan struct{}), make(chan struct{})
+	stall := sync.OnceFunc(func() {
+		close(stalled)
+		<-woken
+	})
+	first := s.before(func(any) error {
+		stall()
+		return nil
+	})
+	var running sync.WaitGroup
+	running.Go(func() { _, _ = first.Deliver(ctx) }) // It has lost its connection when it wakes.
+	<-stalled
+
+	must.Do(l.Move(ctx, "plan", "private"))
+	patient, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	_, err := l.Deliver(patient)
+	close(woken)
+	running.Wait()
+	if err != nil || mayView(ctx, l, "ana", "plan") {
+		t.Errorf("the move has not revoked Ana's access: %v", err)
 	}
 }

@@ -3,12 +3,19 @@ package library
 import (
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/jackc/pgx/v5"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
 )
+
+// sendTime is well within the day for which Pemba knows an idempotency key.
+const sendTime = time.Hour
 
 // change is a row of the outbox.
 type change struct{ key, document, oldFolder, newFolder string }
@@ -17,49 +24,86 @@ type change struct{ key, document, oldFolder, newFolder string }
 // Call it after a change, and every few seconds for those that a crash has left.
 //
 // A row leaves the outbox only after Pemba has saved it, so a crash can repeat a change but cannot lose one.
-func (l Library) Deliver(ctx context.Context) (token client.Token, _ error) {
-	for {
-		err := pgx.BeginFunc(ctx, l.DB, func(tx pgx.Tx) error {
-			if err := tx.QueryRow(ctx, "SELECT token FROM delivered FOR UPDATE").Scan(&token); err != nil {
+// One that Pemba refuses stays, with the later ones of its document. The rest are delivered before that is reported.
+func (l Library) Deliver(ctx context.Context) (token client.Token, refusals error) {
+	for held := []string{}; ; {
+		var c change
+		err := pgx.BeginFunc(ctx, l.DB, func(tx pgx.Tx) (err error) {
+			if token, err = lock(ctx, tx); err != nil {
 				return err
 			}
-			return l.deliverOldest(ctx, tx, token)
+			if c, err = takeOldest(ctx, tx, held); err != nil {
+				return err
+			}
+			return l.send(ctx, c, func(saved client.Token) error {
+				_, err := tx.Exec(ctx, "UPDATE delivered SET token = $1", client.Newer(token, saved))
+				return err
+			})
 		})
-		if errors.Is(err, pgx.ErrNoRows) {
-			return token, nil
-		} else if err != nil {
+		switch code := status.Code(err); {
+		case errors.Is(err, pgx.ErrNoRows):
+			return token, refusals
+		case code == codes.InvalidArgument, code == codes.FailedPrecondition, code == codes.ResourceExhausted:
+			held, refusals = append(held, c.document), errors.Join(refusals, fmt.Errorf("document %s: %w", c.document, err))
+		case err != nil:
 			return "", err
 		}
 	}
 }
 
-func (l Library) deliverOldest(ctx context.Context, tx pgx.Tx, last client.Token) error {
-	var c change
-	err := tx.QueryRow(ctx, `DELETE FROM outbox WHERE position = (SELECT min(position) FROM outbox)
-		RETURNING idempotency_key, document, coalesce(old_folder::text, ''), coalesce(new_folder::text, '')`,
-	).Scan(&c.key, &c.document, &c.oldFolder, &c.newFolder)
-	if err != nil {
-		return err
+// lock waits for this server's turn, and returns the last change's token. A server that then stalls loses its turn.
+func lock(ctx context.Context, tx pgx.Tx) (last client.Token, err error) {
+	if _, err = tx.Exec(ctx, "SET LOCAL idle_in_transaction_session_timeout = '15s'"); err == nil {
+		err = tx.QueryRow(ctx, "SELECT token FROM delivered FOR UPDATE").Scan(&last)
 	}
-	// A server that was given up for dead may yet send this change, after later ones. Under its key, that applies nothing.
-	token, err := l.send(client.WithIdempotencyKey(ctx, c.key), c)
-	if err != nil {
-		return err
-	}
-	_, err = tx.Exec(ctx, "UPDATE delivered SET token = $1", client.Newer(last, token))
-	return err
+	return last, err
 }
 
-func (l Library) send(ctx context.Context, c change) (client.Token, error) {
+func takeOldest(ctx context.Context, tx pgx.Tx, exceptOf []string) (c change, err error) {
+	err = tx.QueryRow(ctx, `DELETE FROM outbox WHERE position = (SELECT min(position) FROM outbox WHERE document <> ALL($1::text[]))
+		RETURNING idempotency_key, document, coalesce(old_folder::text, ''), coalesce(new_folder::text, '')`, exceptOf,
+	).Scan(&c.key, &c.document, &c.oldFolder, &c.newFolder)
+	return c, err
+}
+
+// send calls saved after each write that the change takes.
+//
+// A server that was given up for dead may yet send this change, after later ones. Under its key, that applies nothing.
+func (l Library) send(ctx context.Context, c change, saved func(client.Token) error) error {
+	ctx, cancel := context.WithTimeout(ctx, sendTime)
+	defer cancel()
 	if c.newFolder == "" {
-		deleted, err := v1.NewPermissionsServiceClient(l.Pemba).DeleteRelationships(ctx, &v1.DeleteRelationshipsRequest{
-			RelationshipFilter: &v1.RelationshipFilter{ResourceType: "document", OptionalResourceId: c.document},
-		})
-		return client.Token(deleted.GetDeletedAt().GetToken()), err
+		return l.sendDeletion(ctx, c, saved)
 	}
 	updates := []*v1.RelationshipUpdate{Add("document:"+c.document, "parent", "folder:"+c.newFolder)}
 	if c.oldFolder != "" {
 		updates = append(updates, Remove("document:"+c.document, "parent", "folder:"+c.oldFolder))
 	}
-	return l.Write(ctx, updates...)
+	token, err := l.Write(client.WithIdempotencyKey(ctx, c.key), updates...)
+	if err != nil {
+		return err
+	}
+	return saved(token)
+}
+
+// sendDeletion works in rounds, since a document may have more shares than one call can delete.
+// The grants go first, or a banned user would be let in between two rounds. The last filter takes all that is left.
+func (l Library) sendDeletion(ctx context.Context, c change, saved func(client.Token) error) error {
+	for _, relation := range []string{"parent", "viewer", ""} {
+		rounds := client.WithIdempotencyKey(ctx, c.key+"/"+relation)
+		for complete := false; !complete; {
+			deleted, err := v1.NewPermissionsServiceClient(l.Pemba).DeleteRelationships(rounds, &v1.DeleteRelationshipsRequest{
+				RelationshipFilter:            &v1.RelationshipFilter{ResourceType: "document", OptionalResourceId: c.document, OptionalRelation: relation},
+				OptionalAllowPartialDeletions: true,
+			})
+			if err == nil {
+				err = saved(client.Token(deleted.GetDeletedAt().GetToken()))
+			}
+			if err != nil {
+				return err
+			}
+			complete = deleted.GetDeletionProgress() == v1.DeleteRelationshipsResponse_DELETION_PROGRESS_COMPLETE
+		}
+	}
+	return nil
 }

@@ -1,0 +1,15 @@
+# One stalled server stopped every server's deliveries in the PostgreSQL example
+
+State: fixed.
+
+**Found by** an independent tester (a model), working on the connectors.
+
+**How it showed.** While a server was frozen inside `Deliver`, a move to a private folder never reached Pemba.
+
+**Cause.** It held the shared lock across its call to Pemba, and PostgreSQL by default never ends an idle transaction.
+
+**Fix.** Each delivery sets `idle_in_transaction_session_timeout` to 15 s. The row's idempotency key already made a late send harmless, and a send now ends after an hour, well within the key's life. A long deletion stores its token after each round, and so is not idle.
+
+**Cost.** A stalled server delays deliveries by 15 s. A call to Pemba that takes longer makes its `Deliver` fail, and the next one repeats it.
+
+**Test.** `TestAServerThatStallsInADeliveryIsGivenUp` fails without the fix.

@@ -1,0 +1,15 @@
+# Deleting one widely shared document stopped the PostgreSQL example's outbox for good
+
+State: fixed.
+
+**Found by** an independent tester (a model), working on the connectors.
+
+**How it showed.** After the deletion of a document with over 100,000 shares, no later move reached Pemba, so none revoked anything.
+
+**Cause.** The deletion was one call, which Pemba refuses at that size, and delivery always began with the oldest row.
+
+**Fix.** A document is deleted in rounds: its parent, then its viewers, and then the rest, so no ban goes before its grant. And any row that Pemba refuses now holds up only its own document's rows.
+
+**Cost.** A deletion takes at least three calls, where it took one.
+
+**Test.** `TestAWidelySharedDocumentIsDeletedAndItsBansLast` and `TestAChangeThatIsRefusedHoldsUpOnlyItsOwnDocument` fail without the fix.
