@@ -100,6 +100,7 @@ func (f *memberFlags) host(cmd *cobra.Command, file config.Cluster, name, addres
 	if err != nil {
 		return node.Host{}, err
 	}
+	disk.KeepPrivate(dir)
 	host := node.Host{
 		FS: disk.Local(), Dir: dir,
 		Network: mesh.TCP{}, Credentials: identity, Bind: f.bindAddress(address), Addr: address,

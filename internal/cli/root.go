@@ -16,6 +16,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/platform/disk"
 )
 
 // version is replaced by the linker in a release build. Any other adds its commit, if Go has recorded that.
@@ -42,6 +44,7 @@ func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 // Main runs one command line and returns the process's exit code. The first SIGINT or SIGTERM
 // cancels the command's context, so that it can stop cleanly; a second one ends the process.
 func Main(args []string, stdout, stderr io.Writer) int {
+	disk.CreatePrivately()
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	signals := make(chan os.Signal, 1)

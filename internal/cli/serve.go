@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/hugepage"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -43,6 +45,8 @@ func newServeCommand() *cobra.Command {
 			if data == "" {
 				return errors.New(`--data is empty; to keep the data in the working directory, give "."`)
 			}
+			disk.KeepPrivate(filepath.Join(data, node.SingleVoter))
+			disk.KeepPrivate(filepath.Join(data, node.SingleNode))
 			host := node.Host{FS: vfs.Default, Dir: data, Logger: log.logger(cmd)}
 			return runNode(cmd.Context(), node.StartSingle, node.Config{Host: host}, listen, file)
 		},

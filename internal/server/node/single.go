@@ -15,6 +15,9 @@ import (
 // singleStart is how long a single node keeps its first clients waiting, since they have no other node to try.
 const singleStart = 3 * time.Second
 
+// SingleVoter and SingleNode name the two members of StartSingle, their addresses and their folders.
+const SingleVoter, SingleNode = "log", "node"
+
 // StartSingle starts a whole cluster of one voter and one node in this process. They meet on a network
 // in memory, so only the listener takes a port. It sets the config's members and network itself.
 func StartSingle(c Config) (*Node, error) {
@@ -23,17 +26,17 @@ func StartSingle(c Config) (*Node, error) {
 	host := func(name string) Host {
 		return Host{FS: c.FS, Dir: c.FS.PathJoin(dir, name), Network: network.Host(name), Bind: name, Logger: c.Logger, Format: c.Format, VoterBytes: c.VoterBytes}
 	}
-	c.Voters = []voter.Member{{Name: "log", Region: region, Addr: "log"}}
+	c.Voters = []voter.Member{{Name: SingleVoter, Region: region, Addr: SingleVoter}}
 	var governor atomic.Pointer[pace.Governor]
 	governor.Store(pace.New(nil)) // Nothing waits until the node's is running.
-	logHost := host("log")
+	logHost := host(SingleVoter)
 	logHost.FS = disk.PaceCompactions(c.FS, func() func() { return governor.Load().Pacer(pace.Owner{Class: pace.Upkeep}) })
-	v, err := StartVoter(VoterConfig{Host: logHost, Name: "log", Voters: c.Voters, History: c.History, Clock: c.Clock, Version: c.Version, private: true})
+	v, err := StartVoter(VoterConfig{Host: logHost, Name: SingleVoter, Voters: c.Voters, History: c.History, Clock: c.Clock, Version: c.Version, private: true})
 	if err != nil {
 		return nil, errors.Join(err, c.Listener.Close())
 	}
-	c.Host = host("node")
-	c.Self = placement.Member{Name: "node", Region: region, Addr: "node", API: c.Listener.Addr().String()}
+	c.Host = host(SingleNode)
+	c.Self = placement.Member{Name: SingleNode, Region: region, Addr: SingleNode, API: c.Listener.Addr().String()}
 	c.Initial = []placement.Member{c.Self}
 
 	n := &Node{process: newProcess()}
