@@ -15,8 +15,11 @@ import (
 // singleStart is how long a single node keeps its first clients waiting, since they have no other node to try.
 const singleStart = 3 * time.Second
 
-// SingleVoter and SingleNode name the two members of StartSingle, their addresses and their folders.
-const SingleVoter, SingleNode = "log", "node"
+// These name the two members of StartSingle, their addresses and their folders.
+const (
+	SingleVoter = "log"
+	SingleNode  = "node"
+)
 
 // StartSingle starts a whole cluster of one voter and one node in this process. They meet on a network
 // in memory, so only the listener takes a port. It sets the config's members and network itself.
