@@ -6,9 +6,9 @@ State: fixed.
 
 **How it showed.** No address was in `::ffff:10.0.0.0/104`, in either spelling.
 
-**Cause.** Addresses were unmapped and networks were not. `netip.Prefix.Contains` is false across families. Its source shows that it is also false for any address with a zone, so `fe80::1%eth0` passed a ban on `fe80::/10`.
+**Cause.** Addresses were unmapped and networks were not. `netip.Prefix.Contains` is false across families.
 
-**Fix.** The network is unmapped too, and the zone is left out. A mapped network that is shorter than 96 bits, such as `::ffff:10.0.0.0/8`, could mean two things, and is an error.
+**Fix.** The network is unmapped too. A mapped network that is shorter than 96 bits, such as `::ffff:10.0.0.0/8`, could mean two things, and is an error.
 
 **Cost.** A check that meets such a short network now fails, where it used to match no IPv4 address.
 

@@ -64,6 +64,7 @@ func TestEval(t *testing.T) {
 		{"v ipaddress", "v.in_cidr('::ffff:10.0.0.0/8')", `{}`, `{"v": "10.1.2.3"}`, failed},
 		{"v ipaddress", "v.in_cidr('::/0')", `{}`, `{"v": "10.1.2.3"}`, "false"},
 		{"v ipaddress", "v.in_cidr('fe80::/10')", `{}`, `{"v": "fe80::1%eth0"}`, "true"},
+		{"v list<ipaddress>, w ipaddress", "w in v", `{"v": ["fe80::1"]}`, `{"w": "fe80::1%eth0"}`, "true"},
 		{"v list<ipaddress>, w ipaddress", "w in v", `{"v": ["::1"]}`, `{"w": "0::1"}`, "true"},
 		{"v map<any>, w map<any>", "v.isSubtreeOf(w)", `{"v": {"a": {"b": [1]}}}`, `{"w": {"a": {"b": [1], "c": 2}}}`, "true"},
 		{"v map<int>, w map<int>", "v.isSubtreeOf(w)", `{"v": {"a": 1}}`, `{"w": {"a": 2}}`, "false"},

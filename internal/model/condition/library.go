@@ -41,7 +41,7 @@ func inCIDR(ip, cidr ref.Val) ref.Val {
 			return types.NewErr("%q is an IPv4 network in IPv6 form, so its length must be from %d to 128", cidr, mappingBits)
 		}
 	}
-	return types.Bool(network.Contains(ip.(address).WithZone("")))
+	return types.Bool(network.Contains(ip.(address).Addr))
 }
 
 // isSubtree reports whether every path of keys in part leads to an equal value in whole.

@@ -145,7 +145,7 @@ func (t Type) fromText(text string) ref.Val {
 		}
 	case "ipaddress":
 		if ip, err := netip.ParseAddr(text); err == nil {
-			return address{ip.Unmap()}
+			return address{ip.Unmap().WithZone("")} // With a zone it would be in no network, and equal no other.
 		}
 	}
 	return nil
