@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"regexp"
@@ -36,7 +37,7 @@ func (in *input) Read(into []byte) (int, error) {
 // A sound end of gzip proves nothing, since gzip finishes its file even if the program that fed it has failed.
 func (in *input) mayBeCutIn(line []byte) bool {
 	switch {
-	case bytes.HasSuffix(line, []byte("}")): // JSON shows by itself whether it is whole.
+	case bytes.HasSuffix(line, []byte("}")) && json.Valid(line): // An id may end so too.
 		return false
 	case in.piped:
 		return true

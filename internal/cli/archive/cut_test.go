@@ -39,6 +39,16 @@ func TestAFileThatWasCutInsideItsLastIDIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnIDInBracesIsNotTakenForTheEndOfJSON(t *testing.T) {
+	for _, cut := range []string{"doc:plan#viewer@user:{3F25}", "resource_id,resource_type,relation,subject_type,subject_id\n{A},doc,viewer,user,{3F25}"} {
+		for _, data := range []io.Reader{strings.NewReader(padded(cut, blockBytes)), bytes.NewBufferString(cut)} {
+			if rows, err := rowsOf("cut", data); !errors.Is(err, errCut) || len(rows) > 0 {
+				t.Errorf("%q gave %q and %v", cut, rows, err)
+			}
+		}
+	}
+}
+
 func TestNoCutOfALargeFileChangesARowInAnyForm(t *testing.T) {
 	texts := []string{"resource_type,resource_id,relation,subject_type,subject_id\ndoc,007,viewer,user,12345678901234567890\n"}
 	for _, text := range samples {

@@ -43,6 +43,8 @@ const (
 	unnamed
 )
 
+func (f field) isID() bool { return f == resourceID || f == subjectID }
+
 var fieldNames = [ignored]string{"resource_type", "resource_id", "relation", "subject_type", "subject_id", "subject_relation", "caveat", "context", "expiry"}
 
 // fieldsByName is keyed by folded names. It has the API's words too.
@@ -72,7 +74,7 @@ func (c Columns) fieldsOf(names []string) ([]field, error) {
 		folded := fold(name)
 		f, known := fieldsByName[folded]
 		switch {
-		case folded == "":
+		case folded == "" && (name == "" || !slices.Contains(c.Ignored, name)):
 			f = unnamed
 		case slices.ContainsFunc(c.Ignored, func(other string) bool { return fold(other) == folded }):
 			f = ignored

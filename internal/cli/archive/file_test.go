@@ -39,7 +39,7 @@ doc,a,viewer,user,bo,...,near,"{""place"": ""a, \""b\""""}",2999-01-31 09:30:00.
 `,
 		"spreadsheet": "\ufeffsep=;\r\nGrants of January;;;;;\r\n;;;;;\r\n" +
 			";Subject ID;Subject type;Relation;Resource type;resourceId;Note;Expires at;Caveat name;Context;Subject relation;\r\n" +
-			"0; 12345678901234567890 ;user;viewer;doc;\"007\";\"two\r\n// lines; \"\"here\"\"\";;;;;\r\n;;;;;;;;;;;\r\n" +
+			"0; 12345678901234567890 ; user ;viewer;doc;\"007\";\"two\r\n// lines; \"\"here\"\"\";;;;;\r\n;;;;;;;;;;;\r\n" +
 			"1;b;doc;viewer;doc;a;5\" disk;;;;viewer\r\n" +
 			"2;bo;user;viewer;doc;a;;2999-01-31 04:00:00.5 UTC;near;\"{\r\n\r\n\"\"place\"\": \"\"a, \\\"\"b\\\"\"\"\"}\";;\r\n",
 		"json lines": `{"resource_type":"doc","resource_id":"007","relation":"viewer","subject_type":"user","subject_id":12345678901234567890,"context":null}

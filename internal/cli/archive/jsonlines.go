@@ -80,10 +80,13 @@ func (j *jsonLines) relationshipIn(object map[string]json.RawMessage) (string, e
 	var r record
 	for i, f := range j.fields {
 		value := object[j.names[i]]
+		if f == unnamed && string(value) != "null" && string(value) != `""` {
+			return "", errUnnamed(strings.Trim(string(value), `"`))
+		}
 		if f >= ignored || string(value) == "null" || (value[0] == '"' && json.Unmarshal(value, &r[f]) == nil) {
 			continue
 		}
-		isID := (f == resourceID || f == subjectID) && strings.Trim(string(value), "-0123456789") == ""
+		isID := f.isID() && strings.Trim(string(value), "-0123456789") == ""
 		if r[f] = string(value); !isID && f != caveatContext {
 			return "", fmt.Errorf("the %s must be a string, and is %.60s", fieldNames[f], value)
 		}

@@ -64,7 +64,7 @@ func seek(r io.Reader, whence int) (int64, error) {
 	return seeker.Seek(0, whence)
 }
 
-func (l *lines) trimmed() row { return row{l.file, l.line, strings.TrimSpace(l.text)} }
+func (l *lines) trimmed() row { return row{l.file, l.line, strings.Trim(l.text, padding)} }
 
 // next moves to the next line, if there is one.
 func (l *lines) next() bool {

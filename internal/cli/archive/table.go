@@ -84,6 +84,7 @@ func (t *table) read(titles []row, visit visitor) {
 	}
 	// open is set from psql's ruler to its footer or, where that is turned off, to the blank line that it ends with.
 	more, open, rows := true, false, 0
+	var numbers rowNumbers
 	for more && t.lines.next() {
 		r := t.lines.row
 		text := strings.TrimSpace(r.text)
@@ -106,10 +107,12 @@ func (t *table) read(titles []row, visit visitor) {
 		case err != nil:
 			more = visit(r, err)
 		case !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }):
-		case slices.Equal(cells, t.header): // It comes again where files have been joined.
-			rows = 0
+		case slices.EqualFunc(cells, t.header, equalButForSpaces): // It comes again where files have been joined.
+			rows, numbers = 0, nil
 		default:
-			r.text, err = t.relationship(cells)
+			if r.text, err = t.relationship(cells); err == nil && t.fields[0] == unnamed {
+				err = numbers.check(strings.TrimSpace(cells[0]))
+			}
 			more = visit(r, err)
 		}
 	}
@@ -117,6 +120,8 @@ func (t *table) read(titles []row, visit visitor) {
 		visit(t.lines.row, errors.New("psql's table ends before its footer, so the file may have been cut short; if it is whole, add a blank line at its end"))
 	}
 }
+
+func equalButForSpaces(a, b string) bool { return strings.TrimSpace(a) == strings.TrimSpace(b) }
 
 // cells returns those of the row that starts on the current line.
 func (t *table) cells() ([]string, error) {
@@ -136,6 +141,9 @@ func (t *table) cells() ([]string, error) {
 	}
 	if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 		return nil, bad.Err
+	}
+	if err == nil {
+		err = t.restoreSpaces(cells)
 	}
 	if err != nil || len(t.span) == 1 {
 		return cells, err
@@ -188,23 +196,30 @@ func (t *table) Read(into []byte) (int, error) {
 // The cells after it then move along, and only their number shows it.
 func (t *table) mayShift() bool { return t.delimiter == '|' || slices.Contains(t.fields, ignored) }
 
-func (t *table) relationship(cells []string) (string, error) {
+func (t *table) relationship(cells []string) (_ string, err error) {
 	var r record
-	fields := t.fields
+	fields, padded := t.fields, t.isPadded(cells)
 	for i := range max(len(fields), len(cells)) {
 		var cell string
 		if i < len(cells) {
 			cell = strings.TrimSpace(cells[i])
 		}
 		switch named := i < len(fields) && fields[i] != unnamed; {
-		case named && i >= len(cells), i >= len(fields) && t.mayShift(),
-			!named && i > 0 && cell != "": // A first column with no name numbers the rows.
+		case named && i >= len(cells), i >= len(fields) && (t.mayShift() || cell != ""):
 			return "", fmt.Errorf("the row's %d cells do not fit the header's %d columns; quote any cell that holds %q, or %s", len(cells), len(fields), t.delimiter, csvRemedy)
+		case !named && i > 0 && cell != "": // A first column with no name may number the rows.
+			return "", errUnnamed(cell)
 		case !named:
-		case cell != `\N` && cell != "NULL":
+		case cell == `\N` || cell == "NULL":
+			if fields[i] < subjectRelation {
+				return "", fmt.Errorf("the %s is %s", fieldNames[fields[i]], cell)
+			}
+		case fields[i].isID():
+			if r[fields[i]], err = idIn(cells[i], fields[i], padded); err != nil {
+				return "", err
+			}
+		default:
 			r[fields[i]] = cell
-		case fields[i] < subjectRelation:
-			return "", fmt.Errorf("the %s is %s", fieldNames[fields[i]], cell)
 		}
 	}
 	return t.text(&r)
