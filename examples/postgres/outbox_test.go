@@ -234,3 +234,12 @@ func TestAServerThatStallsInADeliveryIsGivenUp(t *testing.T) {
 		t.Errorf("the move has not revoked Ana's access: %v", err)
 	}
 }
+
+func TestADeliveryLeavesNoTokenThatARestoreHasLost(t *testing.T) {
+	l, ctx := startStores(t).withOpenFolder("plan"), t.Context()
+	must.Get(l.DB.Exec(ctx, "UPDATE delivered SET token = overlay(token PLACING 'ANOTHERNAME' FROM 13)"))
+	must.Do(l.Create(ctx, "memo", "open", "Notes"))
+	if _, err := l.List(ctx, library.Query{User: "ana", Size: 10, Token: must.Get(l.Deliver(ctx))}); err != nil {
+		t.Error(err)
+	}
+}

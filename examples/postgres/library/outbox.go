@@ -36,7 +36,7 @@ func (l Library) Deliver(ctx context.Context) (token client.Token, refusals erro
 				return err
 			}
 			return l.send(ctx, c, func(saved client.Token) error {
-				_, err := tx.Exec(ctx, "UPDATE delivered SET token = $1", client.Newer(token, saved))
+				_, err := tx.Exec(ctx, "UPDATE delivered SET token = $1", saved)
 				return err
 			})
 		})
