@@ -127,10 +127,13 @@ func (p *Proxy) passStream(caller grpc.ServerStream, method string, shape *grpc.
 		return err
 	}
 	err = passReplies(node, caller)
-	if err != nil && ctx.Err() != nil && caller.Context().Err() == nil {
-		return context.Cause(ctx)
+	switch {
+	case err == nil || ctx.Err() == nil:
+		return err
+	case caller.Context().Err() != nil: // passRequests may have seen that first, and cancelled the node's call.
+		return status.FromContextError(caller.Context().Err()).Err()
 	}
-	return err
+	return context.Cause(ctx)
 }
 
 func passRequest(caller grpc.ServerStream, node grpc.ClientStream) error {

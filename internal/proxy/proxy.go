@@ -11,7 +11,6 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,14 +34,14 @@ const (
 	tendInterval = time.Second
 	// callers is the one account that pays for all calls. They come from one machine, and their keys are the nodes' to judge.
 	callers = "proxy"
+	// strangers pays instead for requests over HTTP whose keys the nodes have refused.
+	strangers = "refused"
 )
 
 // Config describes a proxy.
 type Config struct {
 	// Nodes says how to reach the cluster.
 	Nodes router.Config
-	// Dial, if set, makes the connections to nodes.
-	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// TLS, if set, secures the proxy's own port.
 	TLS *tls.Config
 	// MemoryBytes sizes the budget for calls in progress, as a node's does.
@@ -58,13 +57,12 @@ type Proxy struct {
 	group *router.Group
 	keys  *keys
 	// routing is under the routing key, if there is one. It follows the nodes while no other key does, and makes no call for anybody.
-	routing   *router.Router
-	port      *front.Server
-	memory    *budget.Budget
-	transport *http.Transport
-	serving   atomic.Bool
-	health    *health.Server
-	counts    counts
+	routing *router.Router
+	port    *front.Server
+	memory  *budget.Budget
+	serving atomic.Bool
+	health  *health.Server
+	counts  counts
 	// idleChecks holds the state of gathered checks that have ended.
 	idleChecks sync.Pool
 	// stopping ends when the proxy starts to stop.
@@ -76,17 +74,16 @@ type Proxy struct {
 // New returns a proxy, which begins to look for nodes.
 func New(c Config) (*Proxy, error) {
 	c.Nodes.MaxOutage = maxOutage
-	if c.Dial == nil {
-		c.Dial = dialRaw
+	if c.Nodes.Dial == nil {
+		c.Nodes.Dial = dialRaw
 	}
-	c.Nodes.Dial = c.Dial
 	group, err := router.NewGroup(c.Nodes)
 	if err != nil {
 		return nil, err
 	}
 	p := &Proxy{
 		log: c.Logger, group: group, keys: newKeys(group), memory: budget.New(c.MemoryBytes, budget.LeastRoomFor(c.MemoryBytes)),
-		transport: newTransport(c), health: health.NewServer(), counts: newCounts(),
+		health: health.NewServer(), counts: newCounts(),
 	}
 	p.stopping, p.stop = context.WithCancel(context.Background())
 	p.idleChecks.New = func() any { return &gatheredCheck{proxy: p} }
@@ -168,7 +165,6 @@ func (p *Proxy) Stop(ctx context.Context) {
 	p.port.Stop(ctx)
 	p.tending.Wait()
 	p.keys.close()
-	p.transport.CloseIdleConnections()
 	if p.routing != nil {
 		p.routing.Close()
 	}

@@ -6,10 +6,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"log"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/http/httputil"
+	"sync"
 	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
@@ -29,11 +30,7 @@ const (
 	// maxKeptBodyBytes is the largest request that is kept for another try.
 	maxKeptBodyBytes = 256 << 10
 	// webCallBytes is the buffers of one request and of its connection to a node.
-	webCallBytes = 64 << 10
-	// webIdleTime is well within the time after which a node closes an idle connection.
-	webIdleTime = 30 * time.Second
-	// maxIdleWebConns is for each node.
-	maxIdleWebConns = 64
+	webCallBytes = 32<<10 + router.WebWindowBytes
 )
 
 // Probes returns the paths that the proxy answers itself. They need no key, and hold no API.
@@ -43,7 +40,7 @@ func (p *Proxy) Probes() *http.ServeMux {
 	mux.Handle("GET /metrics", p.metrics())
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, r *http.Request) {
 		if !p.serving.Load() || p.stopping.Err() != nil {
-			writeError(w, r, fault.Unavailable("the proxy is stopping, or no node says that it can answer"))
+			writeError(w, fault.Unavailable("the proxy is stopping, or no node says that it can answer"))
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
@@ -52,37 +49,99 @@ func (p *Proxy) Probes() *http.ServeMux {
 	return mux
 }
 
-func newTransport(c Config) *http.Transport {
-	return &http.Transport{
-		TLSClientConfig: c.Nodes.TLS, DisableCompression: true, IdleConnTimeout: webIdleTime, MaxIdleConnsPerHost: maxIdleWebConns,
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return c.Dial(ctx, address) },
-	}
-}
-
 // newWeb passes every other path to a node as it came, so the proxy need not know what the nodes serve.
 func (p *Proxy) newWeb() http.HandlerFunc {
 	own := p.Probes()
 	gateway.AddDescriptions(own)
-	relay := &httputil.ReverseProxy{
-		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.RawQuery = r.In.URL.RawQuery },
-		Transport: toNodes{p}, ErrorHandler: writeError, ErrorLog: slog.NewLogLogger(p.log.Handler(), slog.LevelDebug),
-	}
+	errorLog := slog.NewLogLogger(p.log.Handler(), slog.LevelDebug)
 	return func(w http.ResponseWriter, r *http.Request) {
 		if handler, pattern := own.Handler(r); pattern != "" {
 			handler.ServeHTTP(w, r)
 			return
 		}
-		method := gateway.MethodOf(r.URL.Path)
-		kind, _ := api.Classify(method)
-		grant := p.memory.Open(callers, kind)
-		defer grant.Close()
-		r = r.WithContext(r.Context()) // The server's own request must keep its body.
-		if err := prepareBody(r, method, grant); err != nil {
-			writeError(w, r, err)
-			return
+		if err := p.passWeb(w, r, errorLog); err != nil {
+			writeError(w, err)
 		}
-		relay.ServeHTTP(w, r)
 	}
+}
+
+// passWeb returns an error if no node has begun to answer.
+func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Logger) (err error) {
+	defer p.count("HTTP", &err)
+	ctx, cancel := context.WithCancel(r.Context())
+	defer cancel()
+	r = r.WithContext(ctx) // The server's own request must keep its body.
+	body := &patientBody{ReadCloser: r.Body, control: http.NewResponseController(w)}
+	defer body.end()
+	r.Body = body
+
+	k, err := p.keys.acquire(front.Bearer(r.Header.Get("Authorization")))
+	if err != nil {
+		return err
+	}
+	defer k.release()
+	account := callers
+	if refused, err := k.AwaitVerdict(ctx); refused {
+		account = strangers
+	} else if err != nil {
+		return err
+	}
+	method := gateway.MethodOf(r.URL.Path)
+	kind, _ := api.Classify(method)
+	grant := p.memory.Open(account, kind)
+	defer grant.Close()
+	if err := prepareBody(r, method, grant); err != nil {
+		return err
+	}
+	relay := httputil.ReverseProxy{
+		Rewrite: rewrite, Transport: k, ErrorLog: errorLog,
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, failure error) { err = failure },
+		ModifyResponse: func(response *http.Response) error {
+			response.Header.Del(front.RequestID) // The proxy's own port repeats it.
+			return router.ConfirmAssumed(method, r, response)
+		},
+	}
+	relay.ServeHTTP(w, r)
+	return statusOf(err).Err()
+}
+
+func rewrite(r *httputil.ProxyRequest) {
+	r.Out.URL.RawQuery = r.In.URL.RawQuery
+	for _, name := range []string{"Expect", "Upgrade", "Connection"} { // These are for the proxy's own port.
+		r.Out.Header.Del(name)
+	}
+}
+
+// patientBody fails if its caller stalls, as a node's does.
+type patientBody struct {
+	io.ReadCloser
+
+	mu sync.Mutex // guards control
+	// control is nil once the handler has returned, after which the transport may still read.
+	control *http.ResponseController
+}
+
+func (b *patientBody) Read(into []byte) (int, error) {
+	b.setDeadline(time.Now().Add(budget.Patience))
+	n, err := b.ReadCloser.Read(into)
+	if err == nil || errors.Is(err, io.EOF) {
+		b.setDeadline(time.Time{}) // One left set would end a long response.
+	}
+	return n, err
+}
+
+func (b *patientBody) setDeadline(deadline time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.control != nil {
+		_ = b.control.SetReadDeadline(deadline) // Over HTTP/2 the port has its own.
+	}
+}
+
+func (b *patientBody) end() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.control = nil
 }
 
 // prepareBody keeps a small request that only reads, so that it can be sent again. Any other is passed on as it arrives.
@@ -120,27 +179,6 @@ func (b confirmedBody) Read(into []byte) (int, error) {
 	return n, err
 }
 
-// toNodes sends each request by the router of its own key.
-type toNodes struct{ *Proxy }
-
-func (p toNodes) RoundTrip(r *http.Request) (_ *http.Response, err error) {
-	defer p.count("HTTP", &err)
-	k, err := p.keys.acquire(front.Bearer(r.Header.Get("Authorization")))
-	if err != nil {
-		return nil, err
-	}
-	defer k.release()
-	response, err := k.RoundTrip(p.transport, r)
-	if err == nil {
-		err = router.ConfirmAssumed(gateway.MethodOf(r.URL.Path), r, response)
-	}
-	if err != nil {
-		return nil, statusOf(err).Err()
-	}
-	response.Header.Del(front.RequestID) // The proxy's own port repeats it.
-	return response, nil
-}
-
 func statusOf(err error) *status.Status {
 	if s, ok := status.FromError(err); ok {
 		return s
@@ -149,7 +187,7 @@ func statusOf(err error) *status.Status {
 }
 
 // writeError reports the proxy's own refusal in the form that a node's has.
-func writeError(w http.ResponseWriter, _ *http.Request, err error) {
+func writeError(w http.ResponseWriter, err error) {
 	s := statusOf(err)
 	body, _ := protojson.MarshalOptions{EmitUnpopulated: true}.Marshal(s.Proto()) // The status line says enough by itself.
 	w.Header().Set("Content-Type", "application/json")

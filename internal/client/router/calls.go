@@ -36,10 +36,10 @@ var repeatable = []string{
 // Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
 // refused or its node goes down. So is a write, under an idempotency key.
 func (r *Router) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	send := func(ctx context.Context, conn *grpc.ClientConn) error {
+	send := func(ctx context.Context, l *link) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		return conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), r.key)...)
+		return l.conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), l.key)...)
 	}
 	if slices.Contains(keyed, path.Base(method)) {
 		return r.write(ctx, request, send)
@@ -50,12 +50,12 @@ func (r *Router) Invoke(ctx context.Context, method string, request, reply any, 
 // Relay is Invoke for a caller that has its own deadline and its own retries. It repeats a call that does more
 // than read only if that has certainly changed nothing.
 func (r *Router) Relay(ctx context.Context, method string, onlyReads bool, request, reply any, options ...grpc.CallOption) error {
-	return r.call(ctx, request, onlyReads, func(ctx context.Context, conn *grpc.ClientConn) error {
-		return conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), r.key)...)
+	return r.call(ctx, request, onlyReads, func(ctx context.Context, l *link) error {
+		return l.conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), l.key)...)
 	})
 }
 
-func (r *Router) call(ctx context.Context, request any, onlyReads bool, send func(context.Context, *grpc.ClientConn) error) error {
+func (r *Router) call(ctx context.Context, request any, onlyReads bool, send func(context.Context, *link) error) error {
 	grace := callTimeout
 	if onlyReads {
 		grace = 0
@@ -86,7 +86,7 @@ func uploadGrace(request any, earlierTries int) time.Duration {
 
 // try makes a call once, and releases the link. If its node goes down, it waits for the answer only a grace longer.
 // That grows by upload only for a node that answers a ping first, which a frozen one cannot.
-func (l *link) try(ctx context.Context, grace, upload time.Duration, send func(context.Context, *grpc.ClientConn) error) error {
+func (l *link) try(ctx context.Context, grace, upload time.Duration, send func(context.Context, *link) error) error {
 	defer l.release()
 	try, cancel := context.WithCancel(l.tie(ctx))
 	defer cancel()
@@ -99,7 +99,7 @@ func (l *link) try(ctx context.Context, grace, upload time.Duration, send func(c
 		pause.For(try, grace)
 		cancel()
 	})()
-	return l.failure(ctx, send(try, l.conn))
+	return l.failure(ctx, send(try, l))
 }
 
 // tie keeps a call from reaching another cluster than the link's, or a node whose clock has stood still.

@@ -9,49 +9,60 @@ import (
 
 var errOtherCluster = fault.Unavailable("it belongs to another cluster than the one that this client is using")
 
-// admit keeps all of a client's links in one history. The caller holds r.mu.
+// admit keeps all of a group's links in one history. The caller holds g.mu.
 //
-// The client moves to another when an address that it has used answers for that one, as after a restore or a cold
+// The group moves to another when an address that it has used answers for that one, as after a restore or a cold
 // start, and nothing with as good a claim still answers for the old. Then it closes all that it had with the old.
-func (r *Router) admit(l *link) error {
-	d := &r.directory
+func (g *Group) admit(l *link) error {
+	d := &g.directory
 	if d.history != "" && d.history != l.history {
-		if !r.mayFollow(l) {
+		if !g.mayFollow(l) {
 			return errOtherCluster
 		}
-		for old := range r.links {
+		for old := range g.links {
 			old.sever(errOtherCluster)
 		}
-		for _, n := range r.nodes {
-			n.region = ""
+		for addr := range g.admitted {
+			g.admitted[addr] = ""
 		}
 		*d = newDirectory()
 	}
-	learnsOwners := d.hasher == nil && l.hasher != nil
-	if d.history != l.history || learnsOwners {
-		go r.group.tellSiblings(r, l.greeting)
-	}
 	d.cluster, d.history, d.secret = l.cluster, l.history, cmp.Or(l.secret, d.secret)
-	d.hasher, d.routingRefusal = cmp.Or(l.hasher, d.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)
-	r.links[l], l.node.admitted = struct{}{}, true
+	d.hasher, d.routingRefusal = cmp.Or(d.hasher, l.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)
+	g.links[l] = struct{}{}
+	if !g.hasAdmitted(l.node.addr) {
+		g.admitted[l.node.addr] = ""
+	}
 	return nil
 }
 
+func (g *Group) hasAdmitted(addr string) bool {
+	_, admitted := g.admitted[addr]
+	return admitted
+}
+
 // mayFollow lets only an endpoint lead to another cluster: a node's old address may have been given to anyone.
-func (r *Router) mayFollow(l *link) bool {
-	n := l.node
-	may := n.admitted && (n.endpoint || l.cluster == r.directory.cluster)
-	for other := range r.links {
-		if other.node != n && other.ctx.Err() == nil && (other.node.endpoint || !n.endpoint) {
+func (g *Group) mayFollow(l *link) bool {
+	n, sameCluster := l.node, l.cluster == g.directory.cluster
+	isRival := func(other *node) bool { return other.addr != n.addr && (other.endpoint || !n.endpoint) }
+	may := g.hasAdmitted(n.addr) && (n.endpoint || sameCluster)
+	for other := range g.links {
+		if isRival(other.node) && other.ctx.Err() == nil {
 			may = false
 			pause.Wake(other.queued) // If its own history has moved on, a ping makes the node say so.
+		}
+	}
+	// A rival with no link may only be slower to greet. One that refuses the key has not said which cluster it is.
+	for _, other := range n.router.nodes {
+		if isRival(other) && (other.lastFailure == nil || (keyRefused(other.lastFailure) && !sameCluster)) {
+			may = false
 		}
 	}
 	return may
 }
 
-func (r *Router) forget(l *link) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	delete(r.links, l)
+func (g *Group) forget(l *link) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.links, l)
 }

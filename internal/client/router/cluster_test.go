@@ -45,3 +45,27 @@ func TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster(t *testing.T) {
 		}
 	})
 }
+
+func TestAGroupWithNoRouterLeftKeepsItsCluster(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, live *testcluster.Cluster) {
+		other := testcluster.Start(t, testcluster.Options{})
+		live.Nodes[0].Client().MustWriteSchema("definition live {}")
+		live.Network.Delay("client", live.Nodes[0].Name, 30*time.Millisecond) // So the other greets first.
+		var repointed atomic.Bool
+		group := must.Get(router.NewGroup(router.Config{Endpoints: []string{"first:1", "second:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr == "second:1" && repointed.Load() {
+				return other.Nodes[0].Dial(ctx, addr)
+			}
+			return live.Network.Host("client").Dial(ctx, live.Nodes[0].API)
+		}}))
+		for range 2 {
+			r := group.Open("Bearer " + testcluster.Key)
+			if _, err := v1.NewSchemaServiceClient(r).ReadSchema(t.Context(), &v1.ReadSchemaRequest{}); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(time.Second)
+			r.Close()
+			repointed.Store(true)
+		}
+	})
+}

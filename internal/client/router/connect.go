@@ -3,11 +3,10 @@ package router
 import (
 	"cmp"
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
 	"math"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -60,15 +59,17 @@ func (g *greeting) clockAt(now time.Time) checkstream.Clock { return g.clock.Add
 // connect returns a link that has been greeted. Each has a new connection, so that a balancer chooses afresh.
 func (n *node) connect(ctx context.Context) (*link, error) {
 	r, l := n.router, newLink(n)
+	key, options := newLinkKey(n)
+	l.key = grpc.PerRPCCredentials(key)
 	var err error
-	if l.conn, err = r.group.dial(n.addr, &l.received); err != nil {
+	if l.conn, err = r.group.dial(n.addr, &l.received, options...); err != nil {
 		l.sever(err)
 		return nil, err
 	}
 	r.running.Go(func() {
 		<-l.life.Done()
 		_ = l.conn.Close()
-		r.forget(l)
+		r.group.forget(l)
 	})
 	defer time.AfterFunc(greetTimeout, func() { l.sever(errStalled) }).Stop()
 	defer context.AfterFunc(ctx, func() { l.sever(errReplaced) })()
@@ -99,13 +100,11 @@ func (l *link) awaitGoAway() {
 
 func (l *link) greet() (grpc.ClientStream, error) {
 	r := l.node.router
-	if !l.node.endpoint && !r.group.verifies(l.node.addr) {
-		if err := l.challenge(); err != nil {
-			return nil, err
-		}
+	if err := l.node.challenge(l.askHealth); err != nil {
+		return nil, err
 	}
 	starting := time.Since(r.group.started) < startTime
-	stream, err := l.conn.NewStream(metadata.NewOutgoingContext(l.ctx, r.group.offer(!starting)), streamDesc, checkstream.Method, r.key)
+	stream, err := l.conn.NewStream(metadata.NewOutgoingContext(l.ctx, r.group.offer(!starting)), streamDesc, checkstream.Method, l.key)
 	if err != nil {
 		return nil, err
 	}
@@ -156,29 +155,10 @@ func greetingOf(header metadata.MD, cluster string) greeting {
 
 func valueOf(header metadata.MD, name string) string { return strings.Join(header.Get(name), ",") }
 
-// challenge makes whoever is at an address that the caller never gave show that it is the cluster's node there,
-// before it sees the key. From this machine, the address may well name something else.
-func (l *link) challenge() error {
-	r, challenge := l.node.router, rand.Text()
-	header, err := l.askHealth(metadata.AppendToOutgoingContext(l.ctx, checkstream.ChallengeHeader, challenge))
-	if err != nil {
-		return fault.Unavailable("%v", err) // Its code is not the cluster's verdict on the key.
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	d, history := &r.directory, valueOf(header, checkstream.HistoryHeader)
-	proof := checkstream.Proof(d.secret, challenge, history, l.node.addr)
-	proved := d.secret != "" && hmac.Equal([]byte(proof), []byte(valueOf(header, checkstream.ProofHeader)))
-	mayBeACopy := history != d.history && !l.node.admitted
-	if !proved || mayBeACopy {
-		return fault.Unavailable("it has not shown that it is this cluster's node, so it was not sent the key")
-	}
-	return nil
-}
-
 // askHealth returns the response headers of a health check. It is made as a stream, so that the caller's unary
 // interceptors see only the caller's own calls.
-func (l *link) askHealth(ctx context.Context) (metadata.MD, error) {
+func (l *link) askHealth(challenge string) (metadata.MD, error) {
+	ctx := metadata.AppendToOutgoingContext(l.ctx, checkstream.ChallengeHeader, challenge)
 	stream, err := l.conn.NewStream(ctx, &grpc.StreamDesc{}, healthpb.Health_Check_FullMethodName)
 	if err != nil {
 		return nil, err
@@ -200,7 +180,7 @@ func (g *Group) verifies(addr string) bool {
 }
 
 // dial returns a connection that adds the bytes it receives to a count.
-func (g *Group) dial(addr string, received *atomic.Int64) (*grpc.ClientConn, error) {
+func (g *Group) dial(addr string, received *atomic.Int64, more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	transport := credentials.NewTLS(g.config.TLS)
 	if g.isPlaintext(addr) {
 		transport = insecure.NewCredentials()
@@ -220,7 +200,7 @@ func (g *Group) dial(addr string, received *atomic.Int64) (*grpc.ClientConn, err
 		options = append(options, grpc.WithContextDialer(g.config.Dial))
 	}
 	options = append(options, grpc.WithChainUnaryInterceptor(confirmUnary), grpc.WithChainStreamInterceptor(confirmStream))
-	return grpc.NewClient("passthrough:///"+addr, append(options, g.config.DialOptions...)...)
+	return grpc.NewClient("passthrough:///"+addr, slices.Concat(options, more, g.config.DialOptions)...)
 }
 
 type countingTransport struct {

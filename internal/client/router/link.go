@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -36,6 +37,9 @@ var (
 type link struct {
 	node *node
 	conn *grpc.ClientConn
+	// key sends the authorization header.
+	key grpc.CallOption
+	web *webConn
 	greeting
 	// life is the connection's, and ctx the stream's, which is no longer.
 	life, ctx     context.Context
@@ -82,11 +86,15 @@ func newLink(n *node) *link {
 	l.queued, l.hurried, l.renew = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	l.life, l.sever = context.WithCancelCause(n.router.ctx)
 	l.ctx, l.cancel = context.WithCancelCause(l.life)
+	l.web = newWebConn(l.life, n)
 	return l
 }
 
 // hold keeps the connection open until release, unless it is too late for that.
 func (l *link) hold() bool {
+	if l.node.mustProve() && l.conn.GetState() != connectivity.Ready { // gRPC would connect again, and linkKey refuse the call.
+		return false
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.holders == 0 {

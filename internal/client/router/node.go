@@ -25,9 +25,10 @@ type node struct {
 	// endpoint is set if the caller gave the address.
 	endpoint bool
 	cancel   context.CancelFunc
-	// region is known, and admitted set, once it has greeted as one of the client's cluster. The client's mutex guards both.
-	region   string
-	admitted bool
+	// lastFailure is why the last try to connect failed, if it did. The group's mutex guards it.
+	lastFailure error
+	// web carries HTTP while the node refuses the key, and so gives no link.
+	web *webConn
 
 	link atomic.Pointer[link] // the newest, which may have ended
 	// distance is the shortest time.Duration that a round trip has taken, or zero before the first.
@@ -53,9 +54,12 @@ func (n *node) roundTrip() time.Duration { return time.Duration(n.distance.Load(
 func (n *node) run(ctx context.Context) {
 	for wait := minRedial; ctx.Err() == nil; wait = min(2*wait, maxRedial) {
 		l, err := n.connect(ctx)
+		n.router.group.mu.Lock()
+		n.lastFailure = err
+		n.router.group.mu.Unlock()
 		if err == nil {
 			wait = minRedial
-			n.router.outage.noteTrouble(n.addr, nil)
+			n.router.outage.noteTrouble(n, nil)
 			n.replace(l)
 			select {
 			case <-l.ctx.Done():
@@ -67,7 +71,7 @@ func (n *node) run(ctx context.Context) {
 			}
 		}
 		if err != nil && ctx.Err() == nil {
-			n.router.outage.noteTrouble(n.addr, err)
+			n.router.outage.noteTrouble(n, err)
 		}
 		pause.For(ctx, wait)
 	}

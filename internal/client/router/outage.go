@@ -22,9 +22,9 @@ type outage struct {
 	// trouble is why a node, which is at troubleAt, last could not be used. A greeting clears it.
 	trouble   error
 	troubleAt string
-	// refusal is the last trouble that was a refusal of the key, by the node at refusedAt.
+	// refusal is the last trouble that was a refusal of the key, by the node refusedBy.
 	refusal   error
-	refusedAt string
+	refusedBy *node
 	waiting   []Check
 }
 
@@ -38,22 +38,22 @@ func (o *outage) addLinks(delta int, heard time.Time) {
 }
 
 // noteTrouble takes nil for a greeting.
-func (o *outage) noteTrouble(addr string, err error) {
+func (o *outage) noteTrouble(n *node, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.trouble, o.troubleAt = err, addr
+	o.trouble, o.troubleAt = err, n.addr
 	switch {
 	case err == nil:
 		o.refusal = nil
 	case keyRefused(err):
-		o.refusal, o.refusedAt = err, addr
+		o.refusal, o.refusedBy = err, n
 	}
 }
 
-func (o *outage) refuser() (addr string) {
+func (o *outage) refuser() *node {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.refusedAt
+	return o.refusedBy
 }
 
 func keyRefused(err error) bool {

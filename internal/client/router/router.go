@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // Config says how to reach a cluster. The Go client's Config describes the first five fields.
@@ -41,8 +43,17 @@ type Group struct {
 	started time.Time
 	hints   *hints
 
-	mu      sync.Mutex // guards routers
+	// web makes the connections that carry HTTP.
+	web *http.Transport
+
+	mu      sync.Mutex // guards the fields below, and some of each router's and node's
 	routers map[*Router]struct{}
+	// directory is the same for every key, so that no two can be in different clusters.
+	directory directory
+	// links holds those that have been admitted, until their connections close. Those that still live have the directory's history.
+	links map[*link]struct{}
+	// admitted has each address that has greeted as one of the group's cluster, with its region if that is known.
+	admitted map[string]string
 }
 
 // Counts are a group's totals since it was made.
@@ -65,7 +76,10 @@ func NewGroup(config Config) (*Group, error) {
 	case config.Plaintext && config.TLS != nil:
 		return nil, errors.New("set either TLS or Plaintext")
 	}
-	g := &Group{config: config, started: time.Now(), hints: newHints(), routers: map[*Router]struct{}{}}
+	g := &Group{
+		config: config, started: time.Now(), hints: newHints(), web: newWebTransport(config),
+		routers: map[*Router]struct{}{}, directory: newDirectory(), links: map[*link]struct{}{}, admitted: map[string]string{},
+	}
 	g.config.Endpoints, g.config.RoutingKey = nil, strings.TrimSpace(config.RoutingKey)
 	if strings.ContainsFunc(g.config.RoutingKey, func(c rune) bool { return c <= ' ' || c > '~' }) {
 		return nil, errors.New("the routing key must be printable ASCII, with no spaces")
@@ -87,46 +101,47 @@ func NewGroup(config Config) (*Group, error) {
 
 // Router is safe for concurrent use.
 type Router struct {
-	group *Group
-	// key sends the authorization header.
-	key      grpc.CallOption
-	ctx      context.Context
-	cancel   context.CancelFunc
-	running  sync.WaitGroup
-	routes   atomic.Pointer[routes]
-	inFlight atomic.Int32
-	peak     peak
-	outage   outage
+	group         *Group
+	authorization string
+	ctx           context.Context
+	cancel        context.CancelFunc
+	running       sync.WaitGroup
+	routes        atomic.Pointer[routes]
+	inFlight      atomic.Int32
+	peak          peak
+	outage        outage
 	// comparedAt is when the nodes' speeds were last compared.
 	comparedAt atomic.Pointer[time.Time]
 	// returningUntil is a time.Duration from the group's start. See return.go.
 	returningUntil atomic.Int64
 
-	mu    sync.Mutex // guards the fields below, and some of each node's
-	nodes map[string]*node
-	// links holds those that have been admitted, until their connections close.
-	links     map[*link]struct{}
-	directory directory
+	// The group's mutex guards these. Until usesDirectory is set, the router connects only to the endpoints.
+	nodes         map[string]*node
+	usesDirectory bool
 }
+
+// endpointTime is how long a new router waits for its endpoints, before it turns to the nodes that the group knows.
+// So a key that the nodes refuse costs no connection to any other.
+const endpointTime = 100 * time.Millisecond
 
 // Open returns a router that sends the given authorization header. It connects in the background.
 func (g *Group) Open(authorization string) *Router {
-	r := &Router{
-		group: g, key: grpc.PerRPCCredentials(header(authorization)),
-		nodes: map[string]*node{}, links: map[*link]struct{}{}, directory: newDirectory(),
-	}
+	r := &Router{group: g, authorization: authorization, nodes: map[string]*node{}}
 	r.outage.since = time.Now()
 	r.comparedAt.Store(new(time.Now()))
 	r.ctx, r.cancel = context.WithCancel(context.Background())
-	r.mu.Lock()
-	r.reroute()
-	r.mu.Unlock()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(g.routers) > 0 {
-		time.AfterFunc(endpointTime, r.inherit)
-	}
 	g.routers[r] = struct{}{}
+	r.reroute()
+	r.running.Go(func() {
+		if pause.For(r.ctx, endpointTime) && r.Refusal() == nil {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			r.usesDirectory = true
+			r.reroute()
+		}
+	})
 	return r
 }
 
@@ -134,10 +149,8 @@ func (g *Group) Open(authorization string) *Router {
 func (r *Router) Close() {
 	r.group.mu.Lock()
 	delete(r.group.routers, r)
-	r.group.mu.Unlock()
-	r.mu.Lock()
 	r.cancel()
-	r.mu.Unlock()
+	r.group.mu.Unlock()
 	r.running.Wait()
 }
 
@@ -157,22 +170,10 @@ func (r *Router) Owners(object tuple.Object) (addrs []string) {
 
 // RoutingKeyRefusal returns a node's reason for refusing the routing key, unless some node has accepted it.
 func (r *Router) RoutingKeyRefusal() error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if d := &r.directory; d.hasher == nil && d.routingRefusal != "" {
+	r.group.mu.Lock()
+	defer r.group.mu.Unlock()
+	if d := &r.group.directory; d.hasher == nil && d.routingRefusal != "" {
 		return errors.New("the routing key is refused: " + d.routingRefusal)
 	}
 	return nil
 }
-
-// header is an authorization header as gRPC's credentials. The empty one is not sent.
-type header string
-
-func (h header) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	if h == "" {
-		return map[string]string{}, nil
-	}
-	return map[string]string{"authorization": string(h)}, nil
-}
-
-func (header) RequireTransportSecurity() bool { return false }

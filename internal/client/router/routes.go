@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -65,46 +66,57 @@ type cell struct {
 
 func (c *cell) owner(slot ident.Slot) *node { return c.nodes[c.places[slot]] }
 
-// learn takes in a node's directory.
+// learn takes in a node's directory, for all of the group's routers.
 func (r *Router) learn(from *link, said *checkstream.Directory) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	g := r.group
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	if from.life.Err() != nil {
 		return context.Cause(from.life)
 	}
-	if _, admitted := r.links[from]; !admitted {
-		if err := r.admit(from); err != nil {
+	d, was := &g.directory, g.directory
+	if _, admitted := g.links[from]; !admitted {
+		if err := g.admit(from); err != nil {
 			return err
 		}
 	}
-	d := &r.directory
-	if d.placement == nil || r.isNews(said) {
+	if d.placement == nil || g.isNews(said) {
 		p, err := placement.Decode(said.Placement)
 		if err != nil {
 			return err
 		}
 		d.placement, d.encoded, d.revision = p, said.Placement, said.Revision
+		maps.DeleteFunc(g.admitted, func(addr, _ string) bool {
+			return !slices.Contains(g.config.Endpoints, addr) && !slices.ContainsFunc(p.Members(), func(m *placement.Member) bool { return m.API == addr })
+		})
 	}
+	home := g.home()
 	if m := d.placement.Member(said.Node); m != nil {
-		from.node.region = m.Region
+		g.admitted[from.node.addr] = m.Region
 		d.viaLoopback = d.viaLoopback || sameLoopback(from.node.addr, m.API)
 	}
-	r.reroute()
+	r.usesDirectory = true
+	changed := d.placement != was.placement || d.hasher != was.hasher || d.viaLoopback != was.viaLoopback || g.home() != home
+	for other := range g.routers {
+		if changed || other == r {
+			other.reroute()
+		}
+	}
 	return nil
 }
 
 // isNews is false for the placement of a node that trails the log. A node of an earlier release gives no
 // revision, so its placement counts only while no link is to a node that does.
-func (r *Router) isNews(said *checkstream.Directory) bool {
+func (g *Group) isNews(said *checkstream.Directory) bool {
 	if said.Revision != 0 {
-		return said.Revision > r.directory.revision
+		return said.Revision > g.directory.revision
 	}
-	for l := range r.links {
+	for l := range g.links {
 		if l.level2 && l.ctx.Err() == nil {
 			return false
 		}
 	}
-	return !bytes.Equal(r.directory.encoded, said.Placement)
+	return !bytes.Equal(g.directory.encoded, said.Placement)
 }
 
 // reroute chooses the nodes to use, connects to those that are new, and lets go of the rest.
@@ -112,14 +124,17 @@ func (r *Router) reroute() {
 	if r.ctx.Err() != nil {
 		return
 	}
-	d, home := &r.directory, r.home()
+	d, home := &r.group.directory, r.group.home()
+	if !r.usesDirectory {
+		d = new(directory)
+	}
 	tables, farTables := d.tables(home), d.farTables(home)
 	next := &routes{hasher: d.hasher, sharded: slices.ContainsFunc(tables, func(t *placement.Table) bool { return len(t.Members()) > 1 })}
 	usual := d.addresses(tables)
 	spares, far := d.others(home, usual)
 	far = append(far, d.addresses(farTables)...)
 	for _, addr := range r.group.config.Endpoints {
-		if n := r.nodes[addr]; n != nil && home != "" && n.region == home {
+		if home != "" && r.group.admitted[addr] == home {
 			spares = append(spares, addr)
 		} else {
 			far = append(far, addr)
@@ -146,10 +161,10 @@ func (r *Router) reroute() {
 	}
 }
 
-func (r *Router) home() string {
-	for _, addr := range r.group.config.Endpoints {
-		if n := r.nodes[addr]; n != nil && n.region != "" {
-			return n.region
+func (g *Group) home() string {
+	for _, addr := range g.config.Endpoints {
+		if region := g.admitted[addr]; region != "" {
+			return region
 		}
 	}
 	return ""
@@ -161,7 +176,7 @@ func (r *Router) nodeAt(addr string) *node {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	n := &node{router: r, addr: addr, endpoint: slices.Contains(r.group.config.Endpoints, addr), cancel: cancel}
-	r.nodes[addr] = n
+	r.nodes[addr], n.web = n, newWebConn(ctx, n)
 	r.running.Go(func() { n.run(ctx) })
 	return n
 }

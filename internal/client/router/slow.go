@@ -47,8 +47,8 @@ func (n *node) noteWait(took time.Duration) {
 
 // findSlowNodes ends a period for the nodes at home. Those elsewhere are slower only because they are far.
 func (r *Router) findSlowNodes() (slow []*node) {
-	r.mu.Lock() // So that only one goroutine holds several nodes' locks.
-	defer r.mu.Unlock()
+	r.group.mu.Lock() // So that only one goroutine holds several nodes' locks.
+	defer r.group.mu.Unlock()
 	routes := r.routes.Load()
 	nodes := slices.Concat(routes.usual, routes.spares)
 	speeds := make([]*speed, len(nodes))

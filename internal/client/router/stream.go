@@ -53,7 +53,7 @@ func (s *stream) open() error {
 		s.link, s.cancel = l, cancel
 		s.tries++
 		err = s.watched(func() error {
-			options := append(slices.Clip(s.options), s.router.key, grpc.OnFinish(func(error) { finish() }))
+			options := append(slices.Clip(s.options), l.key, grpc.OnFinish(func(error) { finish() }))
 			opened, err := l.conn.NewStream(try, s.desc, s.method, options...)
 			if err == nil {
 				s.ClientStream = opened

@@ -1,8 +1,11 @@
 package router
 
 import (
+	"cmp"
 	"context"
+	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -10,20 +13,37 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// AwaitVerdict returns once a node has accepted the key. Otherwise it returns why none has, which may be a refusal.
+func (r *Router) AwaitVerdict(ctx context.Context) (refused bool, _ error) {
+	l, err := r.holdLink(ctx, 0)
+	if err == nil {
+		l.release()
+	}
+	return keyRefused(err), err
+}
+
 // RoundTrip sends an HTTP request to a node that is up, or else to one that has refused the key, so that it can say so itself.
 // A request with GetBody is tried elsewhere if it is refused, or its node goes down before it has begun to answer.
-func (r *Router) RoundTrip(transport http.RoundTripper, request *http.Request) (*http.Response, error) {
+// Any other is only if none of its body was sent. The request's context must end once the response has been read.
+func (r *Router) RoundTrip(request *http.Request) (*http.Response, error) {
 	for tries := 1; ; tries++ {
 		l, err := r.holdLink(request.Context(), tries-1)
+		try, body := request.Clone(request.Context()), &lentBody{body: request.Body}
+		if request.GetBody != nil {
+			try.Body, _ = request.GetBody() // It is in memory.
+		} else if request.Body != nil {
+			try.Body = body
+		}
 		if keyRefused(err) {
-			return transport.RoundTrip(r.group.address(request.Context(), request, r.outage.refuser()))
+			return r.outage.refuser().web.roundTrip(try)
 		}
 		if err != nil {
 			return nil, err
 		}
-		response, err := l.tryHTTP(transport, request)
+		response, err := l.tryHTTP(try)
 		answered := err == nil && response.StatusCode != http.StatusServiceUnavailable
-		if answered || request.GetBody == nil || tries == maxRefusals {
+		harmless := request.GetBody != nil || (err != nil && request.Body != nil && body.recall())
+		if answered || !harmless || tries == maxRefusals {
 			return response, err
 		}
 		if err == nil {
@@ -32,37 +52,48 @@ func (r *Router) RoundTrip(transport http.RoundTripper, request *http.Request) (
 	}
 }
 
-// address returns a copy of a request for one node.
-func (g *Group) address(ctx context.Context, request *http.Request, addr string) *http.Request {
-	to := request.Clone(ctx)
-	to.Host, to.URL.Host, to.URL.Scheme = addr, addr, "https"
-	if g.isPlaintext(addr) {
-		to.URL.Scheme = "http"
-	}
-	if request.GetBody != nil {
-		to.Body, _ = request.GetBody() // It is in memory.
-	}
-	return to
+// lentBody is a request's body for one try. The transport may read it even after that has failed.
+type lentBody struct {
+	body     io.Reader
+	settle   sync.Once
+	recalled bool
 }
 
-// tryHTTP makes one try, and releases the link.
-func (l *link) tryHTTP(transport http.RoundTripper, request *http.Request) (*http.Response, error) {
-	defer l.release()
+func (b *lentBody) Read(into []byte) (int, error) {
+	if b.settle.Do(func() {}); b.recalled {
+		return 0, errReplaced
+	}
+	return b.body.Read(into)
+}
+
+func (*lentBody) Close() error { return nil }
+
+// recall reports whether the try has read nothing. It then never will.
+func (b *lentBody) recall() bool {
+	b.settle.Do(func() { b.recalled = true })
+	return b.recalled
+}
+
+// tryHTTP makes one try. It releases the link when the request's context ends.
+func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 	l.addStandard(1)
 	defer l.addStandard(-1)
 	try, cancel := context.WithCancelCause(request.Context()) // It ends with the request, so that the body can still be read.
+	context.AfterFunc(try, l.release)
 	defer context.AfterFunc(l.ctx, func() {
 		if request.GetBody != nil {
 			cancel(status.Errorf(codes.Unavailable, "%s went down", l.node.addr))
 		}
 	})()
-	to := l.node.router.group.address(try, request, l.node.addr)
 	for name, values := range metadata.Pairs(l.ties(time.Now())...) {
-		to.Header.Add(name, values[0])
+		request.Header.Add(name, values[0])
 	}
-	response, err := transport.RoundTrip(to)
+	response, err := l.web.roundTrip(request.WithContext(try))
 	if err == nil && response.StatusCode == http.StatusServiceUnavailable {
 		l.ping(try) // If the greeting is out of date, this ends the link.
+	}
+	if _, hasStatus := status.FromError(err); !hasStatus && request.Context().Err() == nil {
+		err = status.Errorf(codes.Unavailable, "%s did not answer: %v", l.node.addr, cmp.Or(context.Cause(try), err))
 	}
 	return response, err
 }

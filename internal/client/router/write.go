@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -37,7 +36,7 @@ var keyed = []string{"WriteRelationships", "DeleteRelationships", "WriteSchema",
 //
 // A refusal speaks only for its own try: an earlier one may still be on its way, and be saved afterwards.
 // So once one try is in doubt, only a token settles the write.
-func (r *Router) write(ctx context.Context, request any, send func(context.Context, *grpc.ClientConn) error) error {
+func (r *Router) write(ctx context.Context, request any, send func(context.Context, *link) error) error {
 	if md, _ := metadata.FromOutgoingContext(ctx); len(md.Get(wire.IdempotencyKey)) == 0 {
 		ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, cryptorand.Text())
 	}

@@ -25,17 +25,24 @@ func (c *Cluster) StartProxy(name string, endpoint *Process, routingKey string) 
 	c.t.Helper()
 	// An endpoint must have a port, which the addresses of a network in memory lack. HTTP adds this one to any other.
 	const noPort = ":80"
-	network, listen, address := c.Network.Host(name), name+"-api", endpoint.API+noPort
+	network, address := c.Network.Host(name), endpoint.API+noPort
 	if c.options.Loopback {
-		network, listen, address = mesh.TCP{}, "127.0.0.1:0", endpoint.API
+		network, address = mesh.TCP{}, endpoint.API
 	}
 	dial := func(ctx context.Context, addr string) (net.Conn, error) {
 		return network.Dial(ctx, strings.TrimSuffix(addr, noPort))
 	}
-	running, err := proxy.New(proxy.Config{
-		Nodes: router.Config{Endpoints: []string{address}, Plaintext: true, RoutingKey: routingKey},
-		Dial:  dial, MemoryBytes: 1 << 30, Logger: c.logger.With("name", name),
-	})
+	return c.StartProxyOf(name, router.Config{Endpoints: []string{address}, Plaintext: true, RoutingKey: routingKey, Dial: dial})
+}
+
+// StartProxyOf starts a proxy whose Dial may lead anywhere.
+func (c *Cluster) StartProxyOf(name string, nodes router.Config) *Proxy {
+	c.t.Helper()
+	network, listen := c.Network.Host(name), name+"-api"
+	if c.options.Loopback {
+		network, listen = mesh.TCP{}, "127.0.0.1:0"
+	}
+	running, err := proxy.New(proxy.Config{Nodes: nodes, MemoryBytes: 1 << 30, Logger: c.logger.With("name", name)})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -1,6 +1,7 @@
 package front
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -70,7 +71,9 @@ func (s *stream) serveWeb(r *http.Request) (err error) {
 		}
 	}()
 	r.Body, r.RemoteAddr = io.NopCloser(s), s.call.conn.socket.RemoteAddr().String()
-	s.call.conn.server.handleWeb(w, r.WithContext(s.ctx))
+	server := s.call.conn.server
+	// httputil.ReverseProxy abandons a response that breaks off only if it finds a server in the context.
+	server.handleWeb(w, r.WithContext(context.WithValue(s.ctx, http.ServerContextKey, server.web)))
 	w.WriteHeader(http.StatusOK)
 	return nil
 }

@@ -1,0 +1,16 @@
+package router
+
+import (
+	"testing/synctest"
+	"time"
+)
+
+// LoseTime adds to the clock that each link expects, as if its node's had stood still for that long.
+func (r *Router) LoseTime(lost time.Duration) {
+	synctest.Wait()
+	for l := range r.routes.Load().preferred(0, 0) {
+		l.mu.Lock()
+		l.clock = l.clock.Add(lost)
+		l.mu.Unlock()
+	}
+}

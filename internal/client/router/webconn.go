@@ -1,0 +1,129 @@
+package router
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/http"
+
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+)
+
+// WebWindowBytes is the most that is held of an HTTP response which its caller has not read.
+const WebWindowBytes = 64 << 10
+
+// newWebTransport speaks only HTTP/2, whose pings find a frozen node, and whose responses outlive a refused upload.
+func newWebTransport(c Config) *http.Transport {
+	t := &http.Transport{
+		TLSClientConfig: c.TLS.Clone(), DisableCompression: true, Protocols: new(http.Protocols),
+		IdleConnTimeout: callTimeout, // That is well within the time after which a node closes an idle connection.
+		HTTP2:           &http.HTTP2Config{SendPingTimeout: deadTime, PingTimeout: deadTime, WriteByteTimeout: 2 * deadTime, MaxReceiveBufferPerStream: WebWindowBytes},
+	}
+	t.Protocols.SetHTTP2(true)
+	t.Protocols.SetUnencryptedHTTP2(true)
+	if c.Dial != nil {
+		t.DialContext = func(ctx context.Context, _, addr string) (net.Conn, error) { return c.Dial(ctx, addr) }
+	}
+	return t
+}
+
+// webConn carries HTTP to one node, on connections that have been challenged.
+type webConn struct {
+	node *node
+	// life ends its connections.
+	life context.Context
+	// newest is a lock that holds the last connection to be made, or nil.
+	newest chan *http.ClientConn
+}
+
+func newWebConn(life context.Context, n *node) *webConn {
+	w := &webConn{node: n, life: life, newest: make(chan *http.ClientConn, 1)}
+	w.newest <- nil
+	return w
+}
+
+// roundTrip sends a request that is the caller's to change.
+func (w *webConn) roundTrip(request *http.Request) (*http.Response, error) {
+	conn, err := w.reserve(request.Context())
+	if err != nil {
+		return nil, fault.Unavailable("reach %s: %v", w.node.addr, err)
+	}
+	return conn.RoundTrip(w.addressed(request))
+}
+
+func (w *webConn) addressed(request *http.Request) *http.Request {
+	request.Host, request.URL.Host, request.URL.Scheme = w.node.addr, w.node.addr, w.scheme()
+	return request
+}
+
+func (w *webConn) scheme() string {
+	if w.node.router.group.isPlaintext(w.node.addr) {
+		return "http"
+	}
+	return "https"
+}
+
+// reserve returns a connection that has room for one request. One that it replaces closes when it is idle.
+func (w *webConn) reserve(ctx context.Context) (conn *http.ClientConn, err error) {
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	select {
+	case conn = <-w.newest:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	defer func() { w.newest <- conn }()
+	if conn != nil && conn.Reserve() == nil {
+		return conn, nil
+	}
+	if conn, err = w.connect(ctx); err != nil {
+		return nil, err
+	}
+	return conn, conn.Reserve()
+}
+
+func (w *webConn) connect(ctx context.Context) (*http.ClientConn, error) {
+	addr := w.node.addr
+	if _, _, err := net.SplitHostPort(addr); err != nil { // An address of a network in memory has no port.
+		addr = net.JoinHostPort(addr, "80")
+	}
+	conn, err := w.node.router.group.web.NewClientConn(ctx, w.scheme(), addr)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(w.life, func() { _ = conn.Close() })
+	conn.SetStateHook(func(conn *http.ClientConn) {
+		if conn.Err() != nil {
+			stop()
+		}
+	})
+	if err := w.node.challenge(func(challenge string) (metadata.MD, error) { return w.askHealth(ctx, conn, challenge) }); err != nil {
+		_ = conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// askHealth makes gRPC's health check, since that is where nodes answer a challenge.
+func (w *webConn) askHealth(ctx context.Context, conn *http.ClientConn, challenge string) (metadata.MD, error) {
+	var emptyMessage [5]byte
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, healthpb.Health_Check_FullMethodName, bytes.NewReader(emptyMessage[:]))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/grpc")
+	request.Header.Set(checkstream.ChallengeHeader, challenge)
+	response, err := conn.RoundTrip(w.addressed(request))
+	if err != nil {
+		return nil, err
+	}
+	header := metadata.MD{}
+	for name, values := range response.Header {
+		header.Set(name, values...)
+	}
+	return header, response.Body.Close()
+}

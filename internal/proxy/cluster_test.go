@@ -1,0 +1,127 @@
+package proxy_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
+	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/node"
+)
+
+// names says where a new connection to each address goes.
+type names struct{ dialers sync.Map }
+
+func (n *names) point(addr string, in *testcluster.Cluster, at string) {
+	n.dialers.Store(addr, dialer(func(ctx context.Context, _ string) (net.Conn, error) { return in.Network.Host("sidecar").Dial(ctx, at) }))
+}
+
+func (n *names) dial(ctx context.Context, addr string) (net.Conn, error) {
+	if dial, ok := n.dialers.Load(strings.TrimSuffix(addr, ":80")); ok {
+		return dial.(dialer)(ctx, addr)
+	}
+	return nil, errors.New("no route to host")
+}
+
+func (w *world) sidecar(n *names, endpoints ...string) *testcluster.Proxy {
+	return w.StartProxyOf("sidecar", router.Config{Endpoints: endpoints, Plaintext: true, Dial: n.dial})
+}
+
+func (w *world) schemaThrough(p *testcluster.Proxy, key string) string {
+	reply, err := p.Client(key).ReadSchema(w.Context(), &v1.ReadSchemaRequest{})
+	if err != nil {
+		return err.Error()
+	}
+	return reply.GetSchemaText()
+}
+
+const readers = "one read-only one\ntwo read-only two\n"
+
+func TestNoKeyGoesBackToAClusterThatTheProxyHasLeft(t *testing.T) {
+	simulate(t, testcluster.Options{}, "", func(w *world) {
+		w.saveKeys(readers)
+		restored := testcluster.Start(w.T, testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, w.keyPath)) }})
+		restored.Nodes[0].Client().MustWriteSchema("definition restored {}")
+		restored.Network.Delay("sidecar", restored.Nodes[0].Name, 30*time.Millisecond) // So the abandoned one greets first.
+		var n names
+		n.point("first:1", w.Cluster, w.Nodes[0].API)
+		n.point("second:1", w.Cluster, w.Nodes[0].API)
+		p := w.sidecar(&n, "first:1", "second:1")
+		w.schemaThrough(p, testcluster.Key)
+		time.Sleep(2 * time.Second)
+
+		w.Nodes[0].Crash()
+		n.point("first:1", restored, restored.Nodes[0].API)
+		time.Sleep(5 * time.Second)
+		w.Nodes[0].Start()
+		w.AwaitServing()
+		for _, key := range []string{testcluster.Key, "one"} {
+			if got := w.schemaThrough(p, key); !strings.Contains(got, "restored") {
+				w.Errorf("the key %s reads %s", key, got)
+			}
+		}
+	})
+}
+
+func TestAKeyThatIsFirstUsedInAnOutageFindsTheNodesAfterIt(t *testing.T) {
+	simulate(t, testcluster.Options{}, "", func(w *world) {
+		w.saveKeys(readers)
+		var n names
+		n.point("first:1", w.Cluster, w.Nodes[0].API)
+		n.point(w.Nodes[0].API, w.Cluster, w.Nodes[0].API)
+		p := w.sidecar(&n, "first:1")
+		w.schemaThrough(p, testcluster.Key)
+		time.Sleep(2 * time.Second)
+
+		n.dialers.Delete("first:1")
+		w.Nodes[0].Crash()
+		w.schemaThrough(p, "one")
+		w.Nodes[0].Start()
+		w.AwaitServing()
+		time.Sleep(5 * time.Second)
+		if got := w.schemaThrough(p, "one"); !strings.Contains(got, "definition doc") {
+			w.Error(got)
+		}
+	})
+}
+
+func TestNoKeyGoesToAStrangerThatTakesOverANodesAddress(t *testing.T) {
+	simulate(t, testcluster.Options{}, "", func(w *world) {
+		var leaks atomic.Int32
+		stranger := &http.Server{Protocols: new(http.Protocols), ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			leaks.Add(int32(len(r.Header.Values("Authorization"))))
+		})}
+		stranger.Protocols.SetHTTP1(true)
+		stranger.Protocols.SetUnencryptedHTTP2(true)
+		listener := must.Get(w.Network.Host("stranger").Listen("stranger"))
+		go func() { _ = stranger.Serve(listener) }()
+		defer stranger.Close()
+
+		var n names
+		n.point("first:1", w.Cluster, w.Nodes[0].API)
+		n.point(w.Nodes[0].API, w.Cluster, w.Nodes[0].API)
+		p := w.sidecar(&n, "first:1")
+		client := p.Client(testcluster.Key)
+		w.schemaThrough(p, testcluster.Key)
+		time.Sleep(2 * time.Second)
+		n.point(w.Nodes[0].API, w.Cluster, "stranger")
+		for began := time.Now(); time.Since(began) < 6*time.Minute; time.Sleep(20 * time.Second) { // Longer than a connection lasts.
+			_, err := client.Write(w.Context(), testcluster.Touch("doc:1#viewer@user:bo"))
+			code, text := w.fetch(p.Dial, "/v1/relationships/delete", testcluster.Key, `{"relationshipFilter": {"resourceType": "folder"}}`)
+			if err != nil || code != http.StatusOK || leaks.Load() > 0 {
+				w.Errorf("after %v the stranger has had %d keys. gRPC gives %v, and HTTP %s", time.Since(began), leaks.Load(), err, text)
+			}
+		}
+	})
+}
