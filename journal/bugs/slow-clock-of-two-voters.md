@@ -1,6 +1,6 @@
 # One slow clock of two held the log's time back after a restart
 
-State: fixed from format 4. In 0388a78 it needed a log of two voters, or an override. [Demotion](../demotion.md) made it reachable with three.
+State: fixed. In de224f49 the fix held only from format 4, for the sake of older voters, which can no longer take part. In 0388a78 it needed a log of two voters, or an override. [Demotion](../demotion.md) made it reachable with three.
 
 **Found by** an independent reviewer (a model), reading demotion.
 
@@ -11,4 +11,4 @@ So a relationship would have expired a minute late, for as long as that clock wa
 
 **Fix.** A voter that has seen the clocks agree tells the others the log's time. If none has, the leader reports the difference as an offset, so nodes refuse what depends on expiry.
 
-**Tests.** `TestAVoterThatRestartsWithASlowClockHoldsNoTimeBack` and `TestTwoVotersThatStartWithDifferentClocksDoubtTheTime` failed before the fix.
+**Tests.** `TestAVoterThatRestartsWithASlowClockHoldsNoTimeBack` and `TestTwoVotersThatStartWithDifferentClocksDoubtTheTime` failed before the fix, and `TestTheSlowClockOfTwoVotersHoldsNoTimeBackInTheFirstFormat` on de224f49.

@@ -19,8 +19,13 @@ const probeInterval = 250 * time.Millisecond
 // Fresh reports whether a snapshot at the applied revision may stand for the present, as fresh.Proofs.Fresh does.
 func (c *Client) Fresh(applied tuple.Revision) bool { return c.proofs.Fresh(applied) }
 
-// Offset returns the offset of the log's time that puts a snapshot in doubt, as fresh.Proofs.Offset does.
-func (c *Client) Offset(snapshotTime tuple.Time) voter.Offset { return c.proofs.Offset(snapshotTime) }
+// CheckTime refuses to let a snapshot's time stand for the present, while the log's time is in doubt.
+func (c *Client) CheckTime(snapshotTime tuple.Time) error {
+	if problem := c.proofs.Offset(snapshotTime).Problem(); problem != "" {
+		return fault.Unavailable("expiry cannot be judged, as %s", problem)
+	}
+	return nil
+}
 
 // Probe returns a revision that covers every write acknowledged before the call. It costs a trip to a quorum.
 func (c *Client) Probe(ctx context.Context) (tuple.Revision, error) { return c.probes.Ask(ctx, 0) }

@@ -2,21 +2,17 @@ package voter
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
 	// jumpTime is the least gain of the wall clock on the monotonic one that counts as a jump.
 	jumpTime = 100 * time.Millisecond
-	// batchDrift is more than a sound monotonic clock gains between two batches.
-	batchDrift = time.Millisecond
 	// unknownLag is the lag of a log that this voter has not given a time which it can vouch for.
 	unknownLag = time.Hour
 	// maxStep is the longest step ahead of a lone voter's clock that the log's time follows, since it can never return.
@@ -26,16 +22,15 @@ const (
 
 // timing relates the wall clock and the log's time to the voter's monotonic clock.
 type timing struct {
-	// wallAtStart is the wall clock less the uptime, as last read.
+	// wallAtStart is the wall clock less the uptime, as last read, and clockReadAt is that uptime.
 	wallAtStart tuple.Time
+	clockReadAt time.Duration
 	// jumpedAt is when the wall clock last jumped ahead. The machine may have been suspended, which stops the
 	// monotonic clock, so the age of all that came before is unknown.
 	jumpedAt time.Time
-	// logAtStart is the log's time less the uptime, as of the last batch.
+	// logAtStart is the time that the voter keeps for the log, less the uptime.
 	logAtStart tuple.Time
-	// timeIsSettled is set once the clocks have agreed on the time in this run, or in that of a voter that has told it.
-	// Until then, nobody knows for how long the log stood still.
-	timeIsSettled bool
+	reckoning  reckoning
 	// suspendedTime returns how long the machine has been suspended in all, and suspended is its last reading.
 	suspendedTime func() time.Duration
 	suspended     time.Duration
@@ -47,14 +42,17 @@ func newTiming() timing { return timing{suspendedTime: suspendedTime, suspended:
 type stamp struct {
 	last tuple.Revision
 	at   time.Time
+	// doubted is set if that time's Offset was too large.
+	doubted bool
 }
 
 func micros(d time.Duration) tuple.Time { return tuple.Time(d.Microseconds()) }
 
 // readClock returns the wall clock, and notes whether it has jumped.
 func (c *core) readClock() tuple.Time {
+	c.clockReadAt = c.uptime() // First, so that a pause between the two cannot set the kept time back.
 	now := tuple.Time(c.config.Clock().UnixMicro())
-	atStart := now - micros(c.uptime())
+	atStart := now - micros(c.clockReadAt)
 	if atStart-c.wallAtStart > micros(jumpTime) {
 		suspended := c.suspendedTime()
 		c.logAtStart += micros(suspended - c.suspended)
@@ -67,33 +65,50 @@ func (c *core) readClock() tuple.Time {
 // logTime returns the time for a new record, unless the last one's is later, and how far the log's time is then off.
 // Without a majority of clocks it returns false, and nothing may be appended.
 func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
-	lower, upper, known := c.middleClocks()
-	if !known {
+	witnesses, majority := c.timeWitnesses()
+	switch {
+	case len(witnesses) < majority, majority == 1 && c.leader != c.id:
 		return 0, 0, false
+	case majority == 1:
+		now, off = c.loneTime(witnesses[0].clock.likely)
+		return now, off, true
 	}
-	median := min(max(c.steadyTime(), lower), upper) // Between the two, the log's time runs on as it was.
-	if c.timeIsDisputed(lower, upper) {
-		return median, Offset(lower - upper), true
+	now, trusted := c.reckoning.correct(c.steadyTime(), witnesses, majority)
+	c.setTime(now)
+	if !trusted {
+		return now, Disputed, true
 	}
-	now = median
+	return now, Offset(max(c.machine.Time-now, 0)), true
+}
+
+// loneTime is logTime for a voter that has no other clock to compare its own with.
+func (c *core) loneTime(clock tuple.Time) (now tuple.Time, off Offset) {
+	now = clock
 	// Until it is warm, a voter cannot tell a step from the time for which it was down.
-	if steady := c.steadyTime(); c.life.Warm() && c.life.Membership().Voters() == 1 && median-max(steady, c.machine.Time) > micros(maxStep) {
+	if steady := c.steadyTime(); c.life.Warm() && clock-max(steady, c.machine.Time) > micros(maxStep) {
 		now = steady
 	}
-	return now, Offset(max(now, c.machine.Time) - median), true
+	off = Offset(max(now, c.machine.Time) - clock)
+	c.reckoning = reckoning{settled: c.life.Warm() && !off.TooLarge()}
+	if standsStill := now < c.machine.Time; standsStill && c.life.Warm() {
+		c.setTime(max(now, c.steadyTime())) // The clock has been set back, and to undo that is no step ahead.
+	} else {
+		c.setTime(now)
+	}
+	return now, off
 }
 
 // acceptClock has the log's time follow the step that a lone voter's clock has made, and returns the step, or zero if
 // there is none.
 func (c *core) acceptClock() (step Offset, _ error) {
 	now, off, known := c.logTime()
-	switch lower, upper, _ := c.middleClocks(); {
+	switch {
 	case c.leader != c.id || !known:
 		return 0, fault.Unavailable("voter %s does not give the log its time now: run this again", c.self.Name)
 	case !off.TooLarge():
 		return 0, nil
-	case c.timeIsDisputed(lower, upper):
-		return 0, fault.New(codes.FailedPrecondition, "", "the voters' clocks are %s apart: correct the one that is wrong, or start another voter", off)
+	case off == Disputed:
+		return 0, fault.New(codes.FailedPrecondition, "", "%s", off.Problem())
 	case off > 0:
 		return 0, fault.New(codes.FailedPrecondition, "", "the log's time cannot go back: %s", off.Problem())
 	}
@@ -117,85 +132,73 @@ func (v *Voter) AcceptClock(ctx context.Context) (Offset, error) {
 	return step, nil
 }
 
-// middleClocks returns the two middle ones of the voters' clocks, which one wrong clock among three or more cannot move.
-// Of an odd number, they are the same.
-func (c *core) middleClocks() (lower, upper tuple.Time, known bool) {
-	own := c.readClock()
-	clocks := []tuple.Time{own}
-	for _, p := range c.healthyVoters() {
-		if clock, known := c.clockOf(p, own); known {
-			clocks = append(clocks, clock)
+// timeWitnesses returns what the voters that are heard say of the time now, and how many are a majority of them all.
+// A demoted voter's clock is as good as any.
+func (c *core) timeWitnesses() (heard []witness, majority int) {
+	own, all := c.readClock(), 0
+	for _, member := range c.life.Membership().List {
+		if member.Learner {
+			continue
+		}
+		all++
+		if id := member.ID(); id == c.id {
+			heard = append(heard, witness{clock: estimate{own, own}})
+		} else if w, known := c.witnessOf(c.peers[id], own); known {
+			heard = append(heard, w)
 		}
 	}
-	if len(clocks) < c.life.Membership().Quorum() {
-		return 0, 0, false
+	return heard, all/2 + 1
+}
+
+// witnessOf brings a peer's report up to the last reading of this voter's clock. A report may lie in a socket for as
+// long as this voter is paused, so its age is known only from its ping.
+func (c *core) witnessOf(p *peer, own tuple.Time) (w witness, known bool) {
+	if !c.healthy(p) {
+		return w, false
 	}
-	slices.Sort(clocks)
-	return clocks[(len(clocks)-1)/2], clocks[len(clocks)/2], true
-}
-
-// timeIsDisputed reports whether the middle clocks disagree, and nothing shows which is right.
-func (c *core) timeIsDisputed(lower, upper tuple.Time) bool {
-	return !c.timeIsSettled && Offset(upper-lower).TooLarge() && c.machine.Format() >= format.Level4
-}
-
-func (c *core) tickClock() {
-	c.readClock()
-	if !c.timeIsSettled && c.life.Warm() {
-		lower, upper, known := c.middleClocks()
-		c.timeIsSettled = known && !Offset(c.steadyTime()-lower).TooLarge() && !Offset(c.steadyTime()-upper).TooLarge()
+	oldest := c.clockReadAt - p.report.Ping.Uptime
+	if oldest >= healthyTime || c.started.Add(p.report.Ping.Uptime).Before(c.jumpedAt) {
+		return w, false
 	}
+	age := min(c.clockReadAt-c.reportedAt(p)+p.roundTrip()/2, oldest)
+	since := func(told tuple.Time) estimate { return estimate{told + micros(age), told + micros(oldest)} }
+	if w.clock = since(p.report.Clock); w.clock.distance(own) == 0 {
+		w.clock.likely = own // If the two clocks may agree, they are taken to.
+	}
+	if p.report.SettledTime != 0 && !c.life.Diverged(p.id) {
+		w.reckoned, w.contested = since(p.report.SettledTime), p.report.TimeContested
+	}
+	return w, true
 }
 
-// settledTime returns the log's time for a report, or zero if it is not settled.
+// tickClock has every voter keep the time, so that any can lead.
+func (c *core) tickClock() { c.logTime() }
+
+// settledTime returns the time that the voter keeps, for a report, or zero if it is not settled.
 func (c *core) settledTime() tuple.Time {
-	if !c.timeIsSettled || c.machine.Format() < format.Level4 {
+	if !c.reckoning.settled {
 		return 0
 	}
 	return c.steadyTime()
 }
 
-// hearTime takes the log's time from a peer's report, if that cannot have lain in a socket for long.
-func (c *core) hearTime(p *peer) {
-	prompt := c.reportedAt(p)-p.report.Ping.Uptime < healthyTime
-	if !c.timeIsSettled && p.report.SettledTime != 0 && prompt && !c.life.Diverged(p.id) {
-		c.followLogTime(p.report.SettledTime)
-		c.timeIsSettled = true
+// steadyTime is the time that the voter keeps by its monotonic clock, as of the last reading of its wall clock.
+func (c *core) steadyTime() tuple.Time { return c.logAtStart + micros(c.clockReadAt) }
+
+// setTime corrects steadyTime.
+func (c *core) setTime(now tuple.Time) {
+	if from := max(c.steadyTime(), c.machine.Time); c.life.Warm() && Offset(max(now-from, 0)).TooLarge() {
+		c.config.Logger.Warn("the log's time has followed the voters' clocks ahead, and can never go back", "from", from.UTC(), "to", now.UTC())
 	}
+	c.logAtStart = now - micros(c.clockReadAt)
 }
 
-// clockOf returns what a peer's clock shows now. A report may lie in a socket for as long as this voter is paused, so
-// its age is known only from its ping. If the peer's clock may agree with this voter's, it is taken to.
-func (c *core) clockOf(p *peer, own tuple.Time) (tuple.Time, bool) {
-	askedAt := c.started.Add(p.report.Ping.Uptime)
-	if time.Since(askedAt) >= healthyTime || askedAt.Before(c.jumpedAt) {
-		return 0, false
-	}
-	likely := p.report.Clock + micros(c.uptime()-c.reportedAt(p)+p.roundTrip()/2)
-	if latest := p.report.Clock + micros(time.Since(askedAt)); likely < own && own <= latest {
-		return own, true
-	}
-	return likely, true
-}
-
-// giveLogTime notes the time of a batch that is being made.
-func (c *core) giveLogTime(now tuple.Time) {
-	if standsStill := now < c.machine.Time; standsStill && c.life.Warm() && c.life.Membership().Voters() == 1 {
-		now = max(now, c.steadyTime()) // The clock has been set back, and to undo that is no step ahead.
-	}
-	if steady := c.steadyTime(); c.life.Warm() && now-steady > micros(maxOffset) {
-		c.config.Logger.Warn("the log's time has followed the voters' clocks ahead, and can never go back", "from", steady.UTC(), "to", now.UTC())
-	}
-	c.logAtStart = now - micros(c.uptime())
-}
-
-// steadyTime is what the log's time would be if no wall clock had moved it since the last batch.
-func (c *core) steadyTime() tuple.Time { return c.logAtStart + micros(c.uptime()) }
-
-// followLogTime notes the time of a batch that is being applied. It may have been made long ago, so it sets
-// the reckoning back by no more than the monotonic clock may have gained since the last.
+// followLogTime notes the time of a batch that is being applied, which may have been made long ago. A voter that knows
+// no better goes on from there.
 func (c *core) followLogTime(made tuple.Time) {
-	c.logAtStart = max(made-micros(c.uptime()), c.logAtStart-micros(batchDrift))
+	if !c.reckoning.settled {
+		c.logAtStart = max(made-micros(c.uptime()), c.logAtStart)
+	}
 }
 
 // forgetStamps drops those before the last that is applied.
@@ -205,12 +208,20 @@ func (c *core) forgetStamps() {
 	}
 }
 
-// lag returns how far the time of the last committed record is behind, at most. Only the leader knows.
-func (c *core) lag() time.Duration {
-	c.readClock()
+// timingNow returns what the leader knows of the time of the last committed record.
+func (c *core) timingNow() Timing {
+	now, off, known := c.logTime()
+	t := Timing{Lag: unknownLag, Now: now, Offset: off}
 	c.forgetStamps()
 	if !c.leads() || len(c.stamps) == 0 || c.stamps[0].last > c.machine.Revision || c.stamps[0].at.Before(c.jumpedAt) {
-		return unknownLag
+		return t
 	}
-	return time.Since(c.stamps[0].at)
+	if c.stamps[0].doubted && !known { // No offset would warn the node.
+		return t
+	}
+	t.Lag = time.Since(c.stamps[0].at)
+	if behind := now - c.machine.Time; behind > micros(t.Lag+jumpTime) { // The time has been corrected since.
+		t.Lag = time.Duration(min(behind, micros(unknownLag))) * time.Microsecond
+	}
+	return t
 }

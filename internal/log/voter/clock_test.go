@@ -163,7 +163,11 @@ func TestOneClockOfTwoThatIsAheadDoesNotMoveTheTime(t *testing.T) {
 		g.kill(g.hosts...)
 		g.start(g.hosts...)
 		g.awaitServing(g.hosts...)
-		g.wantTime(leader, "restarted", 0, 0)
+		// Two that have both restarted cannot tell this from an hour's outage and a slow clock.
+		if ahead := time.Until(g.records(leader, g.write(leader, "restarted")-1)[0].Time.UTC()); ahead.Abs() > maxOffset {
+			g.Errorf("after a restart, the log's time is %v ahead", ahead)
+		}
+		g.wantDispute(leader)
 	})
 }
 

@@ -113,11 +113,11 @@ func (c *core) appendRequests() time.Duration {
 		return wait
 	}
 	began := time.Now()
-	now, _, known := c.logTime()
+	now, off, known := c.logTime()
 	if !known || !c.leads() || c.transferring() {
 		return 0
 	}
-	batch := c.fillBatch(began, now, idle)
+	batch := c.fillBatch(began, now, off, idle)
 	if err := c.raft.Propose(batch); err != nil {
 		c.stop(err) // The sequencer is now ahead of the log. The checks above leave Raft no reason to refuse.
 	}
@@ -138,10 +138,10 @@ func (c *core) batchGap() time.Duration {
 }
 
 // fillBatch makes a batch whose records bear the time now, which was read just after began.
-func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []byte {
+func (c *core) fillBatch(began time.Time, now tuple.Time, off Offset, needsRecord bool) []byte {
 	s := c.sequencer
 	before, first := s.Revision(), c.batchedAt.IsZero()
-	c.giveLogTime(now)
+	s.DoubtTime(off.TooLarge())
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
 	c.batchedAt, c.batched = began, 0
 	if before == 0 {
@@ -166,7 +166,7 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, needsRecord bool) []by
 	}
 	if s.Revision() > before {
 		c.forgetStamps()
-		c.recordedAt, c.stamps = began, append(c.stamps, stamp{last: s.Revision(), at: began})
+		c.recordedAt, c.stamps = began, append(c.stamps, stamp{last: s.Revision(), at: began, doubted: off.TooLarge()})
 	}
 	return s.Finish()
 }

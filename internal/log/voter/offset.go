@@ -12,6 +12,9 @@ const maxOffset = 5 * time.Second
 // back, and negative while the log does not follow a step ahead. Nobody can tell which of the two is then right.
 type Offset int64
 
+// Disputed is the offset while the voters' clocks disagree, and nothing shows which is right.
+const Disputed Offset = -1 << 62
+
 func (o Offset) size() int64 { return max(int64(o), -int64(o)) }
 
 // TooLarge reports whether expiry cannot be judged.
@@ -30,6 +33,9 @@ func (o Offset) String() string {
 func (o Offset) Problem() string {
 	if !o.TooLarge() {
 		return ""
+	}
+	if o == Disputed {
+		return "the voters' clocks disagree, and too few voters answer to show which is right. Correct the one that is wrong, or start another voter"
 	}
 	if o < 0 {
 		return fmt.Sprintf("the voter's clock has jumped %s ahead of the log's time, which has not followed it. "+

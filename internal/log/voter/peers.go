@@ -159,7 +159,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 	}
 	c.envelopeFor(p, p.control, 0).Report = &report{
 		Ping: asked, Testimony: c.life.Testify(p.id, asked.Applied, c.config.Format.Reads()),
-		Clock: c.readClock(), SettledTime: c.settledTime(), Cost: c.cost(), SyncTime: c.syncTime(),
+		Clock: c.readClock(), SettledTime: c.settledTime(), TimeContested: c.reckoning.contested, Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), SendingLarge: c.sendingLarge(),
 		Limits: c.nodesLimits(), LacksKeys: c.lacksKeys() || !c.life.Warm(), LacksTrail: c.lacksTrail(), Least: c.room.Least(),
 		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(),
@@ -176,5 +176,4 @@ func (c *core) hearReport(p *peer, cluster life.Cluster, r *report) {
 	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], now-r.Ping.Uptime)
 	p.distance.add(now-r.Ping.Uptime, now)
 	c.tell(life.Answered{From: p.id, Cluster: cluster, Testimony: r.Testimony})
-	c.hearTime(p)
 }

@@ -147,8 +147,7 @@ func (c *core) needsProbe() bool {
 // tellTiming fills in the timing of a probe that Raft is about to give this voter's commit index.
 func (c *core) tellTiming(question []byte) {
 	if len(question) == nameBytes+timingBytes && c.raft.BasicStatus().RaftState == raft.StateLeader {
-		now, off, _ := c.logTime()
-		_, _ = binary.Encode(question[nameBytes:], binary.BigEndian, Timing{Lag: c.lag(), Now: now, Offset: off}) // There is room.
+		_, _ = binary.Encode(question[nameBytes:], binary.BigEndian, c.timingNow()) // There is room.
 	}
 }
 

@@ -2,6 +2,8 @@
 package change
 
 import (
+	"math"
+
 	"github.com/dchest/siphash"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -84,7 +86,7 @@ type Proposal struct {
 	// Present conflict only with updates that delete them or make them expire.
 	Present []tuple.Key
 	// Until, if set, is the earliest expiry among Present. No record marks an expiry, so the proposal
-	// conflicts with any record of that time or later.
+	// conflicts with any record of that time or later. It is Forever if only what has already expired matters.
 	Until tuple.Time
 	// Creates holds the sorted fingerprints of an import's relationships. They conflict with any update,
 	// and once committed they count as updates themselves. Only the leader sees them. An import without
@@ -100,6 +102,15 @@ type Proposal struct {
 	// they are sent only with a key. They need format.Level3.
 	Expiries []tuple.Time
 	Body
+}
+
+// Forever is an Until that is never reached.
+const Forever tuple.Time = math.MaxInt64
+
+// DependsOnExpiry reports whether the proposal also conflicts with a log whose time is in doubt. An import's Until only
+// says for how long its rows are kept, which goes by the log's time, right or wrong.
+func (p *Proposal) DependsOnExpiry() bool {
+	return p.Until != 0 && (p.Kind == Write || p.Kind == Schema) && len(p.Reads)+len(p.Absent)+len(p.Present) > 0
 }
 
 // ResultAt returns the Result of a proposal whose record has the given time, by which it counts nothing that has expired.

@@ -43,7 +43,7 @@ func (w *Writer) Change(ctx context.Context, c *Change) (tuple.Revision, error) 
 	}
 	receipt, err := w.commit(ctx, c.IdempotencyKey.of(c.describe), func(a *attempt) error {
 		defer w.graph.Pin(a.snap.Revision)()
-		if err := c.admit(a); err != nil {
+		if err := w.admit(a, c); err != nil {
 			return err
 		}
 		if err := w.prepare(ctx, a, &c.Request); err != nil {
@@ -56,7 +56,7 @@ func (w *Writer) Change(ctx context.Context, c *Change) (tuple.Revision, error) 
 }
 
 // admit judges the permissions before the preconditions, so that whoever lacks one learns nothing of the relationships.
-func (c *Change) admit(a *attempt) error {
+func (w *Writer) admit(a *attempt, c *Change) error {
 	if err := c.Admit.check(a.snap.Schema); err != nil {
 		return err
 	}
@@ -67,6 +67,9 @@ func (c *Change) admit(a *attempt) error {
 	}
 	if c.Require == nil {
 		return nil
+	}
+	if err := w.judgeByTime(a); err != nil {
+		return err
 	}
 	grounds, until, err := c.Require(a.snap)
 	a.proposal.Reads = grounds

@@ -32,6 +32,9 @@ func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precon
 			return err
 		}
 	}
+	if err := w.judgeByTime(a); err != nil {
+		return err
+	}
 	witnesses := make([]*tuple.Tuple, len(preconditions))
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentPreconditions)
@@ -85,13 +88,6 @@ func (w *Writer) lastingWitness(ctx context.Context, a *attempt, f tuple.Filter,
 func (a *attempt) restOn(witness tuple.Tuple) {
 	a.proposal.Present = append(a.proposal.Present, witness.Key)
 	a.commitBefore(witness.Expires)
-}
-
-// commitBefore has the attempt rejected once the log's time has reached an expiry. Zero is none.
-func (a *attempt) commitBefore(expiry tuple.Time) {
-	if expiry != 0 && (a.proposal.Until == 0 || expiry < a.proposal.Until) {
-		a.proposal.Until = expiry
-	}
 }
 
 func (p Precondition) failure() error {

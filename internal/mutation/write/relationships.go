@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -76,6 +77,9 @@ func (w *Writer) Replace(
 	ctx context.Context, metadata []byte, plan func(*replica.Snapshot) (updates []tuple.Update, grounds []tuple.Filter, _ error),
 ) (tuple.Revision, error) {
 	receipt, err := w.commit(ctx, change.Idempotency{}, func(a *attempt) error {
+		if err := w.judgeByTime(a); err != nil {
+			return err
+		}
 		updates, grounds, err := plan(a.snap)
 		a.proposal.Reads = grounds
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: metadata}
@@ -126,6 +130,9 @@ func (w *Writer) requireNew(ctx context.Context, a *attempt, keys []tuple.Key) e
 		return err
 	}
 	for i, key := range keys {
+		if found[i].Exists && found[i].Payload.Expires != 0 {
+			return cmp.Or(w.judgeByTime(a), AlreadyExists(key))
+		}
 		if found[i].Exists {
 			return AlreadyExists(key)
 		}

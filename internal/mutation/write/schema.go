@@ -37,6 +37,11 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 		if err != nil {
 			return err
 		}
+		if slices.ContainsFunc(strands, func(s schema.Strand) bool { return s.Form.Expiration }) {
+			if err := w.judgeByTime(a); err != nil {
+				return err
+			}
+		}
 		harmless := func(u tuple.Update) bool {
 			return u.Delete || !slices.ContainsFunc(strands, func(s schema.Strand) bool {
 				return s.Filter.Matches(u.Key) && s.Check(u.Tuple) != nil

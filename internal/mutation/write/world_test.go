@@ -104,6 +104,8 @@ type node struct {
 	meanwhile func()
 	// unreserved has the log hold nothing back for this node, as when it has no room for a reservation.
 	unreserved bool
+	// timeDoubt is what CheckTime returns.
+	timeDoubt error
 	// failure, if set, is what Commit returns once the log has the proposal.
 	failure error
 	// noRoom and overfull are what CheckRoom and LimitGrowth return. The next picks draws have a write measured.
@@ -213,3 +215,5 @@ func (n *node) Follow(_ context.Context, after tuple.Revision, apply func([]chan
 func (n *node) Replay(ctx context.Context, after, _ tuple.Revision, apply func([]change.Record) error) error {
 	return n.Follow(ctx, after, apply)
 }
+
+func (n *node) CheckTime(tuple.Time) error { return n.timeDoubt }

@@ -65,6 +65,8 @@ type Log interface {
 	Commit(context.Context, change.Proposal) (change.Receipt, error)
 	// Submit is Commit, with a waiter in place of a goroutine. The waiter is not told an error that it returns.
 	Submit(p *change.Proposal, deadline time.Time, waiter change.Waiter) error
+	// CheckTime fails while a snapshot with that time may be far from the true one.
+	CheckTime(tuple.Time) error
 	Follow(ctx context.Context, after tuple.Revision, apply func([]change.Record) error) error
 	Replay(ctx context.Context, after, through tuple.Revision, apply func([]change.Record) error) error
 }
@@ -85,6 +87,8 @@ type attempt struct {
 	snap *replica.Snapshot
 	// lasting is a time by which the try has probably ended, to judge by those before it.
 	lasting tuple.Time
+	// judgesByTime is set if whether it may commit depends on what has expired.
+	judgesByTime bool
 	// proposal is what the try fills in.
 	proposal change.Proposal
 }
@@ -138,6 +142,7 @@ func (w *Writer) resume(ctx context.Context, from started, named change.Idempote
 				ticket = rand.Uint64() | 1
 			}
 			a.proposal.Ticket, a.proposal.Author = ticket, change.AuthorOf(ctx, snap.Format)
+			w.waiveTime(&a)
 			var receipt change.Receipt
 			receipt, err = w.offer(ctx, &a)
 			switch noRoom := errors.Is(err, change.ErrNoRoom); {

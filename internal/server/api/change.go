@@ -178,9 +178,6 @@ func (s *Server) addRequired(ctx context.Context, c *write.Change, items []*v1.C
 
 // requireAll fails unless every check allows.
 func (s *Server) requireAll(ctx context.Context, at *replica.Snapshot, requests []check.Request) error {
-	if err := s.checkTime(at); err != nil {
-		return err
-	}
 	outcomes, err := s.checkInReach(ctx, at, requests)
 	for i, o := range outcomes {
 		r := &requests[i]

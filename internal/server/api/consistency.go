@@ -104,10 +104,7 @@ func (s *Server) checkTime(snap *replica.Snapshot) error {
 	if snap.Schema == nil || !snap.Schema.Expires {
 		return nil
 	}
-	if problem := s.Feed.Offset(snap.Time).Problem(); problem != "" {
-		return fault.Unavailable("expiry cannot be judged, as %s", problem)
-	}
-	return nil
+	return s.Feed.CheckTime(snap.Time)
 }
 
 func (s *Server) atLeast(ctx context.Context, at token.Stamp) (*replica.Snapshot, error) {

@@ -67,7 +67,7 @@ func (s *Server) fillWrite(ctx context.Context, request *write.Request, req writ
 		}
 	}
 	var err error
-	if request.Preconditions, err = s.preconditionsOf(req.GetOptionalPreconditions()); err != nil {
+	if request.Preconditions, err = preconditionsOf(req.GetOptionalPreconditions()); err != nil {
 		return err
 	}
 	if request.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
@@ -104,7 +104,7 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 	if deletion.Filter, err = filterOf(req.GetRelationshipFilter()); err != nil {
 		return nil, err
 	}
-	if deletion.Preconditions, err = s.preconditionsOf(req.GetOptionalPreconditions()); err != nil {
+	if deletion.Preconditions, err = preconditionsOf(req.GetOptionalPreconditions()); err != nil {
 		return nil, err
 	}
 	if deletion.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
@@ -180,7 +180,7 @@ func idempotencyKey(values []string, client *auth.Key) (write.IdempotencyKey, er
 	return key, nil
 }
 
-func (s *Server) preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {
+func preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {
 	if len(in) > maxPreconditions {
 		return nil, exceeds("TOO_MANY_PRECONDITIONS_IN_REQUEST", "the number of preconditions", len(in), maxPreconditions,
 			"precondition_count", "maximum_preconditions_allowed")
@@ -200,10 +200,7 @@ func (s *Server) preconditionsOf(in []*v1.Precondition) ([]write.Precondition, e
 		}
 		preconditions[i] = write.Precondition{Filter: filter, MustMatch: mustMatch}
 	}
-	if len(in) == 0 {
-		return nil, nil
-	}
-	return preconditions, s.checkTime(s.Replica.Head())
+	return preconditions, nil
 }
 
 // metadataOf encodes a write's metadata for the log, in the same form as a caveat's context.

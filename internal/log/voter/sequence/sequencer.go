@@ -7,6 +7,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -31,6 +32,8 @@ type Sequencer struct {
 	batch         Batch
 	// now is the time of the batch's records.
 	now tuple.Time
+	// timeInDoubt is set while that may be far from the true time.
+	timeInDoubt bool
 	// owedEpoch, if set, is to begin with the next placement whose format allows it. It doubts so many records.
 	owedEpoch token.EpochID
 	doubted   uint32
@@ -51,6 +54,9 @@ func NewSequencer(m *Machine) *Sequencer {
 
 // Revision returns the last revision given out.
 func (s *Sequencer) Revision() tuple.Revision { return s.state.Revision }
+
+// DoubtTime says whether the time of the batches that follow may be wrong. They then commit nothing that depends on an expiry.
+func (s *Sequencer) DoubtTime(inDoubt bool) { s.timeInDoubt = inDoubt }
 
 // Begin starts a batch whose records bear the given time, unless the log's time is already later.
 // Elapsed is how long ago this sequencer began the batch before, by a monotonic clock.
@@ -116,6 +122,9 @@ func (s *Sequencer) resolve(p waiting) {
 	if s.state.Time < p.Until && p.Until <= s.now {
 		s.Tick() // It would expire by its own record's time. The log must get there, for the rejection to last.
 	}
+	if s.timeInDoubt && p.DependsOnExpiry() {
+		s.outdate(p.ReadAt)
+	}
 	verdict := Verdict{ID: p.ID}
 	switch first, same, repeated := s.committed(p.Proposal); {
 	case repeated && !same:
@@ -140,6 +149,14 @@ func (s *Sequencer) resolve(p waiting) {
 	default:
 		s.release(p.Ticket)
 	}
+}
+
+// outdate makes every claim about a snapshot conflict, for good: a rejection must hold for a proposal's later copies too.
+func (s *Sequencer) outdate(readAt tuple.Revision) {
+	if readAt == s.state.Revision {
+		s.Tick() // The next leader's floor must be above it as well.
+	}
+	s.resolver.forget(min(readAt+1, s.state.Revision))
 }
 
 // Trim lets the log be cut through a revision, unless the placement that made this safe has been replaced.
@@ -202,6 +219,7 @@ func (s *Sequencer) changesSchema(b *change.Body) bool {
 func (s *Sequencer) add(p *Prepared) { s.addWithTerms(p, nil) }
 
 func (s *Sequencer) addWithTerms(p *Prepared, terms token.Terms) {
+	invariants.Assert(!s.timeInDoubt || !p.DependsOnExpiry(), "a proposal that depends on an expiry is given a time that is in doubt")
 	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Terms: terms, Body: p.Body}
 	if s.changesSchema(&r.Body) {
 		s.schemaChanged = r.Revision

@@ -1,0 +1,108 @@
+package voter
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/invariants"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// agreeTime is how far apart two clocks may be and still agree. Sound ones differ by far less.
+const agreeTime = time.Second
+
+// estimate is what another voter's clock shows now. A report may have been held up, which makes likely too early,
+// but the clock cannot be past latest.
+type estimate struct{ likely, latest tuple.Time }
+
+// distance returns how far a time is outside the estimate.
+func (e estimate) distance(t tuple.Time) tuple.Time { return max(e.likely-t, t-e.latest, 0) }
+
+// bound returns the nearest time that is within the estimate.
+func (e estimate) bound(t tuple.Time) tuple.Time { return min(max(t, e.likely), e.latest) }
+
+// witness is what one voter says of the time.
+type witness struct {
+	clock estimate
+	// reckoned is zero unless it is another voter, whose reckoning is settled.
+	reckoned  estimate
+	contested bool
+}
+
+// reckoning says how far a voter can trust the time that it keeps by its monotonic clock.
+//
+// Most of all the voters' clocks are right, so any majority of them includes a right one. The true time is therefore
+// no earlier than one that a majority has reached, and no later than one that a majority has not passed. A voter that
+// is not heard counts for neither. Every voter keeps its own time within those bounds, whether it leads or not, so
+// that only ever moves towards the true time, and an election loses none of it.
+//
+// While the bounds are far apart, they do not say which clock is right. Only a time that has been kept since they
+// last agreed does.
+type reckoning struct {
+	// settled is set once a majority's clocks have agreed in this run, or in that of a voter that has told this one.
+	// Until then, nobody knows for how long the log stood still.
+	settled bool
+	// contested is set if another voter has kept a different time since then, so that one of the two monotonic clocks has
+	// stopped or drifted. It outlasts that voter's restart.
+	contested bool
+}
+
+// correct returns the time that was kept, as far as the witnesses correct it, and reports whether it can be trusted.
+func (r *reckoning) correct(kept tuple.Time, witnesses []witness, majority int) (_ tuple.Time, trusted bool) {
+	bounds, agreed := boundsOf(witnesses, majority)
+	if agreed {
+		*r = reckoning{settled: true}
+		return bounds.bound(kept), true
+	}
+	if !r.settled {
+		kept, r.settled = borrowTime(kept, witnesses)
+	}
+	kept = bounds.bound(kept)
+	if !r.settled {
+		return kept, false
+	}
+	// The right clock is among those that are near. Holding to them keeps small errors from adding up.
+	near := slices.DeleteFunc(slices.Clone(witnesses), func(w witness) bool { return Offset(w.clock.distance(kept)).TooLarge() })
+	if len(near) == 0 {
+		r.settled = false
+		return kept, false
+	}
+	among, _ := boundsOf(near, len(near))
+	kept = bounds.bound(among.bound(kept))
+	if slices.ContainsFunc(witnesses, witness.isSettled) {
+		r.contested = slices.ContainsFunc(witnesses, func(w witness) bool { return w.isSettled() && w.reckoned.distance(kept) > micros(agreeTime) })
+	}
+	return kept, !r.contested
+}
+
+func (w witness) isSettled() bool { return w.reckoned != estimate{} }
+
+// boundsOf returns the latest time that so many of the clocks have reached and the earliest that as many have not
+// passed, and reports whether those agree.
+func boundsOf(witnesses []witness, count int) (_ estimate, agreed bool) {
+	invariants.Assert(count <= len(witnesses) && len(witnesses) < 2*count, "%d clocks are no majority of %d", count, len(witnesses))
+	likely, latest := make([]tuple.Time, len(witnesses)), make([]tuple.Time, len(witnesses))
+	for i, w := range witnesses {
+		likely[i], latest[i] = w.clock.likely, w.clock.latest
+	}
+	slices.Sort(likely)
+	slices.Sort(latest)
+	reached := likely[len(likely)-count]
+	return estimate{reached, latest[count-1]}, likely[count-1]-reached <= micros(agreeTime)
+}
+
+// borrowTime returns the time of a voter whose reckoning is beyond doubt, or else the one that was kept. It prefers a
+// clock that agrees with that voter, so that nothing is lost by handing the time to and fro.
+func borrowTime(kept tuple.Time, witnesses []witness) (_ tuple.Time, found bool) {
+	i := slices.IndexFunc(witnesses, witness.isSettled)
+	if i < 0 || slices.ContainsFunc(witnesses, func(w witness) bool { return w.contested }) {
+		return kept, false
+	}
+	told := witnesses[i].reckoned.likely
+	nearest := slices.MinFunc(witnesses, func(a, b witness) int { return cmp.Compare(a.clock.distance(told), b.clock.distance(told)) })
+	if nearest.clock.distance(told) <= micros(agreeTime) {
+		return nearest.clock.likely, true
+	}
+	return told, true
+}

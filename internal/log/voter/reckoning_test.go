@@ -1,0 +1,195 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
+)
+
+// wantTrueTime fails unless the voters vouch for their time, and a write bears one from while it was being made.
+func (g *group) wantTrueTime(h *host, id string) {
+	g.Helper()
+	const slack = 20 * time.Millisecond
+	sent, revision := time.Now(), g.write(h, id)
+	acknowledged := time.Now()
+	if at := g.records(h, revision-1)[0].Time.UTC(); at.Before(sent.Add(-slack)) || at.After(acknowledged.Add(slack)) {
+		g.Fatalf("write %s bears a time %v from when it was sent", id, at.Sub(sent))
+	}
+	head, err := h.Confirm(g.within(5 * time.Second))
+	if g.must(err); head.Offset.TooLarge() {
+		g.Fatalf("after write %s, %s", id, head.Offset.Problem())
+	}
+}
+
+func (g *group) wantDispute(h *host) {
+	g.Helper()
+	head, err := h.ConfirmRecent(g.within(5 * time.Second))
+	if g.must(err); !head.Offset.TooLarge() {
+		g.Fatalf("the voters vouch for a time that is %v behind", time.Since(head.Now.UTC()))
+	}
+}
+
+func TestTwoWrongClocksOfFiveDoNotMoveTheTime(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		for accomplice := range 4 {
+			withGroup(t, 5, func(g *group) {
+				time.Sleep(10 * time.Second)
+				leader, others := g.split()
+				for _, h := range []*host{others[accomplice], leader} {
+					h.skew.Store(int64(skew))
+					time.Sleep(3 * time.Second)
+				}
+				g.wantTrueTime(leader, "all")
+				g.kill(slices.Delete(others, accomplice, accomplice+1)[:2]...)
+				time.Sleep(10 * time.Second)
+				g.wantTrueTime(leader, "bare")
+			})
+		}
+	}
+}
+
+func TestElectionsBetweenTwoClocksLoseNoTime(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, -3 * time.Second, time.Hour} {
+		withOutage(t, 3, func(g *group, alive, _ []*host) {
+			alive[1].skew.Store(int64(skew))
+			for round := range 6 {
+				leader, _ := g.split()
+				busy := g.within(2 * time.Second)
+				for i := 0; pause.For(busy, 10*time.Millisecond); i++ {
+					go leader.Propose(busy, touch(leader, fmt.Sprint(round, "-", i))) //nolint:errcheck // Only the batches matter.
+				}
+				g.kill(leader)
+				g.start(leader)
+				g.awaitServing(alive...)
+				g.wantTrueTime(leader, fmt.Sprint(round))
+			}
+		})
+	}
+}
+
+// Each has then kept a time that its own clock bears out.
+func TestTwoVotersDoubtTheTimeOnceTheClocksOfOneHaveStoodStill(t *testing.T) {
+	for frozen := range 2 {
+		withOutage(t, 3, func(g *group, alive, _ []*host) {
+			alive[frozen].post(g.Context(), func(c *core) {
+				alive[frozen].skew.Store(int64(-time.Minute))
+				c.logAtStart -= micros(time.Minute)
+			})
+			time.Sleep(time.Second)
+			g.wantDispute(alive[0])
+
+			g.kill(alive[1-frozen])
+			g.start(alive[1-frozen])
+			g.awaitServing(alive...)
+			g.wantDispute(alive[0])
+
+			alive[frozen].skew.Store(0)
+			time.Sleep(time.Second)
+			g.wantTrueTime(alive[0], "corrected")
+		})
+	}
+}
+
+func TestTheSlowClockOfTwoVotersHoldsNoTimeBackInTheFirstFormat(t *testing.T) {
+	withGroup(t, 2, func(g *group) {
+		time.Sleep(time.Second)
+		restarted, others := g.split()
+		heal := g.cut([]*host{restarted}, others)
+		g.mayWrite(restarted, "unsent", 100*time.Millisecond) // Its log is then the longer, so it leads again.
+		g.kill(restarted)
+		time.Sleep(time.Minute)
+		heal()
+		restarted.skew.Store(int64(-time.Hour))
+		g.start(restarted)
+		g.awaitServing(g.hosts...)
+		g.wantTrueTime(restarted, "later")
+	})
+}
+
+// withDispute runs a test against two voters that have been down for a minute, of which one has a slow clock.
+func withDispute(t *testing.T, slow int, test func(g *group, alive []*host)) {
+	withOutage(t, 3, func(g *group, alive, _ []*host) {
+		g.kill(alive...)
+		time.Sleep(time.Minute)
+		alive[slow].skew.Store(int64(-time.Hour))
+		g.start(alive...)
+		g.awaitServing(alive...)
+		g.wantDispute(alive[0])
+		test(g, alive)
+	})
+}
+
+func TestNothingThatDependsOnAnExpiryCommitsAtADisputedTime(t *testing.T) {
+	withDispute(t, 1, func(g *group, alive []*host) {
+		expired, lasting := touch(alive[0], "expired"), touch(alive[0], "lasting")
+		expired.Until, lasting.Until = tuple.TimeOf(time.Now().Add(-15*time.Second)), tuple.TimeOf(time.Now().Add(time.Hour))
+		expired.Present, lasting.Present = []tuple.Key{keyOf("short")}, []tuple.Key{keyOf("long")}
+		for _, p := range []change.Proposal{expired, lasting} {
+			if _, err := alive[0].Propose(g.within(5*time.Second), p); !errors.Is(err, change.ErrConflict) {
+				g.Errorf("a proposal that lasts for %v gave %v", time.Until(p.Until.UTC()), err)
+			}
+		}
+		g.write(alive[0], "plain")
+		alive[1].skew.Store(0)
+		time.Sleep(time.Second)
+		g.wantTrueTime(alive[0], "corrected")
+		if _, err := alive[0].Propose(g.within(5*time.Second), lasting); !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrTooOld) {
+			g.Errorf("a late copy of a proposal that was rejected gave %v", err)
+		}
+	})
+}
+
+// A node that has just started has not heard of the dispute, so each answer must be safe by itself.
+func TestNoAnswerVouchesForARecordOfADisputedTime(t *testing.T) {
+	for slow := range 2 {
+		withDispute(t, slow, func(g *group, alive []*host) {
+			leader, _ := g.split()
+			g.write(leader, "last")
+			alive[slow].skew.Store(0)
+			for range 1000 {
+				leader.post(g.Context(), func(c *core) {
+					timing, behind := c.timingNow(), time.Since(c.machine.Time.UTC())
+					if !timing.Offset.TooLarge() && behind > timing.Lag+time.Second {
+						g.Errorf("a record whose time is %v behind is said to lag by %v", behind, timing.Lag)
+					}
+				})
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+}
+
+func TestAMinorityOfWrongClocksNeverMovesAKeptTimeFromTheTruth(t *testing.T) {
+	const truth = tuple.Time(1 << 50)
+	random := rand.New(rand.NewPCG(1, 2))
+	someError := func() tuple.Time {
+		return tuple.Time(random.Int64N(1<<random.IntN(40))) * tuple.Time(1-2*random.IntN(2))
+	}
+	for range 20_000 {
+		all := make([]witness, 2+random.IntN(6))
+		majority := len(all)/2 + 1
+		for i := range all {
+			clock := truth
+			if i >= majority {
+				clock += someError()
+			}
+			all[i].clock = estimate{clock - tuple.Time(random.IntN(2e6)), clock + tuple.Time(random.IntN(2e6))}
+		}
+		random.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+		heard, kept := all[:majority+random.IntN(len(all)-majority+1)], truth+someError()
+		var r reckoning
+		if r.settled = random.IntN(2) == 0; r.settled {
+			kept = truth + someError()%micros(maxOffset)
+		}
+		if now, _ := r.correct(kept, heard, majority); now < min(kept, truth) || now > max(kept, truth) {
+			t.Fatalf("%d of %d clocks, %v, moved a time that was off by %d to one off by %d", len(heard), len(all), heard, kept-truth, now-truth)
+		}
+	}
+}

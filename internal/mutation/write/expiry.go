@@ -1,0 +1,32 @@
+package write
+
+import (
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// judgeByTime must come before an attempt decides anything by what has or has not expired. It refuses the attempt if
+// this node knows that the log's time is in doubt, and has the leader reject it if only the leader knows.
+func (w *Writer) judgeByTime(a *attempt) error {
+	if a.snap.Schema == nil || !a.snap.Schema.Expires {
+		return nil
+	}
+	a.judgesByTime = true
+	a.commitBefore(change.Forever)
+	return w.log.CheckTime(a.snap.Time)
+}
+
+// commitBefore has the attempt rejected once the log's time has reached an expiry. Zero is none.
+func (a *attempt) commitBefore(expiry tuple.Time) {
+	if expiry != 0 && (a.proposal.Until == 0 || expiry < a.proposal.Until) {
+		a.proposal.Until = expiry
+	}
+}
+
+// waiveTime lets an attempt commit while the log's time is in doubt, unless it has judged anything by that.
+// So access can still be revoked, though a deletion may then count a match that expires meanwhile.
+func (w *Writer) waiveTime(a *attempt) {
+	if a.proposal.Until != 0 && !a.judgesByTime && w.log.CheckTime(a.snap.Time) != nil {
+		a.proposal.Until = 0
+	}
+}
