@@ -86,6 +86,9 @@ func OpenPart(dir string, until Until, machine loading.Member) (m *Moment, err e
 	return m, err
 }
 
+// maxTimeAhead is as far as a cluster lets the log's time be ahead of its clocks.
+const maxTimeAhead = 5 * time.Second
+
 func openContinuous(dir string, until Until) (*Moment, error) {
 	c, err := listContinuous(dir)
 	if err != nil {
@@ -108,6 +111,11 @@ func openContinuous(dir string, until Until) (*Moment, error) {
 	}
 	for _, b := range c.damaged {
 		m.Warnings = append(m.Warnings, fmt.Sprintf("The restore does not need a base that is damaged: %v.", b.damage))
+	}
+	if now := time.Now().UTC(); until == (Until{}) && m.Time.After(now.Add(maxTimeAhead)) {
+		return nil, fmt.Errorf("the backup ends at %s, which is in the future, and lacks the grants and bans that expire by then. "+
+			"If this machine's clock is right, the cluster's was wrong. Restore with --until %s to end before that, or with --until %[1]s to keep the later writes, and then write what is lacking again",
+			m.Time.UTC().Format(time.RFC3339Nano), now.Format(time.RFC3339))
 	}
 	return m, nil
 }

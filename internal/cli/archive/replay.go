@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/maphash"
 	"iter"
+	"strings"
 
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -83,10 +84,19 @@ func (p *replay) eachUpdate(visit func(tuple.Revision, *tuple.Update) error) err
 	})
 }
 
+// hasExpired reports whether a row of the base had expired by the moment. A deletion since then would not have named it.
+func (p *replay) hasExpired(r row) bool {
+	if !strings.Contains(r.text, "[expiration:") {
+		return false
+	}
+	t, err := tuple.Parse(r.text)
+	return err == nil && t.ExpiredAt(tuple.TimeOf(p.Time)) // The import reports a row that cannot be read.
+}
+
 func (p *replay) over(base iter.Seq2[row, error]) iter.Seq2[row, error] {
 	return func(yield func(row, error) bool) {
 		for r, err := range base {
-			kept := err != nil || p.deleted[p.hash(r.key())] == 0
+			kept := err != nil || (p.deleted[p.hash(r.key())] == 0 && !p.hasExpired(r))
 			if kept && !yield(r, err) {
 				return
 			}

@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/query/assumed"
 	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // A call may bring relationships of its own, in a header. An ignored ban would allow, so the guard reads that header for
@@ -57,18 +58,20 @@ func (s *Server) admitAssumed(ctx context.Context, keys []tuple.Key) error {
 		return cmp.Or(key.Require(auth.Assume), requireTypes(key, keys, func(k tuple.Key) string { return k.Resource.Type }))
 	})
 	// Until the upgrade has ended, the caller's next request could reach a node that ignores the header.
-	if err = cmp.Or(err, s.requireUpgraded("relationships in a request")); err != nil {
+	if err = cmp.Or(err, s.requireUpgraded(ctx, "relationships in a request")); err != nil {
 		return err
 	}
 	return budget.FromContext(ctx).Await(ctx, budget.Excess(len(keys)*assumedBytes))
 }
 
 // requireUpgraded refuses some things until the cluster has reached format.Level4.
-func (s *Server) requireUpgraded(things string) error {
-	if s.Replica.Head().Format < format.Level4 {
-		return fault.New(codes.FailedPrecondition, "", "%s need every process of the cluster to run this version; finish the upgrade", things)
-	}
-	return nil
+func (s *Server) requireUpgraded(ctx context.Context, things string) error {
+	return s.proved.Judge(ctx, func(at *replica.Snapshot) error {
+		if at.Format < format.Level4 {
+			return fault.New(codes.FailedPrecondition, "", "%s need every process of the cluster to run this version; finish the upgrade", things)
+		}
+		return nil
+	})
 }
 
 func compareKeys(a, b tuple.Key) int {

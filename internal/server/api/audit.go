@@ -22,6 +22,7 @@ import (
 	"quillhouse.example/pemba/internal/mutation/audit"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/server/api/proved"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -55,6 +56,7 @@ type auditCall struct {
 	ctx       context.Context
 	request   trail.Request
 	selection audit.Selection
+	present   proved.Snapshot
 	head      *replica.Snapshot
 }
 
@@ -72,9 +74,10 @@ func (c *auditCall) open() (err error) {
 	if err := cmp.Or(err, invalid(f.Validate()), checkPattern(r.Object), checkPattern(r.Subject)); err != nil {
 		return err
 	}
-	if c.head, err = c.latest(c.ctx); err != nil {
+	if c.present, err = c.proved.Latest(c.ctx); err != nil {
 		return err
 	}
+	c.head = c.present.Timeless()
 	if c.head.Format < format.Level2 {
 		return fault.Unavailable("the audit trail needs every node and voter to be upgraded first")
 	}
@@ -208,7 +211,7 @@ func (c *auditCall) undo() error {
 	if err := cmp.Or(err, c.awaitEnd()); err != nil {
 		return err
 	}
-	if err := c.checkTime(c.head); err != nil {
+	if _, err := c.present.Rows(); err != nil {
 		return err
 	}
 	undo, err := c.trail.Prepare(c.ctx, c.head, c.selection, metadata)

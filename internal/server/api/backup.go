@@ -33,7 +33,7 @@ func (s *Server) sendChanges(stream grpc.ServerStream) error {
 	if err != nil {
 		return err
 	}
-	head, err := s.atLeast(ctx, after)
+	head, err := s.meet(ctx, consistency{token.AtLeastAsFresh, after})
 	if err != nil {
 		return err
 	}

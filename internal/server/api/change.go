@@ -25,7 +25,7 @@ const maxChangeParts = 100
 
 // Change writes, replaces relations and deletes objects in one commit, provided that some permissions hold.
 func (s *Server) Change(ctx context.Context, req *changing.ChangeRequest) (*changing.ChangeResponse, error) {
-	if err := cmp.Or(checkChangeSize(req), s.requireUpgraded("changes")); err != nil {
+	if err := cmp.Or(checkChangeSize(req), s.requireUpgraded(ctx, "changes")); err != nil {
 		return nil, err
 	}
 	c := new(write.Change)

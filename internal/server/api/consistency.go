@@ -7,9 +7,9 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/server/api/proved"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -50,7 +50,7 @@ func (s *Server) freshnessOf(ctx context.Context, text string) (consistency, err
 			continue
 		}
 		if err == nil && joined {
-			_, err = s.atLeast(ctx, at)
+			_, err = s.proved.AtLeast(ctx, at)
 		}
 		if err != nil {
 			return want, err
@@ -81,82 +81,23 @@ func (s *Server) reach(ctx context.Context, want consistency) (*replica.Snapshot
 	return snap, checkAssumed(ctx, snap.Schema)
 }
 
-func (s *Server) meet(ctx context.Context, want consistency) (snap *replica.Snapshot, err error) {
+func (s *Server) meet(ctx context.Context, want consistency) (_ *replica.Snapshot, err error) {
+	var present proved.Snapshot
 	switch want.mode {
 	case token.FullyConsistent, token.AfterSpiceDB:
-		snap, err = s.latest(ctx)
+		present, err = s.proved.Latest(ctx)
 	case token.AtExactSnapshot:
-		if _, err := s.holding(ctx, want.Stamp); err != nil {
+		if err := s.proved.Reach(ctx, want.Stamp); err != nil {
 			return nil, err
 		}
-		return s.exactly(ctx, want.Revision)
+		return s.proved.Exactly(ctx, want.Revision)
 	default:
-		snap, err = s.atLeast(ctx, want.Stamp)
+		present, err = s.proved.AtLeast(ctx, want.Stamp)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return snap, s.checkTime(snap)
-}
-
-// checkTime refuses to take a snapshot for the present if anything can expire, and the log's time may be wrong.
-func (s *Server) checkTime(snap *replica.Snapshot) error {
-	if snap.Schema == nil || !snap.Schema.Expires {
-		return nil
-	}
-	return s.Feed.CheckTime(snap.Time)
-}
-
-func (s *Server) atLeast(ctx context.Context, at token.Stamp) (*replica.Snapshot, error) {
-	if !s.Replica.Fresh() {
-		return nil, fault.Unavailable("this node cannot prove that its data is under 5 s old, as it is behind the log or cut off from it; try another")
-	}
-	return s.holding(ctx, at)
-}
-
-// holding returns the head once it holds the record that a token names, or refuses the token if the log has lost that.
-func (s *Server) holding(ctx context.Context, at token.Stamp) (head *replica.Snapshot, err error) {
-	head = s.Replica.Head()
-	if at.Revision > head.Revision && s.Feed.Terms().Expects(at) {
-		head, err = await(ctx, "the token's revision", func(ctx context.Context) (*replica.Snapshot, error) { return s.Replica.Await(ctx, at.Revision) })
-	}
-	if err == nil && !s.holds(head, at) {
-		head, err = s.latest(ctx) // The token may be of an epoch that this node has yet to hear of.
-	}
-	switch {
-	case err != nil:
-		return nil, err
-	case !s.holds(head, at):
-		return nil, token.ErrLost
-	}
-	return head, head.Usable()
-}
-
-// holds reports whether a snapshot holds the record that a token names, and not merely one with its revision.
-func (s *Server) holds(snapshot *replica.Snapshot, at token.Stamp) bool {
-	return at.Revision <= snapshot.Revision && s.Feed.Terms().Has(at)
-}
-
-func (s *Server) exactly(ctx context.Context, rev tuple.Revision) (*replica.Snapshot, error) {
-	return await(ctx, "the requested snapshot", func(ctx context.Context) (*replica.Snapshot, error) { return s.Replica.At(ctx, rev) })
-}
-
-// latest returns a snapshot that holds every write acknowledged so far.
-func (s *Server) latest(ctx context.Context) (*replica.Snapshot, error) {
-	return await(ctx, "the head of the log", s.Replica.Sync)
-}
-
-func await(ctx context.Context, goal string, wait func(context.Context) (*replica.Snapshot, error)) (*replica.Snapshot, error) {
-	bounded, cancel := context.WithTimeout(ctx, snapshotTimeout)
-	defer cancel()
-	snap, err := wait(bounded)
-	switch {
-	case err == nil:
-		return snap, snap.Usable()
-	case bounded.Err() != nil && ctx.Err() == nil:
-		return nil, fault.Unavailable("this node did not reach %s within %v; try another", goal, snapshotTimeout)
-	}
-	return nil, err
+	return present.Rows()
 }
 
 func (s *Server) token(rev tuple.Revision) *v1.ZedToken {
@@ -170,7 +111,7 @@ func (s *Server) stamp(rev tuple.Revision) token.Stamp { return s.Feed.Terms().S
 func (s *Server) revisionOf(ctx context.Context, t *v1.ZedToken) (tuple.Revision, error) {
 	at, err := s.stampOf(ctx, t)
 	if err == nil {
-		_, err = s.holding(ctx, at)
+		err = s.proved.Reach(ctx, at)
 	}
 	return at.Revision, err
 }
@@ -236,7 +177,7 @@ func (s *Server) openWith(ctx context.Context, c *v1.Consistency, cursor *v1.Cur
 		if want, err = resume(from, want); err != nil {
 			return nil, err
 		}
-		if _, err := s.holding(ctx, asked); err != nil {
+		if err := s.proved.Reach(ctx, asked); err != nil {
 			return nil, err
 		}
 		v.after, v.resumes = string(from.Position), from.Revision
@@ -264,7 +205,7 @@ func (s *Server) encodeCursor(c token.Cursor) string {
 func (s *Server) decodeCursor(ctx context.Context, c *v1.Cursor, query token.Query) (token.Cursor, error) {
 	from, err := token.DecodeCursor(s.Replica.Cluster(), c.GetToken(), query)
 	if err == nil {
-		_, err = s.holding(ctx, from.Stamp())
+		err = s.proved.Reach(ctx, from.Stamp())
 	}
 	return from, err
 }

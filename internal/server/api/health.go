@@ -21,13 +21,16 @@ import (
 // healthPoll is how often a health watcher's status is looked at. Freshness lapses without any event.
 const healthPoll = 100 * time.Millisecond
 
-// canAnswer is Serving, but for the notice that a node gives before it stops.
+// canAnswer is Serving, but for the notice that a node gives before it stops, and for a doubt about the log's time.
+// No other node would do better then, and clients need their streams to send writes.
 func (s *Server) canAnswer() bool {
 	return s.Replica.Ready() && !s.Checker.Starting() && !s.Replica.Head().Restoring
 }
 
 // Serving reports whether the node can answer a check now, and is ready for its share of them.
-func (s *Server) Serving() bool { return s.draining.Err() == nil && s.canAnswer() }
+func (s *Server) Serving() bool {
+	return s.draining.Err() == nil && s.canAnswer() && s.proved.Now() != nil
+}
 
 // ready is Serving, but for an unfinished restore.
 func (s *Server) ready() bool {

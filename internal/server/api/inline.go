@@ -129,7 +129,7 @@ func (c *inlineCall) accept(message string, admitted *admission) bool {
 	if !ready {
 		return false
 	}
-	c.snapshot = c.server.Checker.Snapshot(head, least)
+	c.snapshot = c.server.proved.Rather(c.server.Checker.Snapshot(head, least), head)
 	contextBytes, reach := 0, c.key.Reach(c.snapshot.Schema)
 	for i := range c.message.Items {
 		item := &c.message.Items[i]
@@ -141,9 +141,10 @@ func (c *inlineCall) accept(message string, admitted *admission) bool {
 	return true
 }
 
-// readyFor returns the revision of a check's token, if it has one, and reports whether the check can start at a snapshot.
+// readyFor returns the revision of a check's token, if it has one, and reports whether the check can start at a snapshot
+// from proved.Source.Now.
 func (s *Server) readyFor(text string, snapshot *replica.Snapshot) (tuple.Revision, bool) {
-	if usable := snapshot.Schema != nil && !snapshot.Restoring && s.checkTime(snapshot) == nil; !usable || text == "" {
+	if usable := snapshot != nil && snapshot.Schema != nil; !usable || text == "" {
 		return 0, usable
 	}
 	if len(text) > token.MaxJoinedChars {
@@ -152,7 +153,7 @@ func (s *Server) readyFor(text string, snapshot *replica.Snapshot) (tuple.Revisi
 	var newest tuple.Revision
 	for part := range strings.SplitSeq(text, token.Separator) {
 		at, err := snapshot.Lineage.AtLeast(s.Replica.Cluster(), part)
-		if err != nil || !s.holds(snapshot, at) {
+		if err != nil || !s.proved.Holds(snapshot, at) {
 			return 0, false
 		}
 		newest = max(newest, at.Revision)

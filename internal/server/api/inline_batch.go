@@ -52,7 +52,7 @@ func (a *answeredCalls) flush() {
 // admission is what the calls of one origin have in common.
 type admission struct {
 	origin front.Origin
-	// key is nil unless it may check, and head unless the node is fresh. The ordinary handler then says why.
+	// key is nil unless it may check, and head unless it is proved. The ordinary handler then says why.
 	key  *auth.Key
 	head *replica.Snapshot
 }
@@ -64,9 +64,7 @@ func (p *portBatch) admit(s *Server, call *front.Call) *admission {
 		if key, err := s.Keys.Authorize(call.Authorization(), ""); err == nil && key.May(auth.Check) {
 			a.key = key
 		}
-		if s.Replica.Fresh() {
-			a.head = s.Replica.Head()
-		}
+		a.head = s.proved.Now()
 	}
 	return a
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"strconv"
-	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -30,8 +29,6 @@ const (
 	maxWatchFilters = 1000
 	// maxReplyBytes is where a streamed message is cut, so that it fits the 4 MiB that clients accept by default.
 	maxReplyBytes = 3 << 20
-	// snapshotTimeout bounds the wait for a snapshot that this node has not reached.
-	snapshotTimeout = 5 * time.Second
 )
 
 // checkLimit refuses an optional_limit above the maximum.

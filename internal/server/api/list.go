@@ -93,7 +93,7 @@ func (s *Server) Cover(req *listing.CoverRequest, stream grpc.ServerStreamingSer
 			return inItem("through", i, err)
 		}
 	}
-	if err := s.requireUpgraded("covers"); err != nil {
+	if err := s.requireUpgraded(ctx, "covers"); err != nil {
 		return err
 	}
 	covers := s.covers.Assuming(assumedIn(ctx), s.checkerOf(ctx))

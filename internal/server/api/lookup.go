@@ -38,7 +38,7 @@ func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.Ser
 	}
 	page := lookup.Page{After: v.after, Limit: int(req.GetOptionalLimit())}
 	if v.resumes != 0 {
-		if page.First, err = s.exactly(stream.Context(), v.resumes); err != nil {
+		if page.First, err = s.proved.Exactly(stream.Context(), v.resumes); err != nil {
 			return err
 		}
 		defer s.Replica.Pin(v.resumes)()

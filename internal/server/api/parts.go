@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -33,7 +32,7 @@ func (s *Server) partMaskOf(ctx context.Context) (mask partMask, _ error) {
 		}
 		return nil
 	})
-	if first.Limited() && s.Replica.Head().Format >= format.Level3 {
+	if first.Limited() {
 		id := ident.Of(s.Replica.Cluster(), "", first.Scope()) // No object has the empty type.
 		mask = partMask(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, id.Hi), id.Lo))
 	}

@@ -59,14 +59,7 @@ func preconditionSubject(p *write.Precondition) (typeName, relation string) {
 
 // checkImported refuses rows that are out of the call's reach. Like a write, it refuses only by the newest schema.
 func (s *Server) checkImported(ctx context.Context, rows []tuple.Tuple) error {
-	if checkSubjects(reachOf(ctx, s.Replica.Head().Schema), rows, tupleSubject) == nil {
-		return nil
-	}
-	newest, err := s.latest(ctx)
-	if err != nil {
-		return err
-	}
-	return checkSubjects(reachOf(ctx, newest.Schema), rows, tupleSubject)
+	return s.proved.Judge(ctx, func(at *replica.Snapshot) error { return checkSubjects(reachOf(ctx, at.Schema), rows, tupleSubject) })
 }
 
 // checkInReach evaluates the checks that are in the call's reach, and gives each of the others its refusal.

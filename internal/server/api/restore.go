@@ -26,7 +26,7 @@ func (s *Server) unlessRestoring(ctx context.Context, method string) error {
 	if whole || exempt {
 		return nil
 	}
-	_, err := s.latest(ctx)
+	_, err := s.proved.Latest(ctx)
 	return err
 }
 
@@ -55,17 +55,17 @@ func (s *Server) snapshotToBackUp(ctx context.Context, request loading.Backup) (
 			return nil, err
 		}
 		if request.Exactly {
-			return s.exactly(ctx, revision)
+			return s.proved.Exactly(ctx, revision)
 		}
 	}
-	snap, err := s.latest(ctx)
+	present, err := s.proved.Latest(ctx)
 	switch {
 	case err != nil:
 		return nil, err
 	case !request.AsOf.IsZero():
-		return s.Replica.AsOf(ctx, snap, tuple.TimeOf(request.AsOf))
+		return s.Replica.AsOf(ctx, present.Timeless(), tuple.TimeOf(request.AsOf))
 	}
-	return snap, s.checkTime(snap)
+	return present.Rows()
 }
 
 // beginRestore takes any schema that a cluster may have stored, even one with an arrow that WriteSchema would refuse.
@@ -96,7 +96,8 @@ func (s *Server) checkRestorable(ctx context.Context, backup token.Lineage) erro
 }
 
 func (s *Server) latestEvenIfRestoring(ctx context.Context) (*replica.Snapshot, error) {
-	snap, err := s.latest(ctx)
+	present, err := s.proved.Latest(ctx)
+	snap := present.Timeless()
 	if snap != nil && snap.Restoring {
 		return snap, nil
 	}

@@ -18,10 +18,11 @@ import (
 
 // ReadSchema returns the newest schema, as it was written.
 func (s *Server) ReadSchema(ctx context.Context, _ *v1.ReadSchemaRequest) (*v1.ReadSchemaResponse, error) {
-	snap, err := s.latest(ctx)
+	present, err := s.proved.Latest(ctx)
 	if err != nil {
 		return nil, err
 	}
+	snap := present.Timeless()
 	if !snap.HasSchema() {
 		return nil, fault.New(codes.NotFound, "", "no schema has been defined; call WriteSchema first")
 	}

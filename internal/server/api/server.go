@@ -34,6 +34,7 @@ import (
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/query/cover"
 	"quillhouse.example/pemba/internal/query/lookup"
+	"quillhouse.example/pemba/internal/server/api/proved"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/gateway"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -81,6 +82,7 @@ type Server struct {
 	changing.UnimplementedChangeServiceServer
 
 	Config
+	proved    proved.Source
 	writer    *write.Writer
 	trail     *audit.Trail
 	lookups   *lookup.Engine
@@ -104,7 +106,7 @@ func New(cfg Config) *Server {
 		cfg.Meter = new(meter.Meter)
 	}
 	cfg.SlowCheck = cmp.Or(cfg.SlowCheck, DefaultSlowCheck)
-	s := &Server{Config: cfg, writer: write.New(cfg.Replica, cfg.Feed), turns: newSchemaTurns(), clock: startClock()}
+	s := &Server{Config: cfg, proved: proved.NewSource(cfg.Replica, cfg.Feed), writer: write.New(cfg.Replica, cfg.Feed), turns: newSchemaTurns(), clock: startClock()}
 	s.stretches = newStretches(cfg.Budget.Open("all watchers", budget.Watches))
 	s.trail = &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: s.writer}
 	s.lookups = lookup.New(cfg.Replica, cfg.Checker, cfg.Replica.Store().Governor().Busy)
@@ -153,13 +155,7 @@ func (s *Server) HTTP() http.Handler {
 			kind, _ := Classify(method)
 			return s.Budget.Open(client, kind)
 		},
-		ValidateCheck: func(item *v1.CheckBulkPermissionsRequestItem) error {
-			r, err := checkOf(item)
-			if err = cmp.Or(err, s.Replica.Head().Schema.CheckIDs(r.Resource.ID, r.Subject.ID)); err != nil {
-				return statusOf(err).Err()
-			}
-			return nil
-		},
+		ValidateChecks:  s.validateChecks,
 		MaxMessageBytes: MaxMessageBytes,
 	})
 }

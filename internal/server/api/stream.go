@@ -81,7 +81,7 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	c.level2 = header(checkstream.LevelHeader) == "2"
 	c.replies = newStreamReplies(inline, c.grant, c.isRoutine, c.level2)
 	if header(checkstream.CatchUpHeader) != "" && s.canAnswer() {
-		if _, err := s.latest(ctx); err != nil {
+		if _, err := s.proved.Latest(ctx); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/invariants"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -113,11 +114,15 @@ func (b *streamBatch) startChecks(batch *check.Batch) {
 		}
 	}()
 	defer c.finish(checkstream.Method, &bug)
-	fresh := c.Replica.Fresh()
-	head := c.Checker.Snapshot(c.Replica.Head(), 0)
-	b.arrived, b.token = time.Now(), head.Lineage.Encode(c.Replica.Cluster(), c.stamp(head.Revision))
+	var reach *schema.Reach
+	head := c.proved.Now()
+	if head != nil {
+		head = c.proved.Rather(c.Checker.Snapshot(head, 0), head)
+		reach, b.token = key.Reach(head.Schema), head.Lineage.Encode(c.Replica.Cluster(), c.stamp(head.Revision))
+	}
+	b.arrived = time.Now()
 	b.users.Add(int32(len(b.queries)))
-	reach, request, admitted := key.Reach(head.Schema), check.Request{Client: c.client}, 0
+	request, admitted := check.Request{Client: c.client}, 0
 	for i := range b.queries {
 		q := &b.queries[i]
 		if !key.May(auth.Check) || !key.Covers(q.Resource.Type) {
@@ -130,7 +135,7 @@ func (b *streamBatch) startChecks(batch *check.Batch) {
 		}
 		admitted++
 		_, ready := c.readyFor(q.Token, head)
-		ready = ready && fresh && !q.FullyConsistent && inReach(reach, q.Subject) && isValidCheck(head.Schema, &q.Resource, q.Relation, &q.Subject)
+		ready = ready && !q.FullyConsistent && inReach(reach, q.Subject) && isValidCheck(head.Schema, &q.Resource, q.Relation, &q.Subject)
 		if ready {
 			request.Context, ready = argumentsOf(q.Context)
 		}

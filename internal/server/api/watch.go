@@ -199,10 +199,11 @@ func (w *watcher) start(ctx context.Context, cursor *v1.ZedToken) (after tuple.R
 			return after, nil
 		}
 	}
-	head, err := w.server.latest(ctx)
+	present, err := w.server.proved.Latest(ctx)
 	if err != nil {
 		return 0, err
 	}
+	head := present.Timeless()
 	if after == 0 {
 		after = head.Revision
 	}

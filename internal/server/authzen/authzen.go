@@ -26,8 +26,8 @@ var Schemas []byte
 type Service struct {
 	Permissions v1.PermissionsServiceClient
 	Schema      v1.SchemaServiceClient
-	// Validate returns the error with which an item would make a whole bulk check fail.
-	Validate func(*v1.CheckBulkPermissionsRequestItem) error
+	// Validate returns, for each item, the error with which it would make a whole bulk check fail. It fails if it cannot tell.
+	Validate func(context.Context, []*v1.CheckBulkPermissionsRequestItem) ([]error, error)
 }
 
 // Endpoint is one of the standard's calls.

@@ -103,28 +103,40 @@ func (s Service) evaluateAll(ctx context.Context, request object) (any, error) {
 	return map[string][]decision{"evaluations": decisions}, err
 }
 
-// bulk is the items of a batch that have the same token, and where their decisions go.
+// bulk is some items of a batch, and where their decisions go.
 type bulk struct {
 	items     []*v1.CheckBulkPermissionsRequestItem
 	decisions []*decision
 }
 
+func (b bulk) with(item *v1.CheckBulkPermissionsRequestItem, d *decision) bulk {
+	return bulk{append(b.items, item), append(b.decisions, d)}
+}
+
 func (s Service) decideAll(ctx context.Context, request object, items []*structpb.Value) ([]decision, error) {
 	decisions, byToken := make([]decision, len(items)), map[string]bulk{}
+	all, tokens := bulk{}, make([]string, 0, len(items))
 	for i, item := range items {
 		q, invalid := request.evaluation(item)
 		if err := pay(ctx, q); err != nil {
 			return nil, err
 		}
-		if invalid == nil {
-			invalid = s.Validate(q.item)
-		}
 		if invalid != nil {
 			decisions[i] = failed(status.Convert(invalid))
 			continue
 		}
-		b := byToken[q.token]
-		byToken[q.token] = bulk{append(b.items, q.item), append(b.decisions, &decisions[i])}
+		all, tokens = all.with(q.item, &decisions[i]), append(tokens, q.token)
+	}
+	refusals, err := s.Validate(ctx, all.items)
+	if err != nil {
+		return nil, err
+	}
+	for i, refusal := range refusals {
+		if refusal != nil {
+			*all.decisions[i] = failed(status.Convert(refusal))
+		} else {
+			byToken[tokens[i]] = byToken[tokens[i]].with(all.items[i], all.decisions[i])
+		}
 	}
 	for token, b := range byToken {
 		answers, err := s.Permissions.CheckBulkPermissions(ctx, &v1.CheckBulkPermissionsRequest{Consistency: atLeastAsFresh(token), Items: b.items})

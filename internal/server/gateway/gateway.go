@@ -40,8 +40,8 @@ type Config struct {
 	Authenticate func(header string) error
 	// Open returns the grant that a call is charged to.
 	Open func(header, method string) *budget.Grant
-	// ValidateCheck is authzen.Service's Validate.
-	ValidateCheck func(*v1.CheckBulkPermissionsRequestItem) error
+	// ValidateChecks is authzen.Service's Validate.
+	ValidateChecks func(context.Context, []*v1.CheckBulkPermissionsRequestItem) ([]error, error)
 	// MaxMessageBytes bounds the JSON of each message of a request.
 	MaxMessageBytes int64
 }
@@ -68,7 +68,7 @@ func New(cfg Config) http.Handler {
 	_ = listing.RegisterListServiceHandlerClient(ctx, mux, listing.NewListServiceClient(conn))
 	_ = changing.RegisterChangeServiceHandlerClient(ctx, mux, changing.NewChangeServiceClient(conn))
 	registerAuthZEN(mux, codec, authzen.Service{
-		Permissions: v1.NewPermissionsServiceClient(conn), Schema: v1.NewSchemaServiceClient(conn), Validate: cfg.ValidateCheck,
+		Permissions: v1.NewPermissionsServiceClient(conn), Schema: v1.NewSchemaServiceClient(conn), Validate: cfg.ValidateChecks,
 	})
 	public := http.NewServeMux()
 	AddDescriptions(public)

@@ -60,6 +60,10 @@ func wantTimeRefused(t *testing.T, cluster *testcluster.Cluster, c *testcluster.
 		OptionalPreconditions: []*v1.Precondition{{Operation: v1.Precondition_OPERATION_MUST_NOT_MATCH, Filter: bans}},
 	})
 	_, errs["a backup"] = loading.Client{Conn: c.Conn}.Backup(ctx, loading.Backup{})
+	_, errs["a schema without expiry"] = c.WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: strings.Replace(bansThatExpire, " with expiration", "", 1)})
+	if cluster.Nodes[0].Node.API.Serving() {
+		t.Error("the node passes its health check")
+	}
 	for call, err := range errs {
 		if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), reason) {
 			t.Errorf("%s gave %v", call, err)

@@ -1,0 +1,157 @@
+// Package proved is the only way from a call to a snapshot.
+//
+// A node's head may be hours old, may lack the caller's token, or may bear a time that is known to be wrong.
+// Invariant: a Snapshot holds its call's token and is proved recent, and gives its rows only while its time is beyond doubt.
+// Nothing else may give an answer or a final error. A test keeps package api from going round this one.
+package proved
+
+import (
+	"context"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// timeout bounds the wait for a snapshot that this node has not reached.
+const timeout = 5 * time.Second
+
+// Snapshot stands for the present. Only a Source makes one.
+type Snapshot struct {
+	at *replica.Snapshot
+	// doubt is set if anything can expire, and the snapshot's time may be wrong.
+	doubt error
+}
+
+// Rows returns the snapshot to read relationships at, unless their expiry cannot be judged.
+func (s Snapshot) Rows() (*replica.Snapshot, error) {
+	if s.doubt != nil {
+		return nil, s.doubt
+	}
+	return s.at, nil
+}
+
+// Timeless returns the snapshot for a use that no expiry bears on, such as its schema, its format or its place in the log.
+func (s Snapshot) Timeless() *replica.Snapshot { return s.at }
+
+// Log is a node's end of the log. *feed.Client implements it.
+type Log interface {
+	Terms() token.Terms
+	CheckTime(tuple.Time) error
+}
+
+// Source proves a node's snapshots.
+type Source struct {
+	replica *replica.Replica
+	log     Log
+}
+
+// NewSource returns the source for a replica that follows a log.
+func NewSource(r *replica.Replica, log Log) Source { return Source{r, log} }
+
+func (s Source) prove(recent *replica.Snapshot) Snapshot {
+	if recent == nil || recent.Schema == nil || !recent.Schema.Expires {
+		return Snapshot{at: recent}
+	}
+	return Snapshot{recent, s.log.CheckTime(recent.Time)}
+}
+
+// Now returns the snapshot at which a call with no token could read relationships at once, or nil if there is none.
+func (s Source) Now() *replica.Snapshot {
+	if !s.replica.Fresh() {
+		return nil
+	}
+	head := s.replica.Head()
+	if head.Restoring || s.prove(head).doubt != nil {
+		return nil
+	}
+	return head
+}
+
+// Rather returns an earlier snapshot with the same schema in place of one from Now, if that may stand for the present too.
+func (s Source) Rather(earlier, now *replica.Snapshot) *replica.Snapshot {
+	if earlier != now && s.replica.IsFresh(earlier) && s.prove(earlier).doubt == nil {
+		return earlier
+	}
+	return now
+}
+
+// AtLeast returns a recent snapshot that holds a token's record.
+func (s Source) AtLeast(ctx context.Context, at token.Stamp) (Snapshot, error) {
+	if !s.replica.Fresh() {
+		return Snapshot{}, fault.Unavailable("this node cannot prove that its data is under 5 s old, as it is behind the log or cut off from it; try another")
+	}
+	head, err := s.holding(ctx, at)
+	return s.prove(head), err
+}
+
+// Latest returns a snapshot that holds every write acknowledged so far. During a restore it returns an error as well.
+func (s Source) Latest(ctx context.Context) (Snapshot, error) {
+	head, err := s.sync(ctx)
+	return s.prove(head), err
+}
+
+// Judge returns a refusal only if the latest snapshot bears it out. What the node's own head passes costs no wait, so
+// it must be judged again where it is used, or be such that no later record refuses it.
+func (s Source) Judge(ctx context.Context, refusal func(*replica.Snapshot) error) error {
+	if refusal(s.replica.Head()) == nil {
+		return nil
+	}
+	head, err := s.sync(ctx)
+	if err != nil {
+		return err
+	}
+	return refusal(head)
+}
+
+// Exactly returns the snapshot at a revision, which stands only for its own time.
+func (s Source) Exactly(ctx context.Context, revision tuple.Revision) (*replica.Snapshot, error) {
+	return await(ctx, "the requested snapshot", func(ctx context.Context) (*replica.Snapshot, error) { return s.replica.At(ctx, revision) })
+}
+
+// Reach waits until the node has the record that a token names, or refuses the token if the log has lost that.
+func (s Source) Reach(ctx context.Context, at token.Stamp) error {
+	_, err := s.holding(ctx, at)
+	return err
+}
+
+// Holds reports whether a snapshot holds the record that a token names, and not merely one with its revision.
+func (s Source) Holds(snapshot *replica.Snapshot, at token.Stamp) bool {
+	return at.Revision <= snapshot.Revision && s.log.Terms().Has(at)
+}
+
+func (s Source) holding(ctx context.Context, at token.Stamp) (head *replica.Snapshot, err error) {
+	head = s.replica.Head()
+	if at.Revision > head.Revision && s.log.Terms().Expects(at) {
+		head, err = await(ctx, "the token's revision", func(ctx context.Context) (*replica.Snapshot, error) { return s.replica.Await(ctx, at.Revision) })
+	}
+	if err == nil && !s.Holds(head, at) {
+		head, err = s.sync(ctx) // The token may be of an epoch that this node has yet to hear of.
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !s.Holds(head, at):
+		return nil, token.ErrLost
+	}
+	return head, head.Usable()
+}
+
+func (s Source) sync(ctx context.Context) (*replica.Snapshot, error) {
+	return await(ctx, "the head of the log", s.replica.Sync)
+}
+
+func await(ctx context.Context, goal string, wait func(context.Context) (*replica.Snapshot, error)) (*replica.Snapshot, error) {
+	bounded, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	snap, err := wait(bounded)
+	switch {
+	case err == nil:
+		return snap, snap.Usable()
+	case bounded.Err() != nil && ctx.Err() == nil:
+		return nil, fault.Unavailable("this node did not reach %s within %v; try another", goal, timeout)
+	}
+	return nil, err
+}

@@ -1,0 +1,15 @@
+# Health passed while a wrong clock had every check refused
+
+State: fixed.
+
+**Found by** an independent tester (a model), working on wrong clocks.
+
+**How it showed.** A lone voter's clock stepped a minute ahead under a schema with expiry. `/healthz` passed in 20 samples of 20, and every check was refused.
+
+**Cause.** Health asked about freshness, but not about the log's time.
+
+**Fix.** Health asks for the same [proved snapshot](../proved-snapshots.md) as a check. The streams of the Go client and the proxy stay open, since writes go on and no other node would do better.
+
+**Cost.** A balancer that follows health then sends no node any write either, and `pemba accept-clock` needs a node's own address.
+
+**Test.** `TestNoBanIsIgnoredWhileALoneVotersClockIsAhead` now asks about health too, and fails without the fix.
