@@ -16,7 +16,10 @@ Any later removal or limit of another role of that subject on that object contes
 A bad write that gave a whole list an expiry must still be undone once that has passed, so rows that were altered side by side do not count as each other's replacements, [unless one gained and the other lost](undo-ignores-widened-replacement.md).
 Making the write conflict with a replacement's expiry would let steady expiries starve it, so expiry is judged at the snapshot of the attempt that commits.
 
-**What remains.** A grant that only an unselected write made counts just if it has the same object and subject, and its mere expiry does not count. The manual says to select the whole move.
+**Later.** A role that Ana had before the change, and that then merely expired, still did not count. No record marks an expiry, so the undo now reads her other relations on that object that can expire, as of the change and again now.
+That costs one more read for each such relation of each row that is put back. `TestAnUndoBringsBackNoGrantOnceAnEarlierRoleHasExpired` fails without it, and the model has the rule.
+
+**What remains.** A grant that only an unselected write made counts just if it has the same object and subject: the log does not say that two separate writes were one transfer. The manual says to select the whole move.
 Past 1 MiB of names, the write depends on lists, which a racing deletion that finds nothing does not change. That matters only for a replacement which the selection itself has removed.
 
 **Cost.** More rows are skipped. With `--object` or `--subject`, an undo that puts rows back reads its part of the log twice. One of more than about 30,000 rows depends on whole relations of their type,

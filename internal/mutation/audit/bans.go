@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"maps"
 	"slices"
 
@@ -19,7 +20,7 @@ type bearing struct {
 
 func bearingIn(s *schema.Schema) bearing {
 	if s == nil {
-		return bearing{}
+		return bearing{map[list]bool{}, map[schema.Member]bool{}, nil}
 	}
 	b := bearing{followedIn(s), limitingIn(s), map[string]bool{}}
 	for _, d := range s.Definitions {
@@ -30,6 +31,18 @@ func bearingIn(s *schema.Schema) bearing {
 		}
 	}
 	return b
+}
+
+// heedSchemaAt adds the bans and arrows of a past schema. A ban that was lifted stays so, though its relation is then renamed.
+func (u *Undo) heedSchemaAt(ctx context.Context, revision tuple.Revision) error {
+	then, err := u.Replica.At(ctx, revision)
+	if err != nil {
+		return err
+	}
+	past := bearingIn(then.Schema)
+	maps.Copy(u.followed, past.followed)
+	maps.Copy(u.limiting, past.limiting)
+	return nil
 }
 
 // judgesBansAs reports whether the lifts that were noted under one schema are right under another.

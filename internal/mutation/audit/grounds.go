@@ -14,10 +14,10 @@ const maxGroundsBytes = 1 << 20
 // update, the lists that arrows follow, and the replacements, other roles and bans of those that are put back.
 func (u *Undo) groundsOf(rows []*row, updates []tuple.Update, s *schema.Schema) []tuple.Filter {
 	var filters []tuple.Filter
-	updated, lists, followed := map[*row]bool{}, map[list]bool{}, followedIn(s)
+	updated, lists := map[*row]bool{}, map[list]bool{}
 	for _, update := range updates {
 		filters, updated[u.byKey[update.Key]] = append(filters, update.Filter()), true
-		if l := listOf(update.Key); followed[l.onAnyObject()] {
+		if l := listOf(update.Key); u.followed[l.onAnyObject()] {
 			lists[l] = true
 		}
 	}

@@ -147,7 +147,7 @@ type reach struct{ object, subject tuple.Object }
 var whichever = tuple.Object{ID: "?"}
 
 func (u *Undo) giftsOf(ctx context.Context, updates []tuple.Update) (gifts, error) {
-	g := gifts{map[*row]bool{}, map[reach]bool{}, u.bearing}
+	g := gifts{map[*row]bool{}, map[reach]bool{}, u.prepared}
 	for _, update := range updates {
 		if !g.mayGive(update) {
 			continue

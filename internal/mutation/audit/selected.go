@@ -22,7 +22,12 @@ func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
 	return u.replay(ctx, u.seen, to.Revision, func(r *change.Record) error {
 		u.seen = r.Revision
 		u.outdate(r.Updates)
-		picked := u.selection.picks(r)
+		picked, hadRows := u.selection.picks(r), u.Matched()
+		if r.Kind == change.Schema && hadRows {
+			if err := u.heedSchemaAt(ctx, r.Revision); err != nil {
+				return err
+			}
+		}
 		switch {
 		case isInherited(r):
 			return errInherited()
@@ -43,6 +48,9 @@ func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
 		if err == nil && picked {
 			u.First, u.Last = cmp.Or(u.First, r.Revision), r.Revision
 			err = u.updates(ctx, r, u.selection.Filter, func(updates []tuple.Update) error { return u.note(ctx, r, round, updates) })
+		}
+		if err == nil && !hadRows && u.Matched() {
+			err = u.heedSchemaAt(ctx, r.Revision)
 		}
 		if err == nil {
 			err = u.followOutside(ctx, r, picked)
@@ -74,7 +82,7 @@ func (u *Undo) note(ctx context.Context, r *change.Record, round *deletion, upda
 		update = copyOf(update)
 		noted := u.byKey[update.Key]
 		if noted == nil {
-			noted = &row{Key: update.Key, base: r.Revision - 1}
+			noted = &row{Key: update.Key, base: r.Revision - 1, namedAt: r.Time}
 			if len(u.rows) > 0 && u.selection.Author == "" {
 				noted.base = u.rows[0].base // Nothing in between has named it.
 			}
@@ -149,7 +157,7 @@ func (u *Undo) recall(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		err = u.states(ctx, base, rest[:n], func(r *row, state replica.Found) {
+		err = eachState(ctx, u, base, rest[:n], func(r *row, state replica.Found) {
 			r.before = state
 			u.sizeBytes += budget.Copies * len(state.Payload.Context)
 		})

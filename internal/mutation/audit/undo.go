@@ -52,7 +52,8 @@ type Skip struct {
 // Nor does it put one back if what the subject had in its place may have been lost, which is so if
 //   - a selected change set another with the same object or subject, and that is contested in one of the first two
 //     ways, or has expired, or was replaced in turn by such a one;
-//   - a later change removes another relation of that subject on that object, or gives it a condition or an expiry.
+//   - a later change removes another relation of that subject on that object, or gives it a condition or an expiry;
+//   - such a relation has expired.
 //
 // Nor does it if a later change does that to a ban on that object which may have covered the subject.
 //
@@ -72,8 +73,10 @@ type Undo struct {
 	index
 	// listChanged has each row's list, with the last revision that changed it outside the selection, or zero.
 	listChanged map[list]tuple.Revision
-	// lifted has each row's object, and bearing is that of the schema when the undo was prepared.
+	// lifted has each row's object.
 	lifted map[tuple.Object]*lifts
+	// prepared is the bearing of the schema when the undo was prepared. The other adds every schema since the first row was changed.
+	prepared bearing
 	bearing
 	// vacated has the ends of the rows that the selected writes removed or altered, and replacements the rows with
 	// such an end that they set. outside indexes those of them that the selection's filter does not match.
@@ -107,7 +110,12 @@ type row struct {
 	deletion *deletion
 	// superseded is a revision that has since decided about it, and demoted one that has removed or limited another role of its subject on its object.
 	superseded, demoted tuple.Revision
+	// roles are those that it had at namedAt, the time of the first selected change to it.
+	roles   []role
+	namedAt tuple.Time
 }
+
+func (r *row) key() tuple.Key { return r.Key }
 
 // leftBy reports whether a record is the selected one that last named the row, or a round of the same deletion.
 func (r *row) leftBy(revision tuple.Revision, round *deletion) bool {
@@ -132,7 +140,7 @@ func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection
 	}
 	u := &Undo{
 		Trail: t, selection: s, metadata: metadata, seen: after, held: budget.Part{Grant: budget.FromContext(ctx)},
-		index: newIndex(), outside: newIndex(), lifted: map[tuple.Object]*lifts{}, bearing: bearingIn(head.Schema),
+		index: newIndex(), outside: newIndex(), lifted: map[tuple.Object]*lifts{}, prepared: bearingIn(head.Schema), bearing: bearingIn(head.Schema),
 		listChanged: map[list]tuple.Revision{}, vacated: map[end]bool{}, deletions: map[request]*deletion{},
 	}
 	if err := u.follow(ctx, head); err != nil {
@@ -145,6 +153,9 @@ func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection
 	if err := u.findReplacements(ctx, after); err != nil {
 		return nil, err
 	}
+	if err := u.findRoles(ctx, head.Schema); err != nil {
+		return nil, err
+	}
 	// An object's grants and bans then come back together, even in parts.
 	slices.SortStableFunc(u.rows, func(a, b *row) int {
 		return cmp.Or(strings.Compare(a.Resource.Type, b.Resource.Type), strings.Compare(a.Resource.ID, b.Resource.ID))
@@ -152,12 +163,12 @@ func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection
 	return u, nil
 }
 
-func (u *Undo) states(ctx context.Context, at *replica.Snapshot, rows []*row, visit func(*row, replica.Found)) error {
+func eachState[Row interface{ key() tuple.Key }](ctx context.Context, u *Undo, at *replica.Snapshot, rows []Row, visit func(Row, replica.Found)) error {
 	defer u.Replica.Pin(at.Revision)()
 	for page := range slices.Chunk(rows, getRows) {
 		keys := make([]tuple.Key, len(page))
 		for i, r := range page {
-			keys[i] = r.Key
+			keys[i] = r.key()
 		}
 		found, err := u.Replica.Get(ctx, at, keys)
 		if err != nil {
@@ -177,7 +188,7 @@ func (u *Undo) states(ctx context.Context, at *replica.Snapshot, rows []*row, vi
 // outlast its reservation, and then none would commit.
 func (u *Undo) refresh(ctx context.Context, at *replica.Snapshot, rows []*row) error {
 	outdated := slices.DeleteFunc(slices.Clone(rows), func(r *row) bool { return r.current })
-	return u.states(ctx, at, outdated, func(r *row, now replica.Found) {
+	return eachState(ctx, u, at, outdated, func(r *row, now replica.Found) {
 		r.current = true
 		switch now { // An equal state shares the text that is held already.
 		case r.left:
@@ -193,7 +204,7 @@ func (u *Undo) refresh(ctx context.Context, at *replica.Snapshot, rows []*row) e
 
 // decide returns what to do about some rows at a snapshot.
 func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (todo Undoing, _ error) {
-	if !u.judgesBansAs(bearingIn(at.Schema)) {
+	if !u.prepared.judgesBansAs(bearingIn(at.Schema)) {
 		return todo, fault.New(codes.Aborted, "", "the undo stopped, since the schema's bans or arrows changed while it ran; run it again")
 	}
 	if err := u.follow(ctx, at); err != nil {
@@ -208,11 +219,18 @@ func (u *Undo) decide(ctx context.Context, at *replica.Snapshot, rows []*row) (t
 		}
 		return state
 	}
+	lapsed, err := u.withLapsedRoles(ctx, at, rows)
+	if err != nil {
+		return todo, err
+	}
 	lost := u.lossesAt(at.Time)
 	for _, r := range rows {
 		now, wanted := unexpired(r.now), unexpired(r.before)
 		update := tuple.Update{Tuple: tuple.Tuple{Key: r.Key, Payload: wanted.Payload}, Delete: !wanted.Exists}
 		related, unfit := u.relatedChange(r, wanted.Exists, u.followed, lost), at.Schema.CheckUpdate(update)
+		if wanted.Exists && lapsed[r] {
+			related = max(related, r.leftAt)
+		}
 		switch {
 		case now == wanted:
 		case r.superseded != 0 || now != unexpired(r.left):

@@ -429,3 +429,21 @@ func TestARowThatCameExpiredReplacesNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUndoBringsBackNoGrantOnceAnEarlierRoleHasExpired(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		const editor = "doc:plan#editor@user:ana"
+		for _, object := range []string{"", "doc#viewer"} {
+			c.MustWrite(testcluster.Touch(sharedPlan, editor+"[expiration:"+time.Now().Add(time.Minute).UTC().Format(time.RFC3339)+"]"))
+			tidied := only(c.MustWrite(testcluster.Delete(sharedPlan)).GetToken())
+			tidied.Object = object
+			preview := tidied
+			preview.Apply = false
+			expectTrail(t, c, trail.UndoMethod, preview, "undo +"+sharedPlan)
+			time.Sleep(2 * time.Minute)
+			expectRefusal(t, c, tidied, sharedPlan)
+			c.MustWrite(testcluster.Touch(editor))
+			expectTrail(t, c, trail.UndoMethod, tidied, "undo +"+sharedPlan)
+		}
+	})
+}

@@ -142,6 +142,12 @@ func (m *undoModel) moved(k tuple.Key) bool {
 }
 
 func (m *undoModel) demoted(k tuple.Key) bool {
+	for other, s := range m.history[m.firstToName(k)].before {
+		lapsed := s.expired() && !m.now[other].exists && m.firstToName(other) == len(m.history)
+		if other.Resource == k.Resource && other.Subject == k.Subject && lapsed {
+			return true
+		}
+	}
 	for i := m.firstToName(k); i < len(m.history); i++ {
 		for other, s := range m.history[i].sets {
 			if other.Resource == k.Resource && other.Subject == k.Subject && s != (standing{exists: true}) && !m.selects(i, other) {

@@ -1,6 +1,7 @@
 package simulated
 
 import (
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -50,6 +51,30 @@ func TestAnUndoStopsIfTheSchemaChangesWhatIsABanMeanwhile(t *testing.T) {
 				if isBack := c.MustAllow(wire.Latest(), inPublic); isBack || status.Code(err) != want {
 					t.Errorf("from `%s`, the undo ended with %v, and the parent is back without its ban: %v", first, err, isBack)
 				}
+			})
+		})
+	}
+}
+
+func TestAnUndoSeesABanThatWasLiftedUnderAnEarlierSchema(t *testing.T) {
+	const ban = "doc:plan#banned@user:ana"
+	renamed := strings.ReplaceAll(folderSchema, "banned", "blocked")
+	for name, atTheMistake := range map[string]string{"that of the mistake": folderSchema, "a later one": renamed} {
+		t.Run(name, func(t *testing.T) {
+			withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+				c.MustWriteSchema(atTheMistake)
+				c.MustWrite(testcluster.Touch(inPublic, "folder:public#viewer@user:ana"))
+				if atTheMistake == folderSchema {
+					c.MustWrite(testcluster.Touch(ban))
+				}
+				mistake := c.MustWrite(testcluster.Delete(inPublic)).GetToken()
+				if atTheMistake != folderSchema {
+					c.MustWriteSchema(folderSchema)
+					c.MustWrite(testcluster.Touch(ban))
+				}
+				c.MustWrite(testcluster.Delete(ban))
+				c.MustWriteSchema(renamed)
+				expectRefusal(t, c, only(mistake), inPublic)
 			})
 		})
 	}
