@@ -38,9 +38,7 @@ func (r *run) nameLoad(ctx context.Context, p *pass) (names loading.Commit, err 
 		names.Load = r.sharedLoad() // For the ledger alone: the cluster knows a restore by its backup, and a shared load by all its rows.
 	case r.ID != "":
 		names.Load, names.RecordAs = loading.NamedLoad(r.ID, p.sum.text())
-		if r.ledger.nonce == "" {
-			err = r.checkNamedFromStart(ctx, p, names.Load)
-		}
+		err = r.checkNamedFromStart(ctx, p, names.Load)
 	case r.Resume:
 		names.Since = r.ledger.since
 		names.Load, err = r.nameFromLedger(ctx, p)
@@ -78,6 +76,9 @@ func (r *run) continuesLedger(p *pass) bool {
 
 // checkNamedFromStart refuses a resumed run that seems to have committed before it was given its ID.
 func (r *run) checkNamedFromStart(ctx context.Context, p *pass, load loading.ID) error {
+	if r.ledger.nonce != "" {
+		return nil
+	}
 	if token, err := r.committedAt(ctx, load); token != "" || err != nil {
 		return err
 	}

@@ -53,8 +53,12 @@ func (r *run) commitTogether(ctx context.Context, p *pass, request loading.Commi
 		all := request.Of(offers)
 		if r.backup == "" {
 			all.Load, all.RecordAs = loading.NamedLoad(r.ID, total.text())
+			err = r.checkNamedFromStart(ctx, &pass{sum: total}, all.Load)
 		}
-		if result.Outcome, result.InDoubt, err = r.commitAlone(ctx, all); errors.Is(err, errIDUsed) {
+		if err == nil {
+			result.Outcome, result.InDoubt, err = r.commitAlone(ctx, all)
+		}
+		if errors.Is(err, errIDUsed) || errors.Is(err, errCannotResume) {
 			err = status.Error(codes.FailedPrecondition, err.Error())
 		}
 		return result, err

@@ -199,6 +199,7 @@ func TestEveryMachineSharesTheFirstOnesDoubt(t *testing.T) {
 	simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
 		all, rows := machines(f.T, cluster), [][]string{nil, viewers(5), nil}
 		committed := false
+		all[0].Resume = false // Or else its first calls to commit would only ask about earlier runs.
 		all[0].Nodes[0] = hooked{all[0].Nodes[0], func(method string, call func() error) error {
 			switch {
 			case method != loading.CommitMethod:
@@ -214,5 +215,23 @@ func TestEveryMachineSharesTheFirstOnesDoubt(t *testing.T) {
 		for _, err := range errs {
 			wantDoubt(f.T, err)
 		}
+	})
+}
+
+func TestMachinesCannotGiveANameToARunThatHadNone(t *testing.T) {
+	simulate(t, testSchema, func(f fixture, cluster *testcluster.Cluster) {
+		all, rows := machines(f.T, cluster), [][]string{viewers(100), viewersOf("bo", 100), viewersOf("cy", 1)}
+		if _, err := f.load(slices.Concat(rows...)); err != nil {
+			f.Fatal(err)
+		}
+		f.client.MustWrite(testcluster.Delete(rows[0][0]))
+		all[0].Overwrite, all[1].Overwrite, all[2].Overwrite = true, true, true
+		_, errs := loadTogether(all, rows)
+		for i, err := range errs {
+			if err == nil || !strings.Contains(err.Error(), "imported the same rows") {
+				f.Errorf("machine %d gave %v", i, err)
+			}
+		}
+		f.want(slices.Concat(rows...)[1:])
 	})
 }
