@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -45,7 +46,7 @@ func older(a, b tuple.Revision) tuple.Revision { return min(cmp.Or(a, b), cmp.Or
 
 // history decides which snapshots a node must keep.
 type history struct {
-	mu   sync.Mutex // guards all but swept
+	mu   sync.Mutex // guards all but swept and listeningSince
 	pins map[tuple.Revision]int
 	// cut is this node's own horizon, set at cutAt.
 	cut   tuple.Revision
@@ -53,8 +54,10 @@ type history struct {
 	// others is the last word from other nodes, heard at heardAt.
 	others  Retention
 	heardAt time.Time
+	// heardPins says when each recent Pinned was last heard. One word may lack a pin, as when its bearer has just started.
+	heardPins map[tuple.Revision]time.Time
 
-	swept time.Time
+	swept, listeningSince time.Time
 }
 
 // Pin keeps a revision readable, on other nodes too, until release is called.
@@ -89,9 +92,12 @@ func (r *Replica) Retention() Retention {
 
 // Retain replaces what this node knows of other nodes' needs.
 func (r *Replica) Retain(others Retention) {
-	r.history.mu.Lock()
-	defer r.history.mu.Unlock()
-	r.history.others, r.history.heardAt = others, time.Now()
+	h := &r.history
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.others, h.heardAt = others, time.Now()
+	maps.DeleteFunc(h.heardPins, func(_ tuple.Revision, at time.Time) bool { return time.Since(at) > notice })
+	h.heardPins[others.Pinned] = h.heardAt
 }
 
 func (h *history) horizon() tuple.Revision {
@@ -122,9 +128,14 @@ func (r *Replica) collect(ctx context.Context, routes *Routes) error {
 		below = max(below, h.cut)
 	}
 	if time.Since(h.heardAt) < holdLapse {
-		pinned = older(pinned, h.others.Pinned)
+		for heard := range h.heardPins {
+			pinned = older(pinned, heard)
+		}
 	}
 	h.mu.Unlock()
+	if h.listeningSince = cmp.Or(h.listeningSince, time.Now()); time.Since(h.listeningSince) < notice && len(routes.Placement.Members()) > 1 {
+		return nil // A node that has just started has yet to hear of the others' reads.
+	}
 	if below = min(below, cmp.Or(pinned, below)); below <= r.store.Oldest() || time.Since(h.swept) < sweepSpacing {
 		return nil
 	}

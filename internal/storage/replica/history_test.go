@@ -101,3 +101,25 @@ func TestASnapshotIsNotCalledGoneWhileASilentHolderMayHaveIt(t *testing.T) {
 		}
 	})
 }
+
+func TestARestartOfAnyOtherNodeKeepsAReadsSnapshot(t *testing.T) {
+	options := testcluster.Options{Regions: 3, Nodes: 2, Configure: func(c *node.Config) { c.History = 10 * time.Second }}
+	simulate(t, options, func(t *testing.T, c *testcluster.Cluster) {
+		entry := c.Nodes[0]
+		pinned := testcluster.NewLedger(entry).Write(1)
+		defer entry.Node.Replica.Pin(pinned)()
+		time.Sleep(30 * time.Second)
+		// The last of these passes on word of the pin to its own region.
+		for _, restarted := range []*testcluster.Process{c.Nodes[1], c.Nodes[3], c.Nodes[2]} {
+			time.Sleep(70 * time.Second)
+			restarted.Stop()
+			restarted.Start()
+		}
+		time.Sleep(30 * time.Second)
+		for _, p := range c.Nodes {
+			if oldest := p.Node.Replica.Store().Oldest(); oldest != pinned {
+				t.Errorf("%s keeps history from revision %d, want %d", p.Name, oldest, pinned)
+			}
+		}
+	})
+}

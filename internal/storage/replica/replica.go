@@ -96,6 +96,7 @@ func Open(config Config) (*Replica, error) {
 		log:    config.Log,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
+	r.history.heardPins = map[tuple.Revision]time.Time{}
 	r.head.Store(&Snapshot{Plan: noPlan})
 	r.router.current.Store(newRoutes(config.Self, nil, 0))
 	var err error
