@@ -48,6 +48,10 @@ type disk struct {
 	held holdings
 	// filling slots get every new record while their past, or an import that they missed, is copied. They are a subset of held.Partial.
 	filling ident.SlotSet
+	// missedByFills is what the slots that are being copied will lack. It is not stored, since a crash ends their copies.
+	missedByFills []missed
+	// misses counts the imports that any slot has missed.
+	misses atomic.Uint64
 	// withdrawals counts the times that slots were given up which were whole, or lacked only imports.
 	withdrawals atomic.Uint64
 }

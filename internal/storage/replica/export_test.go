@@ -28,3 +28,9 @@ func (r *Replica) BeforeEachEdgePage(call func(context.Context)) {
 		return r.edgesLocal(ctx, request)
 	})
 }
+
+// Copied returns the slots that are whole, or lack only imports.
+func (r *Replica) Copied(ctx context.Context) ident.SlotSet {
+	whole, lacking, _ := r.disk.holds(ctx)
+	return whole.Union(lacking)
+}

@@ -68,7 +68,7 @@ func (d *disk) withdraw(slots ident.SlotSet) error {
 		d.withdrawals.Add(1)
 	}
 	d.held.Whole, d.held.Partial = d.held.Whole.Minus(slots), d.held.Partial.Union(slots)
-	d.filling = d.filling.Minus(slots)
+	d.endFill(slots)
 	d.held.forget(slots, func(tuple.Revision) bool { return true })
 	return d.save()
 }
@@ -137,11 +137,14 @@ func (d *disk) startFill(ctx context.Context, slots ident.SlotSet) error {
 	})
 }
 
-// finishFill serves the slots, except those that have missed a record since startFill.
+// finishFill serves the slots, except those that have been withdrawn since startFill, or must first be mended.
 func (d *disk) finishFill(ctx context.Context, slots ident.SlotSet) error {
 	return d.inTurn(ctx, func() error {
 		filled := d.filling.Intersect(slots)
-		d.held.Whole, d.held.Partial, d.filling = d.held.Whole.Union(filled), d.held.Partial.Minus(filled), d.filling.Minus(filled)
+		d.held.Whole, d.held.Partial = d.held.Whole.Union(filled), d.held.Partial.Minus(filled)
+		for _, m := range d.endFill(filled) {
+			d.noteMissed(m.Slots, m.Revisions[0])
+		}
 		return d.save()
 	})
 }

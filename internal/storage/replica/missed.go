@@ -39,7 +39,7 @@ func (h *holdings) forget(slots ident.SlotSet, selected func(tuple.Revision) boo
 	h.Missed = slices.DeleteFunc(left, func(m missed) bool { return m.Slots.Empty() || len(m.Revisions) == 0 })
 }
 
-// postpone stops serving slots that lack an import, until they are mended. A fill in progress must start again.
+// postpone stops serving slots that lack an import, until they are mended. Those that are being copied are mended afterwards.
 // The caller has the turn.
 func (d *disk) postpone(missing *store.MissingShareError) error {
 	h := &d.held
@@ -48,19 +48,39 @@ func (d *disk) postpone(missing *store.MissingShareError) error {
 		return d.withdraw(missing.Slots)
 	}
 	slots := missing.Slots.Intersect(h.Whole.Union(h.lacking()))
-	h.Whole, h.Partial, d.filling = h.Whole.Minus(slots), h.Partial.Union(slots), d.filling.Union(slots)
-	// After a crash the import may be met again.
-	h.forget(slots, func(revision tuple.Revision) bool { return revision == missing.Revision })
-	if last := len(h.Missed) - 1; last >= 0 && h.Missed[last].Slots == slots {
-		h.Missed[last].Revisions = append(h.Missed[last].Revisions, missing.Revision)
-	} else if !slots.Empty() {
-		h.Missed = append(h.Missed, missed{slots, []tuple.Revision{missing.Revision}})
+	d.noteMissed(slots, missing.Revision)
+	if copying := missing.Slots.Minus(slots); !copying.Empty() {
+		d.missedByFills = append(d.missedByFills, missed{copying, []tuple.Revision{missing.Revision}})
 	}
-	if err := d.withdraw(missing.Slots.Minus(slots)); err != nil {
+	d.misses.Add(1)
+	if err := d.save(); err != nil {
 		return err
 	}
 	d.store.Postpone(missing)
 	return nil
+}
+
+// noteMissed adds an import to what some slots lack, which have all else. The caller has the turn.
+func (d *disk) noteMissed(slots ident.SlotSet, imported tuple.Revision) {
+	h := &d.held
+	h.Whole, h.Partial, d.filling = h.Whole.Minus(slots), h.Partial.Union(slots), d.filling.Union(slots)
+	// After a crash the import may be met again.
+	h.forget(slots, func(revision tuple.Revision) bool { return revision == imported })
+	if last := len(h.Missed) - 1; last >= 0 && h.Missed[last].Slots == slots {
+		h.Missed[last].Revisions = append(slices.Clip(h.Missed[last].Revisions), imported)
+	} else if !slots.Empty() {
+		h.Missed = append(h.Missed, missed{slots, []tuple.Revision{imported}})
+	}
+}
+
+// endFill returns what some slots have missed while they were being copied, oldest first, and forgets it. The caller has the turn.
+func (d *disk) endFill(slots ident.SlotSet) (lacked []missed) {
+	d.filling = d.filling.Minus(slots)
+	for i, m := range d.missedByFills {
+		lacked, d.missedByFills[i].Slots = append(lacked, missed{m.Slots.Intersect(slots), m.Revisions}), m.Slots.Minus(slots)
+	}
+	d.missedByFills = slices.DeleteFunc(d.missedByFills, func(m missed) bool { return m.Slots.Empty() })
+	return lacked
 }
 
 // firstMissed returns what should be fetched next, for any but the skipped slots.

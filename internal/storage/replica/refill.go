@@ -110,14 +110,14 @@ func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus boo
 	return errors.Join(fillErr, timelineErr, r.collect(ctx, routes))
 }
 
-// fill copies slots from the nearest nodes that serve them. It returns early if the placement changes.
+// fill copies slots from the nearest nodes that serve them. It returns early if the placement changes, or there are imports to mend.
 //
 // The store's writes are blind, so the two halves of a slot can arrive in either order: from startFill on,
 // the slot gets every new record from the log, while a peer that has reached that revision sends the rest.
 func (r *Replica) fill(ctx context.Context, routes *Routes, missing ident.SlotSet) error {
 	started, total := time.Now(), missing.Len()
 	r.logger.Info("copying slots", "slots", total)
-	f := &filling{Replica: r, routes: routes, missing: missing, tried: map[*placement.Member]ident.SlotSet{}}
+	f := &filling{Replica: r, routes: routes, started: started, misses: r.disk.misses.Load(), missing: missing, tried: map[*placement.Member]ident.SlotSet{}}
 	for _, tables := range routes.copyTables() {
 		for {
 			sources := chooseSources(tables, f.missing, f.mayAsk)
@@ -128,7 +128,7 @@ func (r *Replica) fill(ctx context.Context, routes *Routes, missing ident.SlotSe
 				r.logger.Info("copied slots", "slots", total, "took", time.Since(started).Round(time.Millisecond))
 				return nil
 			}
-			if ctx.Err() != nil || r.Routes().Placement != routes.Placement {
+			if f.mustYield(ctx) {
 				return nil
 			}
 		}
@@ -137,7 +137,7 @@ func (r *Replica) fill(ctx context.Context, routes *Routes, missing ident.SlotSe
 	for _, peer := range routes.others() {
 		f.copyShare(ctx, peer, slices.Collect(f.missing.Minus(f.tried[peer]).All()))
 	}
-	if f.missing.Empty() {
+	if f.missing.Empty() || f.mustYield(ctx) {
 		return nil
 	}
 	return errors.Join(fmt.Errorf("no node could send %d of its slots", f.missing.Len()), f.firstErr)
@@ -147,11 +147,20 @@ func (r *Replica) fill(ctx context.Context, routes *Routes, missing ident.SlotSe
 type filling struct {
 	*Replica
 	routes *Routes
+	// misses is the disk's count when the call started.
+	started time.Time
+	misses  uint64
 
 	mu       sync.Mutex // guards the fields below while copyFrom runs
 	missing  ident.SlotSet
 	tried    map[*placement.Member]ident.SlotSet
 	firstErr error
+}
+
+// mustYield lets the slots that have been copied be mended, since they serve nothing until then. The copy has a turn first.
+func (f *filling) mustYield(ctx context.Context) bool {
+	mendingIsDue := f.disk.misses.Load() != f.misses && time.Since(f.started) > transferTime/2
+	return ctx.Err() != nil || f.Routes().Placement != f.routes.Placement || mendingIsDue
 }
 
 func (f *filling) mayAsk(peer *placement.Member, slot ident.Slot) bool {
@@ -181,7 +190,7 @@ func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 }
 
 func (f *filling) copyShare(ctx context.Context, peer *placement.Member, slots []ident.Slot) {
-	for size := firstBatch; len(slots) > 0 && ctx.Err() == nil && f.Routes().Placement == f.routes.Placement; {
+	for size := firstBatch; len(slots) > 0 && !f.mustYield(ctx); {
 		batch, started := slots[:min(size, len(slots))], time.Now()
 		var request exportRequest
 		for _, slot := range batch {

@@ -1,10 +1,16 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 func TestOneSourceFailsWhileAnotherGoesOn(t *testing.T) {
@@ -27,4 +33,37 @@ func TestOneSourceFailsWhileAnotherGoesOn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestACopyIsKeptThoughItMissesEveryImport(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, c *testcluster.Cluster) {
+		const imports, rows = 60, 20
+		source := c.Nodes[0]
+		source.Client().MustWriteSchema(testcluster.LedgerSchema)
+		var parts []loading.ID
+		for i := range imports { // Before the other node is there, so that it misses them all.
+			parts = append(parts, must.Get(loadRows(t, source, fmt.Sprint("import", i, "-"), rows)))
+		}
+		c.Network.Delay(source.Name, "new", 400*time.Millisecond)
+		joiner := c.AddNode("new", "us-east", 1)
+		joiner.SyncDelay.Store(int64(3 * time.Second)) // Each transfer now meets an import.
+		mostCopied := 0
+		for _, part := range parts {
+			body := change.Body{Kind: change.Import, Data: store.ImportID(part).RecordData()}
+			must.Get(source.Node.Feed.Propose(t.Context(), change.Proposal{ID: change.RequestID(part), ReadAt: source.Node.Replica.Head().Revision, Body: body}))
+			time.Sleep(2 * time.Second)
+			mostCopied = max(mostCopied, joiner.Node.Replica.Copied(t.Context()).Len())
+		}
+		if mostCopied == 0 {
+			t.Error("every copy was thrown away")
+		}
+		joiner.Crash()
+		joiner.Start()
+		c.AwaitSettled()
+		source.Crash()
+		r := joiner.Node.Replica
+		if found, _, err := r.Scan(t.Context(), r.Head(), tuple.Filter{ResourceType: "doc"}, "", 2*imports*rows); len(found) != imports*rows {
+			t.Errorf("the copy has %d rows of %d: %v", len(found), imports*rows, err)
+		}
+	})
 }
