@@ -2,6 +2,7 @@ package delta
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 
@@ -69,7 +70,7 @@ func (r *Reader) Preload(slots ident.SlotSet, pace func()) error {
 // plan notes a slot's pieces, and makes places for their rows. It takes the rows that are in memory at once.
 func (l *preloaded) plan(rows *Rows, slot ident.Slot) {
 	start := len(l.data)
-	s := rows.snapshot(slot, 0, 0, l.data)
+	s, _ := rows.snapshot(slot, 0, 0, l.data, math.MaxInt)
 	l.data = s.tail
 	for _, p := range s.pieces {
 		l.pieces = append(l.pieces, loadedPiece{p, len(l.places)})

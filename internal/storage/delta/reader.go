@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -28,6 +29,9 @@ type Reader struct {
 	// These serve a selection of the Newest. byHash finds a position in order, which is not yet sorted.
 	byHash   map[uint32]int
 	replaced int
+	// These serve one with MaxBytes.
+	rest      []byte
+	postponed int
 	// unpaced counts the rows that have been looked at since a Pace was called.
 	unpaced int
 }
@@ -58,6 +62,8 @@ type Selection struct {
 	After, Through tuple.Revision
 	// Newest lets the reader leave out a version if it selects a newer one of the same row.
 	Newest bool
+	// MaxBytes, unless it is zero, lets a reader of the Newest hold only about twice that. See Rest.
+	MaxBytes int
 	// Pace, unless it is nil, is called now and then, with no lock held.
 	Pace func()
 }
@@ -90,7 +96,7 @@ func (r *Reader) HeldBytes() int { return cap(r.found) + cap(r.piece) + cap(r.ta
 
 // Gather selects rows, in the order of their arrival.
 func (r *Reader) Gather(sel Selection) error {
-	r.order, r.replaced = r.order[:0], 0
+	r.order, r.replaced, r.rest, r.postponed = r.order[:0], 0, nil, 0
 	defer r.forgetHashes()
 	bits, mask := fingerprint(sel.Prefix)
 	if r.loaded != nil && r.loaded.slots.Has(sel.Slot) {
@@ -106,8 +112,10 @@ func (r *Reader) Gather(sel Selection) error {
 		return nil
 	}
 	r.unload()
-	c := r.rows.snapshot(sel.Slot, bits, mask, r.tail[:0])
-	r.found, r.tail = r.found[:0], c.tail
+	c, whole := r.rows.snapshot(sel.Slot, bits, mask, r.tail[:0], cmp.Or(sel.MaxBytes, math.MaxInt))
+	if r.found, r.tail = r.found[:0], c.tail; !whole {
+		c = r.takeLongTail(sel, bits, mask)
+	}
 	matches := func(fingerprint uint64) bool { return fingerprint&mask == bits }
 	for _, p := range c.pieces {
 		fingerprints := c.fingerprints[:p.printed]
@@ -156,8 +164,12 @@ func (r *Reader) take(rows []byte, sel *Selection) {
 		rest := each.cut(rows)
 		switch encoded := rows[:len(rows)-len(rest)]; {
 		case !sel.has(&each):
+		case r.rest != nil && bytes.Compare(each.Position, r.rest) >= 0:
+			r.postponed++
 		case sel.Newest:
-			r.keepNewest(&each, encoded)
+			if r.keepNewest(&each, encoded); sel.MaxBytes > 0 && len(r.found) >= 2*sel.MaxBytes {
+				r.shrink(sel.MaxBytes)
+			}
 		default:
 			r.order = append(r.order, r.keep(&each, encoded))
 		}

@@ -31,6 +31,9 @@ type Rows struct {
 
 // common is shared by a Rows and those that Without makes of it.
 type common struct {
+	// longTailMu is taken before mu, by a reader that copies many buffered rows.
+	longTailMu sync.Mutex
+
 	// tables holds, in order, the table of every position that has been added. recent has some, by fingerprint, for the writer.
 	tables atomic.Pointer[[][]byte]
 	recent [256][]byte
@@ -87,24 +90,27 @@ func (s *slotRows) addPiece(p piece, fingerprints []uint64) {
 }
 
 // snapshot returns a slot's pieces. It appends to tail the slot's other rows, or at least those whose fingerprints have some bits.
-func (r *Rows) snapshot(slot ident.Slot, bits, mask uint64, tail []byte) slotRows {
+// It reports false if it has stopped, because the tail would pass a size.
+func (r *Rows) snapshot(slot ident.Slot, bits, mask uint64, tail []byte, maxBytes int) (_ slotRows, whole bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	s := *r.slots[slot]
 	if s.retired {
-		s.tail = append(tail, s.tail...)
+		s.tail = append(tail, s.tail[:min(len(s.tail), maxBytes)]...)
 	} else {
-		s.tail = r.appendBuffered(tail, slot, bits, mask)
+		s.tail = r.appendBuffered(tail, slot, bits, mask, maxBytes)
 	}
-	return s
+	return s, len(s.tail) < maxBytes
 }
 
-// appendBuffered needs the lock.
-func (c *common) appendBuffered(tail []byte, slot ident.Slot, bits, mask uint64) []byte {
+// appendBuffered stops once the tail has maxBytes. It needs the lock.
+func (c *common) appendBuffered(tail []byte, slot ident.Slot, bits, mask uint64, maxBytes int) []byte {
 	var few [64]uint32
 	for _, b := range [...]*buffer{c.draining, c.filling} {
 		for _, number := range b.find(few[:], slot, bits, mask) {
-			tail = append(tail, b.row(number)...)
+			if tail = append(tail, b.row(number)...); len(tail) >= maxBytes {
+				return tail
+			}
 		}
 	}
 	return tail
@@ -259,7 +265,7 @@ func (r *Rows) retire(slot ident.Slot, dropping bool) (_ slotRows, buffered bool
 	defer r.mu.Unlock()
 	s := r.slots[slot]
 	kept := *s
-	s.retired, s.tail = true, r.appendBuffered(nil, slot, 0, 0)
+	s.retired, s.tail = true, r.appendBuffered(nil, slot, 0, 0, math.MaxInt)
 	if dropping {
 		r.filling.slots[slot] = chain{}
 		r.dropped.Add(slot)

@@ -112,10 +112,10 @@ func TestTheCostOfAReadDoesNotGrowWithDeletedRows(t *testing.T) {
 		before, count := s.fs.(*countingFS).readBytes.Load(), 0
 		c := must.Get(s.openAt(s.Applied(), scanStart(testCluster, tuple.Filter{ResourceType: "doc", ResourceID: "plan"})))
 		for ; c.next(); count++ {
-		}
-		for _, source := range c.all {
-			if source.layer == nil {
-				spent.steps += source.written.Len()
+			for _, source := range c.all {
+				if source.layer == nil {
+					spent.steps = max(spent.steps, source.written.Len()+source.written.Postponed())
+				}
 			}
 		}
 		if must.Do(c.close()); count != liveViewers {

@@ -203,6 +203,10 @@ func (c *cursor) closeSources() {
 			s.sifter.Reset(nil, nil)
 		} else {
 			s.written.Close()
+			if s.grownBytes > 0 {
+				c.store.gatherRoom.Release(int64(s.grownBytes))
+			}
+			s.gatherBytes, s.grownBytes = 0, 0
 		}
 		s.layer, s.cursor, s.position, s.Value = nil, nil, nil, nil
 		if len(c.spare) < keptSources && c.spareBytes+s.heldBytes() <= readAheadBytes {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -33,6 +34,9 @@ type pile struct {
 	removed bool
 	// ends has the size of each file.
 	ends [pileFiles]int64
+	// holes has the ranges of the parts that have gone. Of those, deadBytes have yet to be punched.
+	holes                   [shards][]hole
+	deadBytes, punchedBytes int64
 	// exists marks those that this process has written to.
 	exists [pileFiles]bool
 	// unsynced and hasNewFiles say what has been written since the last sync began, and syncs counts the syncs that have begun.
@@ -54,6 +58,8 @@ type piledPart struct {
 	Shapes []unsorted.Shape `cbor:"3,keyasint"`
 	// Pieces are in order of shard, and within one in the order of their rows.
 	Pieces []piece `cbor:"4,keyasint"`
+	// RawBytes is set only in the pile's list, where it has that of each piece's extent. The fifth release stored none.
+	RawBytes []uint32 `cbor:"5,keyasint,omitempty"`
 
 	pile *pile
 }
@@ -85,18 +91,16 @@ func (s *Store) Pile(ctx context.Context, name ImportID, share Share, recv func(
 		err = s.writePieces(p, part.Pieces)
 	}
 	if err == nil {
-		err = s.notePile(p, pileNote{Added: part})
+		err = s.notePile(p, pileNote{Added: part.asStored()})
 	}
 	if err == nil {
 		err = s.syncPile(p)
 	}
-	if err != nil {
-		return err
-	}
 	s.shares.mu.Lock()
 	defer s.shares.mu.Unlock()
-	if _, givenUp := s.shares.unstaged[part.ID]; givenUp || p.removed {
-		return errNotStaged
+	if _, givenUp := s.shares.unstaged[part.ID]; err != nil || givenUp || p.removed {
+		p.free(part.Pieces)
+		return cmp.Or(err, errNotStaged)
 	}
 	s.shares.addPart(p, part)
 	return nil
@@ -154,6 +158,7 @@ func (s *Store) joinPile(name ImportID, part Share) (_ *pile, held bool) {
 
 // leavePile removes a pile that is left with no part and no user.
 func (s *Store) leavePile(p *pile) error {
+	s.punchHoles(p)
 	s.shares.mu.Lock()
 	p.users--
 	unused := p.users == 0 && p.parts == 0
@@ -176,6 +181,7 @@ func (s *shares) addPart(p *pile, part *piledPart) {
 func (s *shares) dropPart(id ImportID) {
 	if part := s.piled[id]; part != nil {
 		part.pile.parts--
+		part.pile.free(part.Pieces)
 		delete(s.piled, id)
 	}
 }
@@ -208,7 +214,7 @@ func (s *Store) editPile(id ImportID, edit func(*piledPart) *pileNote) (err erro
 	return errors.Join(err, s.leavePile(part.pile))
 }
 
-// unpile drops a part, and returns the name of the pile that had it, or zero. Its space is freed with the last part's.
+// unpile drops a part, and returns the name of the pile that had it, or zero.
 func (s *Store) unpile(id ImportID) (name ImportID, _ error) {
 	err := s.editPile(id, func(part *piledPart) *pileNote {
 		name = part.pile.name

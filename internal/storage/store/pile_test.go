@@ -289,3 +289,40 @@ func TestAMergeCopiesALoadsRowsWithItsRevision(t *testing.T) {
 		t.Errorf("the %d rows of the load are not the %d that the merge has left", len(want), len(got))
 	}
 }
+
+func TestRowsWithLongIDsTakeNoMoreThanTwiceTheirFinalSizeUnsorted(t *testing.T) {
+	s, rows := newStore(t, vfs.NewMem()), make([]tuple.Tuple, 40_000)
+	for i := range rows {
+		rows[i] = tuple.MustParse(fmt.Sprintf("doc:tenants/acme-corporation/workspaces/w%d/documents/%d#viewer@user:directory/acme-corporation/people/%d", i/4%50, i/4, i*7919%5003))
+	}
+	order := pileUp(t, s, ImportID{1}, rows)
+	var unsortedBytes, finalBytes int64
+	for _, path := range pileFilesOn(s.fs) {
+		unsortedBytes += must.Get(s.fs.Stat(path)).Size()
+	}
+	must.Do(s.Sort(t.Context(), order, allSlots, 0))
+	for _, l := range s.openLayers() {
+		finalBytes += l.segment.SizeBytes
+	}
+	if unsortedBytes > 2*finalBytes {
+		t.Errorf("the rows take %d bytes unsorted, and %d in the end", unsortedBytes, finalBytes)
+	}
+}
+
+func TestAPileThatWasNotCompressedIsSorted(t *testing.T) {
+	fs := vfs.NewMem()
+	s, share := newStore(t, fs), Share{ID: ImportID{2}, Slots: allSlots, Expires: 1 << 40}
+	order := Sorting{Pile: ImportID{1}, Parts: []ImportID{share.ID}}
+	p, _ := s.joinPile(order.Pile, share)
+	part := must.Get(s.receivePart(t.Context(), p, share, must.Get(deal(t, s, share, viewers(50))).recv))
+	must.Do(fs.MkdirAll(p.dir, 0o700))
+	for i, piece := range part.Pieces { // As the fifth release wrote it.
+		part.Pieces[i].Extent = must.Get(s.appendToPile(p, int(piece.Shard), piece.Extent.held))
+	}
+	must.Do(errors.Join(s.notePile(p, pileNote{Added: part}), s.Close()))
+	s = openStore(t, fs)
+	must.Do(s.Sort(t.Context(), order, allSlots, 0))
+	if applyOne(s, commitOf(order)); must.Get(count(t, s)) != 50 {
+		t.Error("rows were lost")
+	}
+}

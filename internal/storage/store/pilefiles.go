@@ -116,7 +116,7 @@ func (s *Store) writePieces(p *pile, pieces []piece) (err error) {
 	err = s.failure.Check(s.fs.MkdirAll(p.dir, 0o700))
 	for i := 0; i < len(pieces) && err == nil; i++ {
 		if e := &pieces[i].Extent; e.held != nil {
-			*e, err = s.appendToPile(p, int(pieces[i].Shard), e.held)
+			err = e.store(s.extentEncoder, func(stored []byte) (extent, error) { return s.appendToPile(p, int(pieces[i].Shard), stored) })
 			pace()
 		}
 	}
@@ -168,7 +168,7 @@ func (s *Store) loadPile(p *pile) error {
 		if s.shares.dropPart(note.Dropped); note.Added == nil {
 			continue
 		}
-		s.shares.addPart(p, note.Added)
+		s.shares.addPart(p, note.Added.asLoaded())
 		for _, piece := range note.Added.Pieces {
 			p.ends[piece.Shard] = max(p.ends[piece.Shard], piece.Extent.end())
 		}
@@ -178,6 +178,21 @@ func (s *Store) loadPile(p *pile) error {
 	}
 	s.shares.piles[p.name] = p
 	return nil
+}
+
+func (part piledPart) asStored() *piledPart {
+	for _, piece := range part.Pieces {
+		part.RawBytes = append(part.RawBytes, piece.Extent.rawBytes)
+	}
+	return &part
+}
+
+func (part piledPart) asLoaded() *piledPart {
+	for i := range min(len(part.RawBytes), len(part.Pieces)) {
+		part.Pieces[i].Extent.rawBytes = part.RawBytes[i]
+	}
+	part.RawBytes = nil
+	return &part
 }
 
 // piecesIn returns the part's pieces of a shard.

@@ -13,6 +13,10 @@ import (
 // manyWritten is how many of the delta's rows one read of an anchor may have to sort before their shard is worth merging.
 const manyWritten = 8192
 
+// A read of a snapshot takes firstGatherBytes of a slot's rows from the delta, and twice as much each time that it needs
+// the next, so that a long read makes few passes. All reads together grow by at most sharedGatherBytes.
+const firstGatherBytes, sharedGatherBytes = 32 << 10, 8 << 20
+
 // source is one of the ordered series of rows that a cursor merges: a layer, a file of the history or the delta.
 type source struct {
 	// position is nil once the source has ended. While lazy is set it is only a lower bound, which cost no read.
@@ -40,6 +44,8 @@ type source struct {
 	gathered, from     []byte
 	slot, gatheredSlot ident.Slot
 	at                 int
+	// gatherBytes bounds those rows, unless it is zero. It has grownBytes of the store's gatherRoom.
+	gatherBytes, grownBytes int
 
 	// oneAnchor is set if the cursor reads no further than one anchor.
 	oneAnchor bool
@@ -106,11 +112,20 @@ func (s *source) load() {
 	if len(c.prefix) > len(prefix) {
 		prefix = c.prefix
 	}
-	if len(s.gathered) == 0 || !bytes.HasPrefix(prefix, s.gathered) || s.slot != s.gatheredSlot || bytes.Compare(s.key, s.from) < 0 {
+	isElsewhere := len(s.gathered) == 0 || !bytes.HasPrefix(prefix, s.gathered) || s.slot != s.gatheredSlot || bytes.Compare(s.key, s.from) < 0
+	if rest := s.written.Rest(); isElsewhere || (rest != nil && bytes.Compare(s.key, rest) >= 0) {
+		switch {
+		case !c.snapshot:
+		case s.gatherBytes == 0:
+			s.gatherBytes = c.store.firstGatherBytes
+		case !isElsewhere && c.store.gatherRoom.TryAcquire(int64(s.gatherBytes)):
+			s.gatherBytes, s.grownBytes = 2*s.gatherBytes, s.grownBytes+s.gatherBytes
+		}
 		s.gathered, s.from, s.gatheredSlot = append(s.gathered[:0], prefix...), append(s.from[:0], s.key...), s.slot
 		// A row that its base has made needless would come back to life, if what replaced it has expired and been left out.
 		err := s.written.Gather(delta.Selection{
-			Slot: s.slot, Prefix: prefix, From: s.key, After: c.layers.stacks[s.slot].base, Through: c.at, Newest: c.snapshot, Pace: c.pace,
+			Slot: s.slot, Prefix: prefix, From: s.key, After: c.layers.stacks[s.slot].base, Through: c.at, Newest: c.snapshot,
+			MaxBytes: s.gatherBytes, Pace: c.pace,
 		})
 		if err != nil {
 			s.end(err)
@@ -119,7 +134,7 @@ func (s *source) load() {
 		if replaced := s.written.Replaced(); replaced > 0 {
 			c.passDead(s.slot, replaced)
 		}
-		if s.written.Sort(); s.oneAnchor && s.written.Len() > manyWritten {
+		if s.written.Sort(); s.oneAnchor && s.written.Len()+s.written.Postponed() > manyWritten {
 			c.store.reportDead(s.slot)
 		}
 	}
@@ -151,6 +166,8 @@ func (s *source) settleDelta() {
 	case s.at < s.written.Len():
 		r := s.written.Row(s.at)
 		s.position, s.lazy, s.Version = r.Position, false, row.Version{Revision: r.Revision, Value: r.Value}
+	case s.written.Rest() != nil:
+		s.seek(s.written.Rest())
 	case s.oneAnchor:
 		s.end(nil)
 	default:

@@ -76,9 +76,12 @@ func (p *Spool) endBatch() (err error) {
 			return p.store.failure.Check(err)
 		}
 	}
-	e := extentOf(p.frame, p.fileBytes)
+	e := extent{held: p.frame}
+	err = e.store(p.store.extentEncoder, func(stored []byte) (extent, error) {
+		_, err := p.file.WriteAt(stored, p.fileBytes)
+		return extentOf(stored, p.fileBytes), err
+	})
 	p.frames, p.fileBytes = append(p.frames, e), e.end()
-	_, err = p.file.WriteAt(p.frame, e.Offset)
 	return p.store.failure.Check(err)
 }
 

@@ -27,6 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/change"
@@ -91,8 +92,9 @@ type Store struct {
 	compile                                 func(tuple.Revision, string) (*plan.Plan, error)
 	limits                                  list.Limits
 	listBytes, deltaBytes, mergeRowsAtLeast int
-	// largeListBytes is the constant, unless a test has lowered it.
-	largeListBytes int
+	// These are the constants, unless a test has lowered them.
+	largeListBytes, firstGatherBytes int
+	gatherRoom                       *semaphore.Weighted
 
 	// durable <= head.Revision <= advanced. Rows can be read from oldest to head.Revision.
 	head    atomic.Pointer[change.Checkpoint]
@@ -131,7 +133,8 @@ type Store struct {
 	lastImport atomic.Pointer[time.Time]
 	importing  *semaphore.Weighted
 
-	sortBytes int
+	extentEncoder *zstd.Encoder
+	sortBytes     int
 	// partSorting is for the parts that are sorted alone. Piles are sorted one at a time, by the holder of pileTurn.
 	partSorting sortMemory
 	pileTurn    *semaphore.Weighted
@@ -160,15 +163,15 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		dir: config.Dir, fs: config.FS, failure: disk.NewGuard(), logger: config.Logger, compile: config.Compile,
 		limits: cmp.Or(config.Limits, list.DefaultLimits), mergeRowsAtLeast: cmp.Or(config.MergeRows, DefaultMergeRows),
-		largeListBytes: largeListBytes,
-		listBytes:      cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes),
+		largeListBytes: largeListBytes, firstGatherBytes: firstGatherBytes, gatherRoom: semaphore.NewWeighted(sharedGatherBytes),
+		listBytes: cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes),
 		linked: map[tuple.Revision]linked{}, mergeTurn: semaphore.NewWeighted(1), importing: semaphore.NewWeighted(importsAtOnce),
 		mergeWanted: make(chan struct{}, 1), joinWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
 		prefixSought: make(chan struct{}, 1),
 		governor:     cmp.Or(config.Governor, pace.New(nil)),
 	}
 	s.sortBytes, s.pileTurn = cmp.Or(config.SortBytes, defaultBytes), semaphore.NewWeighted(1)
-	s.partSorting = newSortMemory(s.sortBytes)
+	s.partSorting, s.extentEncoder = newSortMemory(s.sortBytes), newExtentEncoder()
 	if s.compile == nil {
 		s.compile = Compile
 	}
