@@ -124,6 +124,9 @@ func (p *Proposal) ResultAt(now tuple.Time) uint32 {
 	return result
 }
 
+// NoImport returns a claim that every import falsifies, and no write. The log cannot tell that no import has this type.
+func NoImport() Absent { return Absent{Filter: tuple.Filter{ResourceType: "no such type"}} }
+
 // Absent claims that no relationship matches a filter.
 type Absent struct {
 	tuple.Filter

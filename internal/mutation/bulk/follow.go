@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -73,6 +75,9 @@ func (a *validator) checkImport(ctx context.Context, record *change.Record) erro
 	for relation := range a.relations {
 		filters = append(filters, tuple.Filter{ResourceType: relation.Type, Relation: relation.Name})
 	}
+	for object := range a.crowded {
+		filters = append(filters, tuple.Filter{ResourceType: object.Type, ResourceID: object.ID})
+	}
 	if len(filters) == 0 {
 		return nil
 	}
@@ -82,7 +87,7 @@ func (a *validator) checkImport(ctx context.Context, record *change.Record) erro
 func (a *validator) checkUpdates(updates []tuple.Update, now tuple.Time) error {
 	for i := range updates {
 		if u := &updates[i]; !u.Delete && !u.ExpiredAt(now) {
-			if err := a.checkWritten(u.Key); err != nil {
+			if err := cmp.Or(a.checkWritten(u.Key), a.checkRoom(u)); err != nil {
 				return err
 			}
 		}
@@ -100,4 +105,19 @@ func (a *validator) checkWritten(k tuple.Key) error {
 		return refusalError{write.AlreadyExists(k)}
 	}
 	return err
+}
+
+func (a *validator) checkRoom(written *tuple.Update) error {
+	if _, crowded := a.crowded[written.Resource]; !crowded {
+		return nil
+	}
+	return a.grow(written.Resource, list.WalkedBytes(list.KindOfKey(a.Replica.Head().Plan, &written.Key), written.Payload))
+}
+
+// grow voids the validation if a crowded resource may no longer have room for the load. The next one measures it.
+func (a *validator) grow(object tuple.Object, sizeBytes int) error {
+	if a.crowded[object] += sizeBytes; a.crowded[object] > a.Store.MaxObjectBytes() {
+		return errors.New("other changes have added to an object that is near its limit")
+	}
+	return nil
 }

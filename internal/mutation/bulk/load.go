@@ -184,7 +184,7 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 	defer validators.close()
 	c.announce(ctx, held, snap)
 	if c.isListed() {
-		return c.commitListed(ctx, held, snap)
+		return c.commitListed(ctx, held, snap, validators.claims)
 	}
 	for range proposalsPerValidation {
 		var proposal change.Proposal
@@ -210,7 +210,7 @@ func (c *committer) surveyShares(ctx context.Context, snap *replica.Snapshot) (h
 }
 
 // commitListed proposes a stream as of the snapshot at which its validation began.
-func (c *committer) commitListed(ctx context.Context, held holding, snap *replica.Snapshot) (tuple.Revision, error) {
+func (c *committer) commitListed(ctx context.Context, held holding, snap *replica.Snapshot, claims []change.Absent) (tuple.Revision, error) {
 	if held.routes.Revision > snap.Revision { // The log would reject it.
 		return 0, againError{errors.New("the placement changed")}
 	}
@@ -219,7 +219,7 @@ func (c *committer) commitListed(ctx context.Context, held holding, snap *replic
 	}
 	revision, err := c.commitRecord(ctx, change.Proposal{
 		Idempotency: c.named.In(snap.Format), ReadAt: snap.Revision, Creates: c.creates, Until: after(snap.Time, stagingGrace),
-		Ticket: c.ticket.next(), Body: change.Body{Kind: change.Import, Data: c.record.RecordData()},
+		Absent: claims, Ticket: c.ticket.next(), Body: change.Body{Kind: change.Import, Data: c.record.RecordData()},
 	})
 	c.mayHaveCommitted = !errors.As(err, new(againError))
 	return revision, err

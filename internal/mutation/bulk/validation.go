@@ -49,6 +49,8 @@ type report struct {
 	Relations []schema.Member
 	// Touched, in the first report, is the encoded set of the lists that they change. TouchedInner has those of inner objects.
 	Touched, TouchedInner []byte
+	// Crowded, in the report on a stream, says that a rival import could take one of its resources past the limit.
+	Crowded bool `cbor:",omitempty"`
 	// Refusal says why the load cannot be committed, and Failure why this validation cannot tell.
 	Refusal *fault.Error
 	Failure string
@@ -75,10 +77,12 @@ type validator struct {
 	relations map[schema.Member]bool
 	forms     map[form]form
 	touched   touchedLists
+	// crowded has what the load adds to the resources that it crowds and, once the log is followed, all that they would then take.
+	crowded map[tuple.Object]int
 }
 
 func (im *Importer) serveValidation(ctx context.Context, stream *mesh.Stream) {
-	a := &validator{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}, forms: map[form]form{}}
+	a := &validator{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}, forms: map[form]form{}, crowded: map[tuple.Object]int{}}
 	if stream.RecvValue(&a.validation) != nil || a.Slots.Empty() {
 		return
 	}
@@ -130,6 +134,11 @@ func (a *validator) run(ctx context.Context, asked <-chan tuple.Revision, send f
 	if err := a.checkSchema(snap.Schema); err != nil {
 		return err
 	}
+	for object := range a.crowded {
+		if err := a.grow(object, a.Store.ObjectBytes(object)); err != nil {
+			return err
+		}
+	}
 	a.followed.Store(uint64(snap.Revision))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
@@ -157,7 +166,9 @@ func (a *validator) reportOnce(ctx context.Context, snap *replica.Snapshot, send
 	if err := a.search(ctx, snap); err != nil {
 		return err
 	}
-	return cmp.Or(send(a.touched.report()), errors.New("the validation has ended"))
+	only := a.touched.report()
+	only.Crowded = len(a.crowded) > 0
+	return cmp.Or(send(only), errors.New("the validation has ended"))
 }
 
 // eachShard divides the slots, so that they are read in parallel. A node that answers checks leaves them half of its cores.
@@ -221,6 +232,9 @@ func (a *validator) read(ctx context.Context, slots ident.SlotSet, snap *replica
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.Copy(a.forms, admitted.forms)
+	if a.Limited {
+		maps.Copy(a.crowded, growth.Crowded)
+	}
 	if a.touched.join(touched); a.Overwrite {
 		return nil
 	}

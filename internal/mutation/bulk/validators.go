@@ -26,7 +26,7 @@ type validators struct {
 	*committer
 	nodes   []target
 	streams []*mesh.Stream
-	// claims cover every relationship of a load that may not overwrite.
+	// claims cover every relationship of a load that may not overwrite. A stream that crowds a resource has one against other imports.
 	claims []change.Absent
 }
 
@@ -50,6 +50,9 @@ func (c *committer) openValidation(ctx context.Context, held holding, snap *repl
 	touched := newTouchedLists(snap.Plan, c.Replica.Cluster())
 	for _, r := range reports {
 		touched.join(r.touchedLists(snap.Plan))
+		if r.Crowded {
+			a.claims = []change.Absent{change.NoImport()}
+		}
 		for _, relation := range r.Relations {
 			claim := change.Absent{Filter: tuple.Filter{ResourceType: relation.Type, Relation: relation.Name}}
 			if !c.load.Overwrite && !slices.Contains(a.claims, claim) {

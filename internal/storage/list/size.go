@@ -24,6 +24,13 @@ var ErrTooLong = fmt.Errorf("its subgroups, parents and groups take over %d MiB;
 // MaxObjectBytes returns the size past which writes and imports may not take a resource's list.
 func (l Limits) MaxObjectBytes() int { return cmp.Or(l.ObjectBytes, maxObjectBytes) }
 
+// Crowds reports whether a change adds so much to an object that it must heed the others in flight, which it cannot see.
+// That is so from 256 KiB, unless the object has room for so many like it.
+func Crowds(storedBytes, addedBytes, limitBytes, rivals int) bool {
+	const leastShare = 1024
+	return addedBytes >= limitBytes/leastShare && storedBytes+rivals*addedBytes > limitBytes
+}
+
 // Overfull returns the refusal of a write or an import that would take an object past that limit.
 func Overfull(object tuple.Object, limitBytes int) *fault.Error {
 	return fault.New(codes.FailedPrecondition, "", "the subgroups, parents and groups of %s:%s would take over %d MiB with their conditions; "+

@@ -64,8 +64,7 @@ func (r *Replica) ProposePlacement(ctx context.Context, p *placement.Placement, 
 
 // ProposeFewerCopies is ProposePlacement, and conflicts also if the log lacks any row after the revision, because of an import or a trim.
 func (r *Replica) ProposeFewerCopies(ctx context.Context, p *placement.Placement, readAt tuple.Revision) (tuple.Revision, error) {
-	// No write can match this, but the log cannot tell that of an import.
-	return r.proposePlacement(ctx, p, change.Proposal{ReadAt: readAt, Absent: []change.Absent{{Filter: tuple.Filter{ResourceType: "no such type"}}}})
+	return r.proposePlacement(ctx, p, change.Proposal{ReadAt: readAt, Absent: []change.Absent{change.NoImport()}})
 }
 
 func (r *Replica) proposePlacement(ctx context.Context, p *placement.Placement, proposal change.Proposal) (tuple.Revision, error) {

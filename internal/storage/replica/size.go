@@ -17,13 +17,12 @@ import (
 // at random, once in about 64 KiB that its writes add, and always about an object that it has last found full. An object
 // thus passes its limit by about that much for each node, of the 128 MiB that it has to spare before checks fail.
 //
-// Writes that are in flight do not see each other. So one that adds 256 KiB to an object conflicts with any other that adds to it,
-// unless the object has room for many more like it.
+// Writes that are in flight do not see each other. So one that crowds an object (list.Crowds) conflicts with any other that adds to it.
 const (
 	sizesMethod = "replica.sizes"
-	// These sizes are parts of the limit.
-	sampleShare, claimShare = 4096, 1024
-	// roomyWrites is how many.
+	// sampleShare is that size, as a part of the limit.
+	sampleShare = 4096
+	// roomyWrites is how many like it the object must have room for.
 	roomyWrites = 64
 )
 
@@ -51,7 +50,7 @@ func (r *Replica) LimitGrowth(ctx context.Context, snapshot *Snapshot, p *change
 			return list.Overfull(object, limit)
 		}
 		r.fullObjects.Delete(object)
-		if added[object] >= limit/claimShare && stored[object]+roomyWrites*added[object] > limit {
+		if list.Crowds(stored[object], added[object], limit, roomyWrites) {
 			p.Absent = append(p.Absent, change.Absent{Filter: tuple.Filter{ResourceType: object.Type, ResourceID: object.ID}})
 		}
 	}

@@ -177,3 +177,41 @@ func TestAnImportThatWouldTakeAnObjectPastItsLimitIsRefused(t *testing.T) {
 		must.Do(load(0, true))
 	})
 }
+
+func TestImportsAtOnceDoNotTakeAnObjectPastItsLimit(t *testing.T) {
+	for name, streams := range map[string]int{"streams": 4, "loads": 0, "both": 2} {
+		t.Run(name, func(t *testing.T) {
+			withSmallObjects(t, func(t *testing.T, c *testcluster.Cluster) {
+				c.Network.Delay(c.Nodes[0].Name, c.Voters[0].Name, 100*time.Millisecond) // So that all are validated before any commits.
+				client := c.Nodes[0].Client()
+				var taken atomic.Int64
+				var imports sync.WaitGroup
+				for i := range 4 {
+					var rows []*v1.Relationship
+					for _, u := range grants("big", i*fullRows, largeImport) {
+						rows = append(rows, must.Get(wire.Relationship(u.Tuple)))
+					}
+					imports.Go(func() {
+						var err error
+						if loader := (loading.Client{Conn: client.Conn}); i < streams {
+							stream := must.Get(client.ImportBulkRelationships(t.Context()))
+							must.Do(stream.Send(&v1.ImportBulkRelationshipsRequest{Relationships: rows}))
+							_, err = stream.CloseAndRecv()
+						} else {
+							part := must.Get(loader.Stage(t.Context(), func(send func([]*v1.Relationship) error) error { return send(rows) }))
+							_, err = loader.Commit(t.Context(), loading.Commit{Load: part, Parts: []loading.ID{part}, Overwrite: i%2 == 0})
+						}
+						if err == nil {
+							taken.Add(1)
+						} else if status.Code(err) != codes.FailedPrecondition {
+							t.Errorf("import %d got %v", i, err)
+						}
+					})
+				}
+				if imports.Wait(); taken.Load() != 1 {
+					t.Errorf("%d imports were taken, and the object has room for one", taken.Load())
+				}
+			})
+		})
+	}
+}

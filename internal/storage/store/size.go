@@ -2,9 +2,8 @@ package store
 
 import (
 	"bytes"
-	"context"
+	"strings"
 
-	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/delta"
@@ -43,6 +42,9 @@ func (s *Store) ObjectBytes(object tuple.Object) int {
 // MaxObjectBytes is the limit that writes and imports are held to.
 func (s *Store) MaxObjectBytes() int { return s.limits.MaxObjectBytes() }
 
+// roomyImports is twice as many streams as a client should send at once.
+const roomyImports = 16
+
 // Growth adds up what the rows of an import make of each resource.
 type Growth struct {
 	store *Store
@@ -53,11 +55,15 @@ type Growth struct {
 	last row.Position
 	// stored is what the last row's resource took before, and added what the import adds to that.
 	stored, added int
+	// named is a copy of that resource's name, once it is crowded.
+	named tuple.Object
+	// Crowded has what the import adds to each resource that a few others like it would fill.
+	Crowded map[tuple.Object]int
 }
 
 // NewGrowth returns one for an import that only creates, or that overwrites the rows of a snapshot.
 func (s *Store) NewGrowth(p *plan.Plan, overwrittenAt tuple.Revision) *Growth {
-	return &Growth{store: s, plan: p, overwrittenAt: overwrittenAt}
+	return &Growth{store: s, plan: p, overwrittenAt: overwrittenAt, Crowded: map[tuple.Object]int{}}
 }
 
 // Add takes the next row of EachStaged, and reports whether its resource still fits.
@@ -68,7 +74,7 @@ func (g *Growth) Add(position row.Position, t *tuple.Tuple) (fits bool, _ error)
 		return true, nil
 	}
 	if !bytes.HasPrefix(g.last, position[:row.AnchorLen(position)]) {
-		g.stored, g.added = g.store.ObjectBytes(t.Resource), 0
+		g.stored, g.added, g.named = g.store.ObjectBytes(t.Resource), 0, tuple.Object{}
 	}
 	g.last, g.added = append(g.last[:0], position...), g.added+size
 	if g.overwrittenAt != 0 && g.stored > g.store.MaxObjectBytes()/8 { // Less is not worth a read for each row.
@@ -80,18 +86,11 @@ func (g *Growth) Add(position row.Position, t *tuple.Tuple) (fits bool, _ error)
 			g.added -= list.WalkedBytes(kind, old)
 		}
 	}
-	return g.added <= 0 || g.stored+g.added <= g.store.MaxObjectBytes(), nil
-}
-
-// FindOverfull returns a resource in the slots that the staged shares, which only create, would take past its limit, or nil.
-func (s *Store) FindOverfull(ctx context.Context, ids []ImportID, slots ident.SlotSet) (overfull *tuple.Object, _ error) {
-	growth := s.NewGrowth(s.layers.Load().plan, 0)
-	err := s.EachStaged(ctx, ids, slots, func(position row.Position, t *tuple.Tuple) error {
-		fits, err := growth.Add(position, t)
-		if !fits && overfull == nil {
-			overfull = new(t.Resource)
+	if list.Crowds(g.stored, g.added, g.store.MaxObjectBytes(), roomyImports) {
+		if g.named.Type == "" {
+			g.named = tuple.Object{Type: strings.Clone(t.Resource.Type), ID: strings.Clone(t.Resource.ID)}
 		}
-		return err
-	})
-	return overfull, err
+		g.Crowded[g.named] = g.added
+	}
+	return g.added <= 0 || g.stored+g.added <= g.store.MaxObjectBytes(), nil
 }
