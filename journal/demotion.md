@@ -27,7 +27,7 @@ It lists every case in which one design resumes by itself and the other does not
 The three cases that demotion loses are of one kind. The demoted voter was only cut off, and it comes back after the log has lost its majority, as one of a bare majority in which nobody has restarted.
 A region that lost power comes back with a restarted voter, for which the old design waits too. So the loss needs a partition of over 30 s, a second site lost during it, and the first to return sooner. The gain needs one outage and any restart, such as a crash or an evicted pod.
 
-The ways out differ too. The old wait needs an override, which loses writes if a disk is old. The new one needs a voter with an empty disk, which loses nothing.
+The ways out differ too. The old wait needs an override, which loses writes if a disk is old. The new one needs a voter with an empty disk, which loses nothing. With three zones, one at a new address [needs an override too](even-votes.md).
 
 ## No rule has both
 

@@ -48,7 +48,7 @@ func newVoterAddCommand() *cobra.Command {
 		Short: "Make a running voter a member of the log, perhaps in place of another",
 		Long: "Make a running voter a member of the log. List it in the config file and start it first. The command waits until it\n" +
 			"has caught up and votes, and the voter that it replaces, alive or not, has left. Writes go on throughout.\n\n" +
-			"A voter that keeps the name of a lost one needs no command: start it with an empty disk, at any address.",
+			"A voter that keeps the name of a lost one does not need this command: start it with an empty disk.",
 		Example: "  pemba voter add north-log --replace west-log --config cluster.yaml",
 		Args:    cobra.ExactArgs(1),
 	}, func(ctx context.Context, admin voter.Admin, listed []voter.Member, args []string) (string, error) {

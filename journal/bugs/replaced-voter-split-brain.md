@@ -20,7 +20,7 @@ Putting the claim in the log was considered. A cold start has no log to commit i
 **Cost.** One sync on each other voter at a start, and the probes that are out at that moment wait for the next. A voter that moves to another address waits up to 2 s. Greetings and envelopes have new fields, which earlier releases ignore:
 such a voter fences nobody, so the rule holds once every voter is upgraded. From format 3 on, nothing that it sends counts, and it is shown the version of a snapshot, at which it stops.
 
-**Not closed.** This was read in the code, and not shown. In a group of four, a claim may be on only two other disks, and the loss of one of them, with the other cut off, would let the old run count again.
+**Later.** With an even number of votes, one lost disk [let the old run count again](replaced-voter-counts-again.md).
 
 **Tests.** `TestReplacedVoterNeverCountsAgain` and `TestOldMachineThatBootsLeavesItsReplacementAlone` failed before the fix. `TestTwoLeadersShow` covers status.
 `TestTwinsNeverSplitTheLog` starts twins, old disks and cuts at random: 100 seeds passed, and 6 of 30 split the log with the fix taken out.

@@ -319,7 +319,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	v.changeObstacle = s.ChangeObstacle
 	v.starting, v.testimony = s.Uptime > 0 && s.Uptime < voter.StartingTime, s.Testimony
 	v.wrongTime, v.awaiting = s.Offset.Problem(), s.Awaiting
-	v.displaced = s.Displaced
+	v.displaced, v.doubtsAddress = s.Displaced, s.DoubtsAddress
 	v.leaderless = !s.Recovering && s.Leader == "" && slices.ContainsFunc(s.Peers, func(p voter.Peer) bool { return p.Name == s.Name })
 	v.slowness = slownessOf(s)
 	for _, peer := range s.Peers {

@@ -68,12 +68,17 @@ func (q quorum) electing() bool {
 // remedy says what a log that lacks a majority is waiting for.
 func (q quorum) remedy() string {
 	silent := q.names(func(v *Voter) bool { return !v.Reachable })
-	able := q.names(func(v *Voter) bool { return v.Reachable && !v.awaiting && (!v.Unvouched || q.couldVouchFor(v)) })
+	doubting := q.names(func(v *Voter) bool { return v.doubtsAddress })
+	able := q.names(func(v *Voter) bool {
+		return v.Reachable && !v.awaiting && !v.doubtsAddress && (!v.Unvouched || q.couldVouchFor(v))
+	})
 	displaced := q.names(func(v *Voter) bool { return v.displaced })
 	awaitsMove := fmt.Sprintf("That does not end by itself, since a disk is at a new address for %s. %s", list(displaced), voter.MoveAdvice)
 	switch {
 	case len(displaced) >= q.majority():
 		return awaitsMove
+	case len(doubting) > 0 && len(displaced) == 0:
+		return fmt.Sprintf("That does not end by itself, since a voter is at an unexpected address: do as %s says.", list(doubting))
 	case len(q)-len(silent) == q.majority()-1 && q.demoted() != "":
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s. %s is demoted, and cannot stand in. "+
 			"In place of a voter that is lost, start one with its name and an empty disk.", list(silent), q.demoted())

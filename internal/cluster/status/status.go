@@ -111,6 +111,8 @@ type Voter struct {
 	slowness  slowness
 	// awaiting says that it waits for a voter that is no member.
 	awaiting bool
+	// doubtsAddress says that it waits because a voter is at an unexpected address.
+	doubtsAddress bool
 	// knownDemoted names the voter that it knows to be demoted, if any.
 	knownDemoted string
 	// stuckCopy is what it keeps failing to copy from the others.

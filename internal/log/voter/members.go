@@ -123,8 +123,12 @@ func confState(r membership, self uint64) *raftpb.ConfState {
 func (c *core) reconfigure() {
 	previous, next := c.counted, c.committed.Deciding(c.proposed, c.id)
 	c.counted = next
-	for _, s := range next.List {
-		c.addToRaft(s)
+	for _, voting := range []bool{true, false} { // Raft panics if it is left without a voter, even for a moment.
+		for _, s := range next.List {
+			if s.Voting() == voting {
+				c.addToRaft(s)
+			}
+		}
 	}
 	for _, s := range previous.List {
 		if next.Has(s.ID()) {

@@ -86,6 +86,8 @@ func TestAVoterThatDoesNotKnowOfItsVoteCommitsNothing(t *testing.T) {
 		g.kill(leader)
 		time.Sleep(3 * time.Second)
 		g.start(emptied)
+		g.eventually("only its address is in doubt", func() bool { return emptied.Status().DoubtsAddress })
+		g.overrideAmong(emptied, far, fresh)
 		g.mustResumeWith(far, revision, "kept")
 	})
 }

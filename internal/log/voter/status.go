@@ -46,6 +46,8 @@ type Status struct {
 	Unvouched bool
 	// Awaiting is set while it waits for one that is outside the membership, or by a membership that it has not applied.
 	Awaiting bool
+	// DoubtsAddress is set while it waits because a voter is at an unexpected address. Problem then says what to do.
+	DoubtsAddress bool `cbor:",omitempty"`
 	// Unfounded is set while neither it nor any voter that it hears has data, so that an override would found a cluster.
 	Unfounded bool
 	// Displaced is set while its disk belongs at another address. FormerAddrs are then the voters' addresses on that disk.
@@ -122,7 +124,7 @@ func (c *core) publishStatus() {
 		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, MembersChanged: c.life.Membership().Index > recovery.Founding.Index,
 		MembershipIndex: c.life.Membership().Index, BatchTerm: c.batchTerm, CopyingTrail: c.copiesTrail(), Haste: c.haste(), DeliveryHaste: c.deliveryHaste(),
 	}
-	s.Displaced, s.FormerAddrs = own.Displaced, own.FormerAddrs
+	s.Displaced, s.FormerAddrs, s.DoubtsAddress = own.Displaced, own.FormerAddrs, own.DoubtsAddress
 	s.Late, s.OnProbation, s.Weakness = c.fitness.Late(), c.fitness.OnProbation(), c.fitness.Weakness()
 	if c.stalled() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)

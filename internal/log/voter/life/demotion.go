@@ -50,7 +50,7 @@ func (m *Machine) dueForDemotion() *peer {
 			silent = append(silent, p)
 		}
 	}
-	swapping := slices.ContainsFunc(members.List, func(s MemberState) bool { return members.Replacing(s.ID()) })
+	_, _, swapping := members.Swap()
 	if swapping || len(silent) == 0 || members.Voters()-len(silent) != members.Quorum() {
 		return nil
 	}

@@ -71,14 +71,14 @@ func (w *world) decided() bool {
 		for i, other := range w.hosts {
 			backers += bit(other.term <= h.term || h.match[i] > h.commit)
 		}
-		return h.leads && backers >= h.counted().Quorum()
+		return h.leads && backers >= w.counted(h).Quorum()
 	})
 	for i := range leaders.each {
 		if commonPrefix(w.hosts[i].log, w.committed) < len(w.committed) {
 			return false
 		}
 	}
-	return !w.epochs && w.left.Elections == 0 && leaders.size() < 2
+	return !w.epochs && !w.replays && w.left.Elections == 0 && leaders.size() < 2
 }
 
 func (e *explorer) descend(w *world, path []move) {
@@ -201,7 +201,7 @@ func (f *fingerprint) addLog(log []entry) {
 		for _, i := range f.order {
 			if e.membership != nil {
 				s, isMember := e.membership.Find(f.hosts[i].machine.id)
-				f.add(bit(isMember), bit(s.Learner), bit(s.Demoted))
+				f.add(bit(isMember), bit(s.Learner), bit(s.Demoted), bit(s.Addr == f.hosts[i].Addr))
 			}
 		}
 	}
@@ -224,7 +224,7 @@ func (f *fingerprint) addHost(h *host) {
 			f.addRun(c.Run)
 		}
 		p := m.peer(other.machine.id)
-		f.add(bit(p != nil), bit(m.lists(other.Name)), max(h.match[i], h.commit)*bit(h.leads))
+		f.add(bit(p != nil), bit(m.lists(other.Name)), bit(m.listing(other.Name).Addr == other.Addr), max(h.match[i], h.commit)*bit(h.leads))
 		if p == nil {
 			continue
 		}

@@ -1,8 +1,10 @@
 package life
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/token"
@@ -37,6 +39,34 @@ func (m *Machine) Foreign(cluster Cluster) bool { return differ(m.view.History.C
 // lacks reports whether another voter's last record is known not to be in this history. Only the longer of two can tell.
 func (h History) lacks(last token.Stamp) bool {
 	return last.Revision <= h.Last.Revision && !h.Epochs.Has(last)
+}
+
+// lacks is History.lacks, for a witness that has told its epochs.
+func (t *Testimony) lacks(last token.Stamp) bool {
+	told := History{Epochs: token.Epochs(t.Epochs), Last: t.Applied}
+	return told.lacks(last) && !told.lacks(t.Applied)
+}
+
+// ofOneHistory leaves out one of every two witnesses whose histories have parted, which an old or empty disk cannot tell by
+// its own. One of the two has a disk that was discarded, and says nothing of what its voter has acknowledged since.
+//
+// Any choice is as safe as if the others were out of reach. It prefers the history of most, then one that runs, then the newest.
+func ofOneHistory(witnesses []*peer) []*peer {
+	opponents := func(p *peer) (found []*peer) {
+		for _, other := range witnesses {
+			if p.said.lacks(other.said.Applied) || other.said.lacks(p.said.Applied) {
+				found = append(found, other)
+			}
+		}
+		return found
+	}
+	return slices.DeleteFunc(slices.Clone(witnesses), func(p *peer) bool {
+		against := opponents(p)
+		return slices.ContainsFunc(against, func(other *peer) bool {
+			weaker := cmp.Or(cmp.Compare(len(against), len(opponents(other))), cmp.Compare(other.said.Standing, p.said.Standing))
+			return weaker > 0 || weaker == 0 && !other.said.Last.Before(p.said.Last)
+		})
+	})
 }
 
 // abandoned reports whether a membership that this voter has not applied is of a history which most of its own voters have
@@ -79,13 +109,14 @@ func (e Applied) happen(m *Machine) {
 }
 
 // OwesEpoch is asked before a leader's first batch. Recovery makes up for any minority of old disks, and a voter that
-// has followed a leader since it started has none. So the log is whole unless most voters are not known to have.
+// has followed a leader since it started has none. So the log is whole if most voters are known to have. Half
+// are too few: they may be the half that was cut off while one of them was replaced.
 func (m *Machine) OwesEpoch() bool {
 	warm := m.countWitnesses(func(t *Testimony) bool { return !t.Cold })
 	if m.warm {
 		warm++
 	}
-	return m.loss != nil || 2*warm < m.membership.Voters()
+	return m.loss != nil || warm < m.membership.Quorum()
 }
 
 // Origin is the History of a message's sender, as it is sent. A release before format.Level4 gives at most the Cluster.

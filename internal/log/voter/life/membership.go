@@ -118,9 +118,20 @@ func (r Membership) GrowsWith(s MemberState) bool {
 // Raft goes by the present voters until then. But two of three are not a majority of the two or four that come next, so a
 // survey of those could miss what they have committed, or whom they have elected. A change from an odd number therefore
 // counts at once. That is only stricter, since a majority of the next voters includes one of the present ones.
+//
+// Likewise a voter counts as gone once its successor votes, if they share a region and the number is odd. Otherwise half
+// of the regions would be a majority.
 func (r Membership) Deciding(next Membership, self uint64) Membership {
+	// A voter that holds a change beyond the next is catching up, and applies the earlier ones before it can stand.
+	if next.Index <= r.Index || !r.oneVoteFrom(next) {
+		next = r.withOneVoteARegion()
+	}
+	return r.countingBy(next, self)
+}
+
+func (r Membership) countingBy(next Membership, self uint64) Membership {
 	switch {
-	case next.Index <= r.Index || r.Voters()%2 == 0 || next.Voters() == r.Voters() || !r.Votes(self):
+	case r.Voters()%2 == 0 || next.Voters() == r.Voters() || !r.Votes(self):
 		return r
 	case !next.Votes(self):
 		// Raft lets nobody lead without a vote. One more voter, which never answers, cancels this one's vote instead.
@@ -130,6 +141,49 @@ func (r Membership) Deciding(next Membership, self uint64) Membership {
 	r.List = slices.Clone(r.List)
 	for i, s := range r.List {
 		r.List[i].Learner, r.List[i].Demoted = !next.Votes(s.ID()), false
+	}
+	return r
+}
+
+// oneVoteFrom reports whether two memberships have the same voters but for one, which only one of them has.
+func (r Membership) oneVoteFrom(other Membership) bool {
+	shared := 0
+	for _, s := range r.List {
+		if s.Voting() && other.Votes(s.ID()) {
+			shared++
+		}
+	}
+	return r.Voters()+other.Voters() == 2*shared+1
+}
+
+// withOneVoteARegion leaves out a member whose successor votes in the same region.
+func (r Membership) withOneVoteARegion() Membership {
+	if leaver, successor, found := r.Swap(); found && leaver.Region == successor.Region {
+		return r.Without(leaver.Name)
+	}
+	return r
+}
+
+// Swap returns the member whose successor votes already, if there is one, and that successor.
+func (r Membership) Swap() (leaver, successor MemberState, found bool) {
+	for _, s := range r.List {
+		if s.Learner || s.Replaces == "" {
+			continue
+		}
+		if leaver, found := r.Find(Member{Name: s.Replaces}.ID()); found {
+			return leaver, s, true
+		}
+	}
+	return MemberState{}, MemberState{}, false
+}
+
+// Without returns the membership that a member has left.
+func (r Membership) Without(name string) Membership {
+	r.List = slices.DeleteFunc(slices.Clone(r.List), func(s MemberState) bool { return s.Name == name })
+	for i := range r.List {
+		if r.List[i].Replaces == name {
+			r.List[i].Replaces = ""
+		}
 	}
 	return r
 }

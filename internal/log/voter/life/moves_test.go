@@ -58,6 +58,7 @@ func spend(left *int8) bool {
 //	a refills b 4    b takes a's snapshot at the fourth entry
 //	a promotes d     a proposes that the learner d votes
 //	a removes c      a proposes that c leaves
+//	a locates d      a proposes the address of the host d for the voter of its name
 //	a tends bc 4     a hears b and c, and demotes or promotes a voter. Of the silent ones, the fourth was heard last
 //	a restarts       with its disk
 //	a forgets 3 2    a restarts with an old disk that has 3 entries, 2 of them committed, or with an empty one
@@ -142,7 +143,7 @@ func (w *world) attempt(m move) bool {
 	case "strays":
 		w.stray(m.who)
 		return spend(&w.left.Strays)
-	case "promotes", "removes":
+	case "promotes", "removes", "locates":
 		return spend(&w.left.Changes) && w.changeMembers(m)
 	case "restarts":
 		w.start(m.who, w.listFor(h))
@@ -151,7 +152,9 @@ func (w *world) attempt(m move) bool {
 		return spend(&w.left.Losses) && w.forget(m.who, m)
 	case "doubles":
 		twin := *h
-		twin.Addr = hostSet(1 << len(w.hosts)).String()
+		if !w.oneAddress {
+			twin.Addr = hostSet(1 << len(w.hosts)).String()
+		}
 		w.hosts = append(w.hosts, &twin)
 		return spend(&w.left.Twins) && w.forget(len(w.hosts)-1, m)
 	case "overrides":
@@ -183,13 +186,14 @@ func (w *world) tend(m move) bool {
 }
 
 // listFor returns the shortest list that a host's config may have: the members on its disk, or else the present ones.
+// At worst, it has the addresses at which they began.
 func (w *world) listFor(h *host) (listed []Member) {
 	r := h.members()
 	if r.Index == 0 {
 		r = lastMembership(w.committed)
 	}
 	for _, s := range r.List {
-		listed = append(listed, s.Member)
+		listed = append(listed, Member{Name: s.Name, Region: s.Region, Addr: s.Name})
 	}
 	return listed
 }
@@ -230,6 +234,8 @@ func (w *world) changeMembers(m move) bool {
 		return false
 	case m.verb == "promotes" && members[i].Learner && subject.machine.Sound():
 		members[i].Learner = false
+	case m.verb == "locates" && members[i].Addr != subject.Addr && subject.machine.warm && (subject == leader || w.follow(m.who, m.others.first())):
+		members[i].Addr = subject.Addr
 	case m.verb == "removes" && leader.members().Restored().Voters() > 2:
 		members = slices.Delete(members, i, i+1)
 	default:
@@ -258,7 +264,7 @@ func (w *world) moves() (all []move) {
 		if h.leads {
 			w.offerAsLeader(i, offer)
 		}
-		quorum := h.counted().Quorum()
+		quorum := w.counted(h).Quorum()
 		for others := hostSet(1); others < 1<<len(w.hosts) && h.machine.phase != Stopped; others++ {
 			switch {
 			case others.has(i):
@@ -301,6 +307,9 @@ func (w *world) offerAsLeader(i int, offer func(left int8, m move)) {
 		offer(w.left.Demotions, move{verb: "tends", others: 1 << j})
 		offer(w.left.Changes, move{verb: "promotes", others: 1 << j})
 		offer(w.left.Changes, move{verb: "removes", others: 1 << j})
+		if w.hosts[j].Addr != w.hosts[j].Name {
+			offer(w.left.Changes, move{verb: "locates", others: 1 << j})
+		}
 		least := max(commonPrefix(h.log, w.hosts[j].log), 2)
 		if w.coarse {
 			least = len(h.log)

@@ -35,7 +35,7 @@ func (e Override) happen(m *Machine) {
 	case s.Present() < s.Quorum():
 		m.refuse("voter %s reaches %d of %d voters, and the log needs %d: start voters with empty disks "+
 			"under the names of lost ones, and run this again", name, s.Present(), s.Voters, s.Quorum())
-	case !s.risksLoss():
+	case !m.overrideRisksLoss(s):
 		m.overridden = !m.Sound()
 	case e.AcceptLoss:
 		m.acceptLoss(s)
@@ -54,6 +54,9 @@ func (m *Machine) refuse(format string, args ...any) {
 func (s findings) risksLoss() bool {
 	return s.Intact() < s.Quorum() && recovery.Founding.Before(s.floor)
 }
+
+// overrideRisksLoss allows for an even number, of which half are enough.
+func (m *Machine) overrideRisksLoss(s findings) bool { return s.risksLoss() && !m.witnessed(s) }
 
 func (m *Machine) acceptLoss(s findings) {
 	sureThrough := m.view.History.Last.Revision

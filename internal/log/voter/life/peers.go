@@ -33,6 +33,8 @@ type Testimony struct {
 	Displaced bool `cbor:",omitempty"`
 	// Saw is how far the asker's log reached when it was last seen to be sound.
 	Saw recovery.Position
+	// Epochs are those of its history. A release before format.Level5 does not say.
+	Epochs []byte `cbor:",omitempty"`
 	// Applied is the voter's last record, and Diverged is set if the asker's is of another history.
 	Applied    token.Stamp
 	Diverged   bool
@@ -221,7 +223,7 @@ func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level)
 		told.Epochs = []byte(m.view.History.Epochs)
 	}
 	return Testimony{
-		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads,
+		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads, Epochs: []byte(m.view.History.Epochs),
 		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Membership: told, Unapplied: slices.Clone(m.view.Unapplied),
 		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
 	}

@@ -14,24 +14,29 @@ var deep = flag.Bool("deep", false, "also run the searches that take minutes")
 
 // search is every order of moves that a budget allows, from a healthy log and after some first moves.
 type search struct {
-	name                      string
-	voters, learners          int
-	first                     string
-	gossip                    gossip
-	coarse, epochs, onlyEmpty bool
+	name                                           string
+	voters, learners                               int
+	first                                          string
+	gossip                                         gossip
+	coarse, epochs, onlyEmpty, replays, oneAddress bool
+	// deciding, if set, takes the place of Membership.Deciding.
+	deciding func(applied, last Membership, self uint64) Membership
 	budget
 }
 
 func (s search) run(t *testing.T, without flaw) (counterexample string) {
 	t.Helper()
 	w := newWorld(s.voters, s.learners)
-	w.epochs, w.onlyEmpty = s.epochs, s.onlyEmpty
+	w.epochs, w.onlyEmpty, w.oneAddress = s.epochs, s.onlyEmpty, s.oneAddress
 	for line := range strings.SplitSeq(s.first, ",") {
 		if line != "" && !w.play(parseMove(line)) {
 			t.Fatalf("the move %q is not possible", line)
 		}
 	}
 	w.left, w.flaw, w.gossip, w.coarse = s.budget, without, s.gossip, s.coarse
+	if w.replays = s.replays; s.deciding != nil {
+		w.deciding = s.deciding
+	}
 	states, counterexample := explore(w)
 	t.Logf("%d states\n%s", states, counterexample)
 	return counterexample
@@ -55,7 +60,17 @@ const fiveRolledBack = "a hears bcde, b hears acde, a reverts," +
 	"a hears bcde, b hears acde, c hears abde, d hears abce, e hears abcd, b wins ac, b sends a 3, b sends c 3, b opens acde," +
 	"b sends a 4, b sends c 4, b sends a 4, b sends c 4, b sends d 4, b sends e 4, b declares"
 
+// demotedOfThree are the moves that demote c.
+const demotedOfThree = "a tends b, a sends b 3, a sends b 3"
+
+// firstOfTwoReplaced are the moves by which the learner c takes the place of b.
+const firstOfTwoReplaced = "a promotes c, a sends b 5, a sends c 5, a removes b, a sends c 6"
+
 var (
+	demotedAndDoubled = search{name: "three, one demoted and a copy", voters: 3, coarse: true, first: demotedOfThree + ", a doubles", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}}
+	fourAndDoubled    = search{name: "four, a copy and a disk", voters: 4, coarse: true, onlyEmpty: true, first: "b doubles, a writes, a sends c 3", budget: budget{Elections: 1, Losses: 1, Forgetful: 1}}
+	replayedChanges   = search{name: "two, each replaced", voters: 2, learners: 2, gossip: instant, coarse: true, onlyEmpty: true, replays: true, first: firstOfTwoReplaced, budget: budget{Changes: 2, Losses: 1, Forgetful: 1}}
+
 	mostDisksOld = search{name: "three, most disks old", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 2, Forgetful: 3}}
 	strayDisk    = search{name: "three, a stray disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Restarts: 1}}
 
@@ -69,7 +84,7 @@ var quickSearches = []search{
 	{name: "two and a learner", voters: 2, learners: 1, budget: budget{Writes: 1, Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, a demotion", voters: 3, budget: budget{Elections: 1, Demotions: 2, Losses: 1, Forgetful: 1}},
 	{name: "three, a snapshot", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 1, Losses: 1, Forgetful: 1}},
-	strayDisk,
+	strayDisk, demotedAndDoubled, fourAndDoubled, replayedChanges,
 }
 
 var deepSearches = []search{
@@ -86,6 +101,14 @@ var deepSearches = []search{
 	{name: "three, snapshots and a restart", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 2, Restarts: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, a snapshot and a removal", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 1, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, a snapshot and demotions", voters: 3, budget: budget{Elections: 1, Snapshots: 1, Demotions: 2, Losses: 1, Forgetful: 1}},
+	{name: "three, one demoted, any copy and a disk", voters: 3, coarse: true, first: demotedOfThree, budget: budget{Writes: 1, Elections: 1, Twins: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, a demotion, a copy and a disk", voters: 3, coarse: true, onlyEmpty: true, budget: budget{Elections: 1, Demotions: 1, Twins: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, a promotion, a copy and a disk", voters: 3, coarse: true, onlyEmpty: true, first: demotedOfThree, budget: budget{Writes: 1, Elections: 1, Demotions: 1, Twins: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, a change, a copy and a disk", voters: 3, coarse: true, onlyEmpty: true, first: "b doubles", budget: budget{Writes: 1, Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
+	{name: "two, a copy and a disk", voters: 2, budget: budget{Writes: 1, Elections: 2, Twins: 1, Losses: 1, Forgetful: 1}},
+	{name: "four, a copy anywhere and a disk", voters: 4, coarse: true, first: "b doubles", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}},
+	{name: "four, a new address, a change and a disk", voters: 4, coarse: true, onlyEmpty: true, first: "b doubles, e hears acd, a sends e 2", budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
+	{name: "five, one demoted, a copy and a disk", voters: 5, coarse: true, onlyEmpty: true, first: demotedOfFive + ", a sends d 3, b doubles, a writes, a sends c 4", budget: budget{Elections: 1, Losses: 1, Forgetful: 2}},
 	mostDisksOld,
 	{name: "three, most disks old and two elections", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 2, Losses: 2, Forgetful: 3}},
 	{name: "three, most disks old and sparse news", voters: 3, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 2, Forgetful: 3}},
@@ -127,6 +150,8 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 		{search{name: "half-refilled-voter", voters: 3, budget: budget{Writes: 1, Elections: 1, Restarts: 1, Losses: 1, Overrides: 1, Forgetful: 1}}, withoutLossyNote},
 		{search{name: "replaced-voter-split-brain", voters: 3, budget: budget{Writes: 1, Elections: 1, Twins: 1, Forgetful: 1}}, withoutOrderedClaims},
 		{search{name: "unheard-removal-loses-writes", voters: 4, first: "a removes d, a sends b 3, a sends c 3", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}}, withoutUnapplied},
+		{demotedAndDoubled, withoutAddresses},
+		{fourAndDoubled, withoutAddresses},
 		{mostDisksOld, withoutColdness},
 		{strayDisk, withoutOrigins},
 		{forgottenRollback, withoutUnanimity},
@@ -139,6 +164,19 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 				t.Error("the loss is there with the fix too")
 			}
 		})
+	}
+}
+
+func TestTheSearchFindsAVoterThatTakesItsLastMembersForTheNext(t *testing.T) {
+	flawed := replayedChanges
+	flawed.deciding = func(applied, last Membership, self uint64) Membership {
+		if last.Index <= applied.Index {
+			return applied
+		}
+		return applied.countingBy(last, self)
+	}
+	if !strings.Contains(flawed.run(t, nil), "tells Raft of the voters") {
+		t.Error("the search found nothing wrong")
 	}
 }
 
@@ -162,6 +200,15 @@ func TestAStrayThatAppliedNothingPastTheCopyStopsNoVoter(t *testing.T) {
 	knownbug.Expect(t, "diverged-voter-poisons-the-log", "stops after the rollback was declared", func(t *testing.T) {
 		lagging := search{voters: 5, coarse: true, epochs: true, first: fiveGoOn + fiveRolledBack + ", a forgets 2 2, a hears bcd, d strays, f hears abc"}
 		if lagging.run(t, nil) != "" {
+			t.Error("those moves break a promise")
+		}
+	})
+}
+
+func TestTwoProcessesAtOneAddressNeverSplitAnEvenNumber(t *testing.T) {
+	knownbug.Expect(t, "two-voters-at-one-address", "those moves break a promise", func(t *testing.T) {
+		shared := demotedAndDoubled
+		if shared.oneAddress = true; shared.run(t, nil) != "" {
 			t.Error("those moves break a promise")
 		}
 	})
@@ -228,6 +275,15 @@ func withoutUnanimity(_ *View, e Event) Event {
 	if hello, ok := e.(Hello); ok {
 		hello.Unvouched = false
 		return hello
+	}
+	return e
+}
+
+// withoutAddresses has no witness say where the log has the voters, so that an empty one does not know that it is elsewhere.
+func withoutAddresses(_ *View, e Event) Event {
+	if answered, ok := e.(Answered); ok {
+		answered.Testimony.Membership = binding{}.usable(Member{Addr: "elsewhere"}, answered.Testimony.Membership)
+		return answered
 	}
 	return e
 }

@@ -20,8 +20,8 @@ const (
 
 // Status is what an operator is told of a voter's life. Package voter's Status explains the fields.
 type Status struct {
-	Unvouched, Awaiting, Displaced bool
-	FormerAddrs                    []string
+	Unvouched, Awaiting, DoubtsAddress, Displaced bool
+	FormerAddrs                                   []string
 }
 
 // Status describes the voter.
@@ -30,7 +30,7 @@ func (m *Machine) Status() Status {
 	_, unvouched := m.unvouchedBy()
 	awaitsChange := stranded && unvouched
 	return Status{
-		Unvouched: stranded, Awaiting: len(m.unheard()) > 0 || awaitsChange,
+		Unvouched: stranded, Awaiting: len(m.unheard()) > 0 || awaitsChange, DoubtsAddress: stranded && m.doubtsAddress(),
 		Displaced: m.displaced(), FormerAddrs: m.formerAddrs(),
 	}
 }
@@ -58,7 +58,7 @@ func (m *Machine) stranded() bool {
 
 // Complaint is the Problem, with its remedy if it will not end by itself.
 func (m *Machine) Complaint() string {
-	if !m.stranded() || m.view.Now < StartingTime {
+	if !m.stranded() || m.view.Now < StartingTime || m.doubtsAddress() {
 		return m.Problem()
 	}
 	advice := OverrideAdvice
@@ -106,6 +106,11 @@ func (m *Machine) describeWait(s findings) string {
 			"take them out of every voter's list, and if that is not enough run `pemba voter override`", strings.Join(unheard, ", "))
 	case len(missing) > 0:
 		return "has restarted during a change of the voters, so it must hear from " + strings.Join(missing, ", ")
+	case m.doubtsAddress() && len(m.displacedVoters()) > 0:
+		return "waits because a disk is at a new address for " + strings.Join(m.displacedVoters(), ", ") + ", until `pemba voter move` is run"
+	case m.doubtsAddress():
+		moved, _ := m.doubtfulRelocation()
+		return moved.advice()
 	case m.membership.OnlyVoter(m.id):
 		return "is starting"
 	case m.view.AppliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:
@@ -115,6 +120,12 @@ func (m *Machine) describeWait(s findings) string {
 	}
 	return fmt.Sprintf("has restarted and needs all %d voters, since others have restarted too and any disk may be an old copy, but %d answer",
 		s.Voters, s.Present())
+}
+
+// doubtsAddress reports whether enough voters answer, but for an unexpected address.
+func (m *Machine) doubtsAddress() bool {
+	_, doubted := m.doubtfulRelocation()
+	return doubted && m.witnessed(m.gather(m.membership))
 }
 
 // missingFrom names a membership's other voters that do not answer.

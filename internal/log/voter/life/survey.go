@@ -42,7 +42,7 @@ func (m *Machine) believes(p *peer) bool { return !p.said.Diverged && !m.disbeli
 func (m *Machine) gather(r Membership) findings {
 	s := recovery.Survey{Self: m.ownReport(), Voters: r.Voters(), IsVoter: r.Votes(m.id)}
 	_, s.OneDemoted = r.demoted()
-	for _, p := range m.witnesses(r) {
+	for _, p := range ofOneHistory(slices.DeleteFunc(m.witnesses(r), func(p *peer) bool { return !m.believes(p) })) {
 		known := p.said.Membership
 		if m.disbelieves(known.Cluster) {
 			known.Index = 0 // It is worth no more than a config's list.
@@ -57,7 +57,7 @@ func (m *Machine) gather(r Membership) findings {
 		if unaware {
 			witness.Standing = min(witness.Standing, recovery.Suspect)
 		}
-		if !otherGroup && m.believes(p) {
+		if !otherGroup {
 			s.Others = append(s.Others, witness)
 		}
 	}
@@ -75,8 +75,7 @@ func (m *Machine) Survey() recovery.Survey { return m.gather(m.membership).Surve
 // conclude reports whether this voter can go by the floor that it finds. It uses up any override.
 func (m *Machine) conclude() (_ findings, vouched bool) {
 	s := m.gather(m.membership)
-	permitted := m.loss != nil || !s.risksLoss()
-	overridden := m.overridden && s.Present() >= s.Quorum() && permitted
+	overridden := m.overridden && s.Present() >= s.Quorum() && (m.loss != nil || !m.overrideRisksLoss(s))
 	m.overridden = false
 	if overridden {
 		return s, true
@@ -85,8 +84,17 @@ func (m *Machine) conclude() (_ findings, vouched bool) {
 }
 
 func (m *Machine) vouched(s findings) bool {
+	if !m.witnessed(s) || len(m.unheard()) > 0 {
+		return false
+	}
+	_, doubted := m.doubtfulRelocation()
+	return !doubted
+}
+
+// witnessed reports whether enough voters answer, by every membership that is known.
+func (m *Machine) witnessed(s findings) bool {
 	_, unvouched := m.unvouchedBy()
-	return s.Verdict() != recovery.Wait && len(m.unheard()) == 0 && !unvouched
+	return s.Verdict() != recovery.Wait && !unvouched
 }
 
 // unvouchedBy returns a membership that may be in force, by which this voter has too few witnesses.
@@ -94,18 +102,23 @@ func (m *Machine) vouched(s findings) bool {
 // A change of members that a voter holds and has not applied may be committed all the same. Quorums of the new members
 // may then have acknowledged writes, and after a removal they can be smaller.
 func (m *Machine) unvouchedBy() (_ Membership, found bool) {
-	possible := slices.Clone(m.view.Unapplied)
-	for _, p := range m.witnesses(m.membership) {
-		if m.believes(p) {
-			possible = append(possible, p.said.Unapplied...)
-		}
-	}
-	for _, r := range possible {
-		if r.Index > m.membership.Index && r.Votes(m.id) && m.gather(r).Verdict() == recovery.Wait {
+	for _, r := range m.unappliedAnywhere() {
+		if r.Votes(m.id) && m.gather(r).Verdict() == recovery.Wait {
 			return r, true
 		}
 	}
 	return Membership{}, false
+}
+
+// unappliedAnywhere returns the changes of members that this voter or a witness holds, and that none is known to have applied.
+func (m *Machine) unappliedAnywhere() []Membership {
+	held := slices.Clone(m.view.Unapplied)
+	for _, p := range m.witnesses(m.membership) {
+		if m.believes(p) {
+			held = append(held, p.said.Unapplied...)
+		}
+	}
+	return slices.DeleteFunc(held, func(r Membership) bool { return r.Index <= m.membership.Index })
 }
 
 // startsCold reports whether this voter is starting, and hears from no leader that could show that the membership is current.

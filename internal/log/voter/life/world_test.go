@@ -2,6 +2,7 @@ package life
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,10 +28,16 @@ type world struct {
 	coarse bool
 	// onlyEmpty has no lost disk be an old one.
 	onlyEmpty bool
+	// oneAddress has a second host under a name answer at the address of the first.
+	oneAddress bool
+	// replays has a search go on once no entry can be lost, for what a voter tells Raft as it catches up.
+	replays bool
 	histories
 	// flaw takes a fix out, and watch is shown every step.
 	flaw  flaw
 	watch func(h *host, before Phase, actions []Action)
+	// deciding is Membership.Deciding, unless its fix is taken out.
+	deciding func(applied, last Membership, self uint64) Membership
 }
 
 // gossip says how news of runs and claims spreads, which decides most of a search's size.
@@ -87,7 +94,7 @@ type host struct {
 
 // newWorld founds a log of voters named a, b and so on, which a leads. Then it members the learners.
 func newWorld(voters, learners int) *world {
-	w := &world{left: ample, gossip: free}
+	w := &world{left: ample, gossip: free, deciding: Membership.Deciding}
 	var members []Member
 	for i := range voters + learners {
 		name := string(rune('a' + i))
@@ -155,7 +162,17 @@ func (d *disk) last() recovery.Position {
 	return recovery.Position{Term: d.log[len(d.log)-1].term, Index: uint64(len(d.log))}
 }
 
-func (h *host) counted() Membership { return h.members().Deciding(lastMembership(h.log), h.ID()) }
+func (w *world) counted(h *host) Membership {
+	return w.deciding(h.members(), lastMembership(h.log), h.ID())
+}
+
+// checkCount is called whenever package voter would tell Raft of other voters. They must be a vote at most from the applied ones.
+func (w *world) checkCount(h *host) {
+	applied, counted := h.members(), w.counted(h)
+	if !slices.Equal(applied.List, counted.List) && !applied.oneVoteFrom(counted) {
+		w.broken = fmt.Sprintf("%s tells Raft of the voters %s in place of %s", h.Addr, describeMembers(counted.List), describeMembers(applied.List))
+	}
+}
 
 func (h *host) view() View {
 	v := View{Now: h.now, Term: h.term, Last: h.last(), AppliedIndex: uint64(h.commit), Members: h.members(), History: h.history()}
@@ -330,7 +347,7 @@ func (w *world) reaches(i, j int) bool {
 // elect makes a host the leader, if it may stand, and some others that make a majority all vote for it.
 func (w *world) elect(i int, voters hostSet) bool {
 	h := w.hosts[i]
-	members, term, names := h.counted(), h.term, []string{h.Name}
+	members, term, names := w.counted(h), h.term, []string{h.Name}
 	if !h.machine.MayStand() || !members.Votes(h.ID()) || voters.size()+1 < members.Quorum() {
 		return false
 	}
@@ -445,7 +462,7 @@ func (w *world) replicateAll(i int, followers hostSet) {
 // commit advances a leader's commit index. As in etcd's Raft, a change of members counts from when it is applied.
 func (w *world) commit(i int) {
 	h := w.hosts[i]
-	members := h.counted()
+	members := w.counted(h)
 	for through := len(h.log); h.leads && through > h.commit && h.log[through-1].term == h.term; through-- {
 		holders := 0
 		for j, other := range w.hosts {
@@ -473,6 +490,7 @@ func (w *world) apply(i, through int, leader uint64) {
 		h.commit++
 		if e.membership != nil {
 			h.leads = h.leads && e.membership.Votes(h.ID())
+			w.checkCount(h)
 			w.tell(i, ViewChanged{})
 			continue
 		}

@@ -127,6 +127,9 @@ func (s Survey) Floor() (term uint64, last Position) {
 // missing, those known to have lost entries, and as many suspects as could have old disks besides.
 func (s Survey) unaccounted() int {
 	sound := s.Witnesses(Sound)
+	if s.IsVoter && s.Self.Standing == Sound {
+		sound++
+	}
 	lossy, suspects := s.Present()-s.Intact(), s.Intact()-sound
 	return s.Voters - s.Present() + max(lossy, min(lossy+suspects, s.losable()))
 }
