@@ -59,22 +59,10 @@ func newVoterAddCommand() *cobra.Command {
 		if replace == args[0] {
 			return "", errors.New("a voter that keeps its name only needs to be started, even with an empty disk")
 		}
-		return addVoter(ctx, admin, listed[i], replace)
+		return args[0] + " is a member of the log.", admin.ChangeMembers(ctx, voter.MemberChange{Add: &listed[i], Remove: replace})
 	})
 	cmd.Flags().StringVar(&replace, "replace", "", "`NAME` of the voter that is to leave")
 	return cmd
-}
-
-// addVoter succeeds without a voter to replace, as the repeat of a swap must. The name may as well be misspelt, so it says so.
-func addVoter(ctx context.Context, admin voter.Admin, add voter.Member, replace string) (string, error) {
-	outcome := add.Name + " is a member of the log."
-	listsOld := func(s voter.Status) bool {
-		return slices.ContainsFunc(s.Peers, func(p voter.Peer) bool { return p.Name == replace })
-	}
-	if replace != "" && !slices.ContainsFunc(admin.Survey(ctx), listsOld) {
-		outcome += fmt.Sprintf(" The log had no voter named %s, so none has left now: check `pemba status` before you stop one.", replace)
-	}
-	return outcome, admin.ChangeMembers(ctx, voter.MemberChange{Add: &add, Remove: replace})
 }
 
 func newVoterRemoveCommand() *cobra.Command {
@@ -103,7 +91,7 @@ func newVoterSkipCopyCommand() *cobra.Command {
 }
 
 func newVoterOverrideCommand() *cobra.Command {
-	var acceptLoss bool
+	var acceptLoss, newCluster bool
 	cmd := adminCommand(&cobra.Command{
 		Use:   "override",
 		Short: "Start the log although too few voters are left to vouch for those that restarted",
@@ -113,6 +101,10 @@ func newVoterOverrideCommand() *cobra.Command {
 		Example: "  pemba voter override --config cluster.yaml",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, _ []string) (string, error) {
+		if newCluster {
+			leader, err := admin.Found(ctx)
+			return fmt.Sprintf("A new log runs, led by %s.", leader.Name), err
+		}
 		leader, err := admin.Override(ctx, acceptLoss)
 		outcome := fmt.Sprintf("The log runs, led by %s.", leader.Name)
 		if acceptLoss {
@@ -121,5 +113,7 @@ func newVoterOverrideCommand() *cobra.Command {
 		return outcome, err
 	})
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go on even though most voters have lost their data, and perhaps the newest writes")
+	cmd.Flags().BoolVar(&newCluster, "new-cluster", false, "found an empty cluster, at a first start for which some voters are missing")
+	cmd.MarkFlagsMutuallyExclusive("accept-loss", "new-cluster")
 	return cmd
 }

@@ -11,6 +11,7 @@ With no command, they founded an empty cluster, and C followed them. Without dem
 
 **Fix.** When no voter in a survey has its data, the demoted voter counts again. The others then wait, and after an accepted loss the demoted voter may stand.
 
-**What is left.** A demoted voter that has applied its demotion, which it does only while a leader is bringing it up to date, cannot lead. If every other disk is lost just then, the log waits even after an accepted loss, and needs a backup.
+**Again.** An independent tester (a model), working on the log, showed that a voter which had applied its demotion could not lead even after an accepted loss, since Raft had it as a learner.
+Such a voter now counts its own vote from the accepted loss until it has committed its own promotion, which is its first change as leader (`core.mustStandIn`). `TestAVoterThatHasAppliedItsDemotionLeadsAfterAnAcceptedLoss` failed before that.
 
 **Test.** `TestEmptyVotersFoundNoClusterBesideADemotedOne` failed before the fix, with three voters and with five.

@@ -10,8 +10,9 @@ State: fixed.
 
 **Fix.** The command changes nothing if one voter has data and another has heard of none.
 
-**What is left.** If neither the command nor the empty voters reach the one with data, nothing can tell that from a first start.
+**Again.** A second tester (a model), working on the log, showed the same with the third voter down. The voters cannot tell that from a first start, but the operator can. So both the command and each voter now refuse to found a cluster without `--new-cluster`, and that is refused if any voter has data.
+`--accept-loss` does not stand in for it, since the manual has one run that while the disk with the data may be down.
 
-**Cost.** None.
+**Cost.** A first start without all the voters needs the new flag.
 
-**Test.** `TestAnOverrideFoundsNoClusterBesideAVoterWithData` fails without the fix.
+**Tests.** `TestAnOverrideFoundsNoClusterBesideAVoterWithData` and `TestAnOverrideFoundsNoClusterUnasked` fail without their fixes.

@@ -8,8 +8,10 @@ State: fixed.
 
 **Cause.** The log keeps no list of past members, and the repeat of a swap must succeed, so an absent name passes for one that has left.
 
-**Fix.** The command says that the log had no voter of that name, and that none has left now.
+**Fix.** Each member records whom it replaced, and only that name passes for a repeat. If the old voter is still there beside a new one that is a member already, the error names `pemba voter remove`.
 
-**Cost.** One more call to each voter. The exit status is still 0, so a script cannot tell by that.
+**What failed.** The first fix only added a sentence, with exit status 0, which a script could not tell from success.
 
-**Test.** `TestAddingAVoterSaysIfThereWasNoneToReplace` fails without the fix. The tester's script passes.
+**Cost.** The repeat of a swap that the fourth release finished is refused, since that kept no record.
+
+**Test.** `TestOnlyTheRepeatOfASwapSucceedsWithoutAVoterToReplace` failed before the fix.

@@ -20,6 +20,10 @@ While the voter that leaves is up, its successor gets no vote before it has the 
 
 **Cost.** A swap of a living voter takes as long as the copy, at one round trip and one sync for each page, and the voter fails `/healthz` meanwhile. If the copy is incomplete and another voter is down, the swap waits 15 s more. The pages are not compressed.
 
+**Again.** A second tester (a model), working on the log, grew a lone voter to three over a narrow link. Both commands returned at once, and the loss of the first disk then lost the trail.
+A voter that is added now gets no vote before it has the trail, as in a swap, so `pemba voter add` takes as long as the copy. Status also no longer says that voters which are copying do not vote.
+`TestAVoterThatIsAddedHasTheTrailWhenItVotes` and `TestVotersThatCopyStillMakeAMajority` failed before that.
+
 **What remains.** The trail is still lost if its last holder dies before it has been copied. A copy that stalled for 15 s lost it too, until [a later fix](stalled-copy-drops-trail.md). A new voter with less room keeps less. `pemba audit` then says where the trail begins.
 
 **Tests.** `TestTheTrailOutlivesEveryVoter`, `TestALoneVoterHandsOnItsTrailWhichThenAges`, `TestADeadVotersReplacementDoesNotWaitForTheTrail` and `TestACopiedTrailIsMendedAndBelongsToItsLog` fail without the copy. The second also fails if the change of members does not wait, and the third if it waits for a dead voter. The tester's script passes.

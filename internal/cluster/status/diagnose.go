@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quillhouse.example/pemba/internal/cluster/controller"
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/schema"
 )
@@ -191,6 +192,9 @@ func diagnoseLog(r *Report) []string {
 			problems = append(problems, fmt.Sprintf("If the schema lets relationships expire, checks are refused, as %s.", v.wrongTime))
 		}
 		switch {
+		case !v.Reachable && slices.ContainsFunc(r.Regions, func(region Region) bool { return region.SecondVoter == v }):
+			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s, and a swap in its region has not finished. "+
+				"Start or reconnect it. Only if it is gone for good, run `pemba voter remove`.", v.Name, v.Address))
 		case !v.Reachable && v.Demoted:
 			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s. It is demoted, so that the others can restart without it.", v.Name, v.Address))
 		case !v.Reachable:
@@ -198,19 +202,18 @@ func diagnoseLog(r *Report) []string {
 		case v.Demoted && (v.Serving || v.leaderless):
 			problems = append(problems, fmt.Sprintf("Voter %s was demoted while it was silent. It votes again once a leader has brought it up to date.", v.Name))
 		case v.leaderless && q.electing():
+		case v.copying:
+			problems = append(problems, fmt.Sprintf("Empty no voter's disk yet, as %s.", v.Problem))
 		case !v.Serving:
 			idle.add(strings.Replace(v.Problem, "voter "+v.Name, "the voter", 1), v.Name)
 		case v.LagMillis > worryingLagMillis:
 			problems = append(problems, fmt.Sprintf("Voter %s is more than a second behind the log.", v.Name))
 		}
 	}
-	for _, v := range r.seconds {
-		if !v.Reachable {
-			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s, and a swap in its region has not finished. "+
-				"Start or reconnect it. Only if it is gone for good, run `pemba voter remove`.", v.Name, v.Address))
+	for _, v := range r.voters() {
+		if v.impairment == voter.Full {
+			problems = append(problems, fmt.Sprintf("Voter %s is short of disk space, so writes are refused whenever a majority needs it. Make room there.", v.Name))
 		}
-	}
-	for _, v := range slices.Concat(r.voters(), r.seconds) {
 		if v.stuckCopy != "" {
 			problems = append(problems, fmt.Sprintf("Voter %s.", v.stuckCopy))
 		}
@@ -300,10 +303,12 @@ func (v *Voter) condition(leader string) string {
 		return "demoted"
 	case v.leaderless:
 		return "no leader"
-	case !v.Serving:
+	case !v.votes():
 		return "not voting"
 	case v.Learner:
 		return "learner"
+	case v.copying:
+		return "copying"
 	case v.Name == leader:
 		return "leader"
 	default:

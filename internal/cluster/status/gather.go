@@ -25,6 +25,8 @@ const (
 	voterTimeout, majorityTimeout = 1500 * time.Millisecond, 7 * time.Second
 	// gatherTimeout outlasts a survey of a region whose nodes are silent.
 	gatherTimeout = 10 * time.Second
+	// reportGap is how long a report waits for more requests if another is being made, which bounds how many are.
+	reportGap = 250 * time.Millisecond
 	// keepAliveInterval is well under the minute after which the mesh closes an unused connection.
 	keepAliveInterval = 25 * time.Second
 )
@@ -43,10 +45,12 @@ type Config struct {
 	Followed func() []string
 }
 
-// Gatherer makes reports on request. Requests at the same time share one.
+// Gatherer makes reports on request. Requests share only a report that has not begun, since operators act on them.
 type Gatherer struct {
 	config  Config
 	flights singleflight.Group
+	// gathering counts the reports that are being made.
+	gathering atomic.Int64
 
 	mu     sync.Mutex // guards voters and seen
 	voters []voter.Member
@@ -72,6 +76,11 @@ func (g *Gatherer) StayConnected(ctx context.Context) {
 // Report asks every process for its state. What cannot be reached is reported as such, so it does not fail.
 func (g *Gatherer) Report(ctx context.Context) *Report {
 	report, _, _ := g.flights.Do("", func() (any, error) {
+		if g.gathering.Add(1) > 1 {
+			time.Sleep(reportGap)
+		}
+		defer g.gathering.Add(-1)
+		g.flights.Forget("")
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), gatherTimeout)
 		defer cancel()
 		return g.gather(ctx), nil
@@ -95,17 +104,17 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 
 	report := &Report{
 		SeenFrom: g.config.Name, region: g.config.Region, Leader: log.Leader, Revision: uint64(head.Revision), majorityAfter: log.majorityAfter,
-		Format: head.Format, schema: head.Schema, restoring: head.Restoring, split: log.split, seconds: log.seconds,
+		Format: head.Format, schema: head.Schema, restoring: head.Restoring, split: log.split,
 		logMoves: head.Revision > before.Revision+1, // One may have been on its way as the log stopped.
 	}
 	regions := map[string]Region{}
 	for name, v := range log.Voters {
-		regions[name] = Region{Name: name, Voter: v, Nodes: []Node{}}
+		regions[name] = Region{Name: name, Voter: v, SecondVoter: log.seconds[name], Nodes: []Node{}}
 		report.Revision = max(report.Revision, v.Revision)
 	}
 	if nodes != nil {
 		for _, r := range nodes.Regions {
-			region := Region{Name: r.Name, Voter: log.Voters[r.Name]}
+			region := Region{Name: r.Name, Voter: log.Voters[r.Name], SecondVoter: log.seconds[r.Name]}
 			for _, n := range r.Nodes {
 				region.Nodes = append(region.Nodes, nodeOf(n, surveyedAt))
 			}
@@ -153,7 +162,7 @@ type Log struct {
 	// ahead is the status with the highest revision, or nil.
 	ahead *voter.Status
 	// seconds holds the others of such pairs.
-	seconds []*Voter
+	seconds map[string]*Voter
 	// split says how the voters show that they keep more than one log, or is empty.
 	split string
 	// majorityAfter is how long a majority of them took to answer, or zero if none did.
@@ -260,25 +269,25 @@ func (g *Gatherer) fetch(ctx context.Context, members []voter.Member, timeout ti
 // askVoters also returns the members that the most advanced voter knows, or nil if none serves.
 func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeout time.Duration) (log Log, current []voter.Member) {
 	a := g.fetch(ctx, members, timeout)
-	log = Log{Voters: map[string]*Voter{}, split: describeSplit(a.statuses), majorityAfter: a.majorityAfter}
+	log = Log{Voters: map[string]*Voter{}, seconds: map[string]*Voter{}, split: describeSplit(a.statuses), majorityAfter: a.majorityAfter}
 	var newest *voter.Status
-	var membershipIndex uint64
-	var demoted string
+	// seated has the newest members.
+	seated := new(voter.Status)
 	for i, m := range members {
 		// A node that has joined knows only addresses, until a voter answers.
 		v, region := &Voter{Name: cmp.Or(m.Name, m.Addr), Address: m.Addr}, cmp.Or(m.Region, m.Addr)
 		if log.Voters[region] == nil {
 			log.Voters[region] = v
 		} else {
-			log.seconds = append(log.seconds, v)
+			log.seconds[region] = v
 		}
 		if s := a.statuses[i]; s != nil {
 			if s.Name == m.Name || m.Name == "" {
 				v.describe(s, a.heardAt[i])
 				v.prompt = a.heardAt[i].Sub(a.askedAt) <= voterTimeout
 			}
-			if v.Reachable && s.MembershipIndex > membershipIndex {
-				membershipIndex, demoted = s.MembershipIndex, v.knownDemoted
+			if v.Reachable && s.MembershipIndex > seated.MembershipIndex {
+				seated = s
 			}
 			if log.ahead == nil || s.Revision > log.ahead.Revision {
 				log.ahead = s
@@ -290,14 +299,11 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 	}
 	if newest != nil {
 		log.Leader, current = newest.Leader, membersOf(newest)
-		for _, peer := range newest.Peers {
-			if v := log.Voters[peer.Region]; v != nil && v.Name == peer.Name {
-				v.Learner = peer.Learner
-			}
-		}
 	}
-	for _, v := range log.Voters {
-		v.Demoted = v.Name == demoted
+	for _, v := range slices.AppendSeq(slices.Collect(maps.Values(log.Voters)), maps.Values(log.seconds)) {
+		if i := slices.IndexFunc(seated.Peers, func(p voter.Peer) bool { return p.Name == v.Name }); i >= 0 {
+			v.Learner, v.Demoted = seated.Peers[i].Learner, seated.Peers[i].Demoted
+		}
 		v.Condition = v.condition(log.Leader)
 	}
 	return log, current
@@ -314,6 +320,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	case s.CopyingTrail:
 		v.Serving, v.Problem = false, "voter "+s.Name+" is copying the audit trail of another"
 	}
+	v.copying, v.lacksKeys, v.impairment, v.changingVotes = s.Serving && !v.Serving, s.CopyingKeys, s.Impairment, s.ChangingVotes
 	v.Revision, v.Trimmed, v.progress = uint64(s.Revision), uint64(s.Trimmed), progress{s.Revision, s.Time, heardAt}
 	v.Program = Program{s.Version, s.Format}
 	v.changeObstacle = s.ChangeObstacle
@@ -328,6 +335,9 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 		}
 		if peer.Healthy {
 			v.inTouch = append(v.inTouch, peer.Name)
+		}
+		if peer.Healthy && peer.Impairment != voter.Able {
+			v.impaired = append(v.impaired, peer)
 		}
 	}
 }

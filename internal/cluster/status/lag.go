@@ -35,7 +35,7 @@ func (r *Report) measureLags() {
 	var all []progress
 	var lagsMillis []*int64
 	for _, region := range r.Regions {
-		if v := region.Voter; v != nil {
+		for _, v := range region.voters() {
 			all, lagsMillis = append(all, v.progress), append(lagsMillis, &v.LagMillis)
 		}
 		for i, n := range region.Nodes {

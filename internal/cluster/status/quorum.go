@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -42,7 +43,12 @@ func (q quorum) names(holds func(*Voter) bool) (names []string) {
 	return names
 }
 
-func (q quorum) serving() int { return len(q.names(func(v *Voter) bool { return v.Serving })) }
+func (v *Voter) votes() bool { return v.Serving || v.copying }
+
+// testifies reports whether a voter would answer one that has restarted, for which it must first write to its disk.
+func (v *Voter) testifies() bool { return v.Reachable && v.impairment != voter.Hung }
+
+func (q quorum) serving() int { return len(q.names((*Voter).votes)) }
 
 func (q quorum) works() bool { return q.serving() >= q.majority() }
 
@@ -62,7 +68,7 @@ func (q quorum) canElect(able []string) bool {
 
 // electing reports whether the log lacks only the outcome of an election.
 func (q quorum) electing() bool {
-	return !q.works() && q.canElect(q.names(func(v *Voter) bool { return v.Serving || v.leaderless }))
+	return !q.works() && q.canElect(q.names(func(v *Voter) bool { return v.votes() || v.leaderless }))
 }
 
 // remedy says what a log that lacks a majority is waiting for.
@@ -70,7 +76,7 @@ func (q quorum) remedy() string {
 	silent := q.names(func(v *Voter) bool { return !v.Reachable })
 	doubting := q.names(func(v *Voter) bool { return v.doubtsAddress })
 	able := q.names(func(v *Voter) bool {
-		return v.Reachable && !v.awaiting && !v.doubtsAddress && (!v.Unvouched || q.couldVouchFor(v))
+		return v.testifies() && !v.awaiting && !v.doubtsAddress && (!v.Unvouched || q.couldVouchFor(v))
 	})
 	displaced := q.names(func(v *Voter) bool { return v.displaced })
 	awaitsMove := fmt.Sprintf("That does not end by itself, since a disk is at a new address for %s. %s", list(displaced), voter.MoveAdvice)
@@ -110,7 +116,7 @@ func (q quorum) couldVouchFor(suspect *Voter) bool {
 	survey := q.rules()
 	survey.Self = suspect.testimony
 	for _, v := range q {
-		if v.Reachable && v != suspect {
+		if v.testifies() && v != suspect {
 			survey.Others = append(survey.Others, v.testimony)
 		}
 	}
@@ -122,12 +128,12 @@ func (q quorum) couldVouchFor(suspect *Voter) bool {
 // It carries on if one of the others can be elected by a majority that is in touch with it and keeps up. Such a
 // majority is also enough to vouch for the stopped voter when it returns.
 func (q quorum) ifStopped(stopped *Voter) string {
-	carriers := q.names(func(v *Voter) bool { return v != stopped && v.Serving && v.LagMillis <= worryingLagMillis })
+	carriers := q.names(func(v *Voter) bool { return v != stopped && v.votes() && v.LagMillis <= worryingLagMillis })
 	const outage = "writes and checks would stop in every region"
-	witnesses := q.names(func(v *Voter) bool { return v != stopped && v.Reachable && !v.Unvouched })
+	witnesses := q.names(func(v *Voter) bool { return v != stopped && v.testifies() && !v.Unvouched })
 	switch {
 	case q.canElect(carriers):
-		return ""
+		return q.doubtAbout(carriers)
 	case q.electing():
 		return "the log is electing a leader"
 	case !q.works():
@@ -137,6 +143,42 @@ func (q quorum) ifStopped(stopped *Voter) string {
 	default:
 		return outage + " until it was back"
 	}
+}
+
+// doubtAbout says why writes or checks might fail if the log rested on some voters that can elect a leader, or returns "".
+func (q quorum) doubtAbout(carriers []string) (doubt string) {
+	able, keysAreKept := slices.Clone(carriers), false
+	distrust := func(name string, why any) {
+		if i := slices.Index(able, name); i >= 0 {
+			able, doubt = slices.Delete(able, i, i+1), cmp.Or(doubt, fmt.Sprintf("the log would then need %s, which %s", name, why))
+		}
+	}
+	staying := slices.DeleteFunc(slices.Clone(q), func(v *Voter) bool { return !slices.Contains(carriers, v.Name) })
+	for _, v := range staying {
+		if keysAreKept = keysAreKept || !v.lacksKeys; v.impairment != voter.Able {
+			distrust(v.Name, v.impairment)
+		} else if v.copying {
+			distrust(v.Name, "has a copy to finish")
+		}
+	}
+	// A voter with slow links may not know it, and finds all the others slow. So it takes the word of half of the others.
+	complaints := map[string]int{}
+	for _, v := range staying {
+		for _, p := range v.impaired {
+			if complaints[p.Name]++; 2*complaints[p.Name] >= len(staying)-1 {
+				distrust(p.Name, p.Impairment)
+			}
+		}
+	}
+	switch {
+	case slices.ContainsFunc(q, func(v *Voter) bool { return v.votes() && v.changingVotes }):
+		return "the voters are being changed"
+	case !q.canElect(able):
+		return doubt
+	case !keysAreKept:
+		return "no other voter has all the idempotency keys, so writes that have a key would fail until it was back"
+	}
+	return ""
 }
 
 // judgeStops says of each voter whether it can be stopped.

@@ -2,9 +2,11 @@
 package status
 
 import (
+	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/cluster/controller"
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -39,7 +41,6 @@ type Report struct {
 	schema        *schema.Schema
 	restoring     bool
 	split         string
-	seconds       []*Voter
 }
 
 // Program is what a process runs. It is unknown unless the process answers.
@@ -61,18 +62,22 @@ func (r *Report) Voter(name string) *Voter {
 
 func (r *Report) voters() (voters []*Voter) {
 	for _, region := range r.Regions {
-		if region.Voter != nil {
-			voters = append(voters, region.Voter)
-		}
+		voters = append(voters, region.voters()...)
 	}
 	return voters
+}
+
+func (r Region) voters() []*Voter {
+	return slices.DeleteFunc([]*Voter{r.Voter, r.SecondVoter}, func(v *Voter) bool { return v == nil })
 }
 
 // Region is one region's voter, if it has one, and its nodes.
 type Region struct {
 	Name  string `json:"name"`
 	Voter *Voter `json:"voter"`
-	Nodes []Node `json:"nodes"`
+	// SecondVoter is there while one voter of the region is replacing the other.
+	SecondVoter *Voter `json:"second_voter,omitempty"`
+	Nodes       []Node `json:"nodes"`
 }
 
 // Voter is one member of the log.
@@ -103,6 +108,15 @@ type Voter struct {
 	progress progress
 	// inTouch names the recovered voters that it hears from, itself included.
 	inTouch []string
+	// impairment is its own judgement of itself, and impaired holds those of inTouch that it would not count on.
+	impairment voter.Impairment
+	impaired   []voter.Peer
+	// copying says that it votes, and is not Serving only because it has a copy to finish.
+	copying bool
+	// lacksKeys says that it needs another voter to look up idempotency keys.
+	lacksKeys bool
+	// changingVotes says that it knows of a vote that is being given or taken.
+	changingVotes bool
 	// prompt says that it answered within voterTimeout, and leaderless that it lacks only a leader to serve.
 	prompt, leaderless bool
 	// starting says that it has only just started.

@@ -22,10 +22,12 @@ func (r *Report) Print(out io.Writer) error {
 		return fmt.Sprintf("%d ms", millis)
 	}
 	for _, region := range r.Regions {
-		if v := region.Voter; v != nil && v.Reachable {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t\t\t%s\t\t\t\t\t\t%s\n", region.Name, v.Name, v.Condition, v.Revision, lag(v.LagMillis), v.Version)
-		} else if v != nil {
-			fmt.Fprintf(table, "%s\t%s\t%s\t"+blanks, region.Name, v.Name, v.Condition)
+		for _, v := range region.voters() {
+			if v.Reachable {
+				fmt.Fprintf(table, "%s\t%s\t%s\t%d\t\t\t%s\t\t\t\t\t\t%s\n", region.Name, v.Name, v.Condition, v.Revision, lag(v.LagMillis), v.Version)
+			} else {
+				fmt.Fprintf(table, "%s\t%s\t%s\t"+blanks, region.Name, v.Name, v.Condition)
+			}
 		}
 		for _, n := range region.Nodes {
 			if !n.Reachable {

@@ -13,18 +13,15 @@ func (r *Report) describeUpgrade() string {
 	}
 	var awaited []string
 	for _, region := range r.Regions {
-		if v := region.Voter; v != nil && v.Format < format.Newest {
-			awaited = append(awaited, v.Name)
+		for _, v := range region.voters() {
+			if v.Format < format.Newest {
+				awaited = append(awaited, v.Name)
+			}
 		}
 		for _, n := range region.Nodes {
 			if n.Format < format.Newest {
 				awaited = append(awaited, n.Name)
 			}
-		}
-	}
-	for _, v := range r.seconds {
-		if v.Format < format.Newest {
-			awaited = append(awaited, v.Name)
 		}
 	}
 	if len(awaited) == 0 {

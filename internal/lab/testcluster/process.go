@@ -33,6 +33,8 @@ type Process struct {
 	Voter *node.Voter
 	// Disk may be replaced while the process is stopped, by an empty one or an old copy.
 	Disk *vfs.MemFS
+	// WrapDisk, if set, is applied to a voter's disk at each start.
+	WrapDisk func(vfs.FS) vfs.FS
 	// Skew is how far a voter's wall clock is ahead, in nanoseconds. Any goroutine may set it.
 	Skew atomic.Int64
 	// SyncDelay is how long each sync of a voter's log or a node's segment takes, in nanoseconds. Any goroutine may set it, and Stop clears it.
@@ -77,7 +79,9 @@ func (p *Process) Start() {
 	host := node.Host{FS: storefault.SlowSegments(p.Disk, &p.SyncDelay), Dir: Dir, Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name), Format: p.reads}
 	var err error
 	if p.isVoter {
-		host.FS = storefault.Slow(p.Disk, &p.SyncDelay)
+		if host.FS = storefault.Slow(p.Disk, &p.SyncDelay); p.WrapDisk != nil {
+			host.FS = p.WrapDisk(host.FS)
+		}
 		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Seat.Name, Voters: p.listedVoters(), Clock: p.clock, Version: version})
 	} else {
 		p.Node, err = p.startNode(host)

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/log/voter/life"
-	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -24,6 +22,7 @@ const (
 	statusMethod        = "voter.status"
 	changeMembersMethod = "voter.reseat"
 	overrideMethod      = "voter.override"
+	foundMethod         = "voter.found"
 	rollbackMethod      = "voter.rollback"
 	clockMethod         = "voter.acceptClock"
 	skipCopyMethod      = "voter.skipCopy"
@@ -54,6 +53,9 @@ func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 	mesh.Handle(e, clockMethod, func(ctx context.Context, _ struct{}) (Offset, error) { return v.AcceptClock(ctx) })
 	mesh.Handle(e, changeMembersMethod, func(ctx context.Context, r MemberChange) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.changeMembers(r) })
+	})
+	mesh.Handle(e, foundMethod, func(ctx context.Context, _ struct{}) (struct{}, error) {
+		return run(ctx, func(c *core) error { return c.ask(life.Override{NewCluster: true}) })
 	})
 	mesh.Handle(e, overrideMethod, func(ctx context.Context, acceptLoss bool) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.ask(life.Override{AcceptLoss: acceptLoss}) })
@@ -131,6 +133,9 @@ func (a Admin) ChangeMembers(ctx context.Context, r MemberChange) error {
 		case absent && !leader.MembersChanged:
 			return fmt.Errorf("the log that %s leads has never had a voter named %s, so do not retire that one. If %s was started with no voter of "+
 				"the old log in its list, it has founded another cluster: list both, and start it again with an empty disk", leader.Name, r.Remove, r.Add.Name)
+		case absent && !slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Add.Name && p.Replaced == r.Remove }):
+			return fault.New(codes.FailedPrecondition, "", "there is no voter named %s to replace, and %s is not known to have replaced one: "+
+				"`pemba status` lists the voters", r.Remove, r.Add.Name)
 		}
 		added := r.Add == nil || slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Add.Name && !p.Learner })
 		if added && !leaving {
@@ -204,62 +209,6 @@ func TwoClusters(voters []Status) (one, other string, found bool) {
 		}
 	}
 	return "", "", false
-}
-
-// Override lets the voters that answer start without those that do not, and waits until they have a leader.
-func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, err error) {
-	voters := a.Survey(ctx)
-	if len(voters) == 0 {
-		return leader, a.errNoVoter()
-	}
-	if err := checkInTouch(voters, acceptLoss); err != nil {
-		return leader, err
-	}
-	rank := func(s Status) int {
-		if s.Recovering {
-			return 1
-		}
-		return 0
-	}
-	// Those that vote already hear first, so that whichever comes to lead knows of a loss.
-	slices.SortStableFunc(voters, func(a, b Status) int { return cmp.Compare(rank(a), rank(b)) })
-	for _, s := range voters {
-		if _, err := adminCall[struct{}](ctx, a, s.Addr, overrideMethod, acceptLoss); err != nil {
-			return leader, err
-		}
-	}
-	if leader, err = a.awaitLeader(ctx); err == nil && acceptLoss {
-		a.awaitTerm(ctx, leader)
-	}
-	return leader, err
-}
-
-// awaitTerm waits a while for the members that answer to apply a leader's first batch, which renames the history after a loss.
-// Nodes are restarted next, and should hear the new name first.
-func (a Admin) awaitTerm(ctx context.Context, leader Status) {
-	behind := func(s Status) bool {
-		member := slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == s.Name })
-		return member && s.BatchTerm < leader.Testimony.Term
-	}
-	for began := time.Now(); time.Since(began) < adminWait && slices.ContainsFunc(a.Survey(ctx), behind); {
-		time.Sleep(adminPause)
-	}
-}
-
-// checkInTouch fails if an override would pass over a voter with data, which either the command or an empty voter cannot reach.
-func checkInTouch(voters []Status, acceptLoss bool) error {
-	holder := slices.IndexFunc(voters, func(s Status) bool { return recovery.Founding.Before(s.Testimony.Last) })
-	for _, s := range voters {
-		if s.Unfounded && holder >= 0 {
-			return fmt.Errorf("voter %s has data, but %s is empty and has not heard from it: let them reach each other, and run this again", voters[holder].Name, s.Name)
-		}
-		for _, p := range s.Peers {
-			if acceptLoss && p.Healthy && !slices.ContainsFunc(voters, func(found Status) bool { return found.Name == p.Name }) {
-				return fmt.Errorf("voter %s is up and must hear of the loss, but does not answer at %s: run this where it can be reached", p.Name, p.Addr)
-			}
-		}
-	}
-	return nil
 }
 
 func (a Admin) awaitLeader(ctx context.Context) (Status, error) {

@@ -58,7 +58,7 @@ func (c *core) sendingLarge() bool {
 func (c *core) drainBacklogs() {
 	applied := c.followedHere()
 	for _, p := range c.soundVoters() {
-		if p.report.Followed != 0 {
+		if p.report.Followed != 0 && c.impairment(p.id) <= Slow {
 			applied = min(applied, p.report.Followed)
 		}
 	}

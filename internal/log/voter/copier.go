@@ -10,8 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -26,6 +28,8 @@ const (
 	// pageTimeout bounds a call for one page of a copy.
 	pageTimeout = 30 * time.Second
 )
+
+var errShortOfRoom = errors.New("its disk is short of space")
 
 // copier is the progress of one kind of copy. One goroutine calls run and note, and any may call the rest.
 type copier struct {
@@ -75,14 +79,16 @@ func (f *copier) cause() string {
 	return ""
 }
 
-// askInTurn asks the other voters, the healthy first and of those the nearest, until one has what is wanted. If none has,
-// it returns the errors of those that might have: the ones that are down, and the ones that are up.
+// askInTurn asks the other voters, the least impaired first and of those the nearest, until one has what is wanted. If none
+// has, it returns the errors of those that might have: the ones that are down, and the ones that are up.
 func (v *Voter) askInTurn(ask func(Peer) (has bool, _ error)) (down, failed error) {
 	peers := slices.DeleteFunc(slices.Clone(v.Status().Peers), func(p Peer) bool { return p.Learner || p.Name == v.config.Name })
-	slices.SortStableFunc(peers, comparePeers)
+	slices.SortStableFunc(peers, func(a, b Peer) int {
+		return cmp.Or(cmp.Compare(a.Impairment, b.Impairment), cmp.Compare(a.RoundTrip, b.RoundTrip))
+	})
 	for _, p := range peers {
 		switch has, err := ask(p); {
-		case err != nil && p.Healthy:
+		case err != nil && p.Impairment <= Slow:
 			failed = errors.Join(failed, err)
 		case err != nil:
 			down = errors.Join(down, fmt.Errorf("voter %s is down, and may have more", p.Name))
@@ -91,17 +97,6 @@ func (v *Voter) askInTurn(ask func(Peer) (has bool, _ error)) (down, failed erro
 		}
 	}
 	return down, failed
-}
-
-// comparePeers puts the healthy first, and of those the nearest.
-func comparePeers(a, b Peer) int {
-	if a.Healthy == b.Healthy {
-		return cmp.Compare(a.RoundTrip, b.RoundTrip)
-	}
-	if a.Healthy {
-		return -1
-	}
-	return 1
 }
 
 func (v *Voter) keysAreStuck() bool { return v.keysCopy.cause() != "" && v.keys.Incomplete() != 0 }
@@ -121,49 +116,54 @@ func (v *Voter) stuckCopy() string {
 
 // skipCopy gives up the keys if they are stuck, and otherwise the wait for the trail. It says what that has cost.
 func (v *Voter) skipCopy() (outcome string, _ error) {
-	switch {
+	refuse := func(why string) (string, error) {
+		return "", fault.New(codes.FailedPrecondition, "", "voter %s %s", v.config.Name, why)
+	}
+	switch status := v.Status(); {
+	case status.Recovering: // The log that it is about to get would begin another copy.
+		return refuse("has not caught up, so it does not know yet what it lacks: run this once `pemba status` says that its copy fails")
 	case v.keysAreStuck():
 		v.keysCopy.skipped.Store(uint64(v.keys.Incomplete()))
 		outcome = "goes on without the idempotency keys that only voters which are down may have"
 	case v.lacksTrail():
 		v.trail.skipped.Store(v.tail.resets.Load())
 		outcome = "no longer waits for the audit trail. It still copies what it can, and the rest is lost when the last voter that has it leaves"
+	case status.CopyingKeys && v.shortOfRoom():
+		return refuse("leaves idempotency keys to the others while its disk is short of space. No change of the voters waits for it, and it copies them once it has room")
 	default:
-		return "", fault.New(codes.FailedPrecondition, "", "voter %s has no copy to skip: `pemba status` names any voter that has", v.config.Name)
+		return refuse("has no copy to skip: `pemba status` names any voter that has")
 	}
 	v.config.Logger.Warn("at the operator's command, the voter " + outcome)
 	return fmt.Sprintf("%s %s.", v.config.Name, outcome), nil
 }
 
-func (c *core) mayNeedKeysOf(id uint64) bool {
-	return c.mayNeed(id, c.lacksKeys(), func(r *report) bool { return r.LacksKeys })
+func (c *core) mayNeedKeysOf(id, successor uint64) bool {
+	return c.mayNeed(id, successor, c.lacksKeys(), func(r *report) bool { return r.LacksKeys })
 }
 
 // mayNeedTrailOf is never true of a learner, since nobody copies from one.
-func (c *core) mayNeedTrailOf(id uint64) bool {
-	return c.members.Restored().Votes(id) && c.mayNeed(id, c.lacksTrail(), func(r *report) bool { return r.LacksTrail })
+func (c *core) mayNeedTrailOf(id, successor uint64) bool {
+	return c.members.Restored().Votes(id) && c.mayNeed(id, successor, c.lacksTrail(), func(r *report) bool { return r.LacksTrail })
 }
 
-// mayNeed reports whether no other voter is known to have finished a copy, or this one is up and a member is still copying.
-// One that has only just gone silent is not known to have: it may come back empty, and a removal would commit then.
-func (c *core) mayNeed(id uint64, lackingHere bool, lacking func(*report) bool) bool {
+// mayNeed reports whether a member must stay for a copy, given a successor that is about to vote, if there is one.
+//
+// It must if no other voter is known to have finished that copy. One that has only just gone silent is not known to have:
+// it may come back empty, and a removal would commit then. While it is up, it also stays for any member that is still
+// copying, unless its successor votes already. One that is short of space copies nothing, for however long that lasts,
+// and one that has not begun can as well copy from the successor.
+func (c *core) mayNeed(id, successor uint64, lackingHere bool, lacking func(*report) bool) bool {
 	var kept, copying bool
 	for _, s := range c.members.List {
 		switch p := c.peers[s.ID()]; {
-		case s.ID() == id:
+		case s.ID() == id || !c.isUp(s.ID()):
 		case p == nil:
-			kept, copying = kept || !lackingHere, copying || lackingHere
-		case !c.healthy(p):
+			kept, copying = kept || !lackingHere, copying || (lackingHere && !c.shortOfRoom())
 		case lacking(p.report):
-			copying = true
-		case !s.Learner && c.inTouch(p):
+			copying = copying || (p.report.Least == change.Adding && (successor == raft.None || c.sound(p)))
+		case (!s.Learner || s.ID() == successor) && c.inTouch(p):
 			kept = true
 		}
 	}
-	if !kept {
-		return true
-	}
-	leaver := c.peers[id]
-	leaverIsUp := leaver == nil || c.healthy(leaver)
-	return copying && leaverIsUp
+	return !kept || (copying && c.isUp(id) && !c.members.Replacing(id))
 }

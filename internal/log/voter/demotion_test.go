@@ -214,7 +214,7 @@ func TestADemotedVoterReturnsWithAnyDiskToATrimmedLog(t *testing.T) {
 				time.Sleep(12 * time.Second)
 				g.start(demoted)
 				g.eventually("it votes", func() bool { return demoted.Status().Ready() && len(g.demoted(second)) == 0 })
-				if demoted.trail.refilled.Load() == 0 {
+				if demoted.tail.resets.Load() < 2 { // The first is its start.
 					g.Error("it needed no snapshot")
 				}
 				g.kill(second)

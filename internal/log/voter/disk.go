@@ -116,7 +116,6 @@ func (c *core) written(group []diskWrite) {
 		}
 		if w.snapshot != nil {
 			c.restore(*w.Mark, w.snapshot)
-			c.trail.refilled.Store(c.tail.resets.Load())
 			c.markedIndex = w.Mark.Index
 			c.tell(life.ViewChanged{})
 		}

@@ -273,7 +273,7 @@ func (c *core) successor() (best *peer) {
 	}
 	for _, p := range c.soundVoters() {
 		better := best == nil || c.costOf(p) < c.costOf(best)
-		if c.keepsUp(p.id) && !c.members.Replacing(p.id) && better {
+		if c.keepsUp(p.id) && c.isUp(p.id) && !c.members.Replacing(p.id) && better {
 			best = p
 		}
 	}
@@ -291,7 +291,7 @@ func (c *core) yieldLeadership() {
 	deserves := func(p *peer) bool { return leaving || c.outshoneBy(p, margin) }
 	if best == nil || !deserves(best) {
 		c.outshoneTicks = 0
-	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks {
+	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks || (leaving && !c.handedOver && c.transferee == raft.None) {
 		c.config.Logger.Info("handing over the lead", "to", best.Name, "its write", best.report.Cost, "this voter's", c.cost())
 		c.outshoneTicks, c.transferee = 0, best.id
 	}

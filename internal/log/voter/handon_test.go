@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"strings"
@@ -9,6 +10,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/log/voter/trailcopy"
+	"quillhouse.example/pemba/internal/model/change"
 )
 
 // unlistedFolder cannot list the pages of the trail until a time.
@@ -168,5 +172,72 @@ func TestTheOperatorCanGiveUpTheTrail(t *testing.T) {
 		o.skipCopy(fresh, "audit trail")
 		o.must(admin.ChangeMembers(o.within(time.Minute), swap))
 		o.eventually("it is ready", func() bool { return fresh.Status().Ready() && fresh.Status().StuckCopy == "" })
+	})
+}
+
+func TestEveryRecordHasAPageBeforeItWhateverEntriesLieBetween(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		time.Sleep(2 * time.Second)
+		g.kill(g.hosts...)
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		time.Sleep(2 * time.Second)
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Remove: g.hosts[2].member.Name}))
+		time.Sleep(2 * time.Second)
+		h := g.hosts[0]
+		var earlier []byte
+		for _, r := range g.records(h, 0) {
+			encoded := change.AppendRecord(nil, &r)
+			if r.Revision > 1 {
+				if page, err := h.recordsBefore(g.Context(), trailcopy.LinkTo(r.Revision, encoded)); err != nil || !bytes.Equal(page, earlier) {
+					g.Errorf("the page before revision %d has %d bytes of %d (%v)", r.Revision, len(page), len(earlier), err)
+				}
+			}
+			earlier = append(earlier, encoded...)
+		}
+	})
+}
+
+func TestAVoterThatIsAddedHasTheTrailWhenItVotes(t *testing.T) {
+	withOldTrail(t, 1, func(o *oldTrail) {
+		first, fresh := o.hosts[0], o.addHost("fresh", "eu-west")
+		fresh.history, fresh.wrap, o.members = trailHistory, slowTrail, append(o.members, fresh.member)
+		o.start(fresh)
+		o.must(o.admin().ChangeMembers(o.within(2*time.Minute), MemberChange{Add: &fresh.member}))
+		o.refill(first, nil)
+		o.eventually("the first is ready", func() bool { return first.Status().Ready() })
+		o.mustHaveTrail(first)
+	})
+}
+
+func TestARestartHidesNoUnfinishedCopyOfTheTrail(t *testing.T) {
+	withOldTrail(t, 3, func(o *oldTrail) {
+		h := o.hosts[2]
+		o.refill(h, slowTrail)
+		o.kill(h)
+		o.start(h)
+		for ctx := o.within(2 * time.Minute); !h.Status().Ready(); time.Sleep(10 * time.Millisecond) {
+			o.must(ctx.Err())
+		}
+		o.mustHaveTrail(h)
+	})
+}
+
+func TestAVoterRemembersThatNoOtherHasMoreOfTheTrail(t *testing.T) {
+	withOldTrail(t, 3, func(o *oldTrail) {
+		mendedAt := time.Now().Add(30 * time.Second)
+		for _, h := range o.hosts {
+			o.refill(h, failingUntil(mendedAt))
+		}
+		time.Sleep(time.Until(mendedAt) + trailInterval)
+		h := o.hosts[0]
+		o.kill(h, o.hosts[2])
+		o.start(h)
+		time.Sleep(5 * time.Second)
+		o.overrideAmong(o.hosts[:2]...)
+		o.eventually("it is ready", func() bool { return h.Status().Ready() })
+		if _, err := o.read(h, 0); !errors.Is(err, change.ErrTrimmed) {
+			o.Errorf("the start of the trail was not lost: %v", err)
+		}
 	})
 }

@@ -21,7 +21,7 @@ import (
 // than the moment at which it forgot one. So the voter that takes a proposal need only look in its index as of that
 // snapshot, and between them they miss no key. That is done outside the core, and spread over the voters.
 //
-// A voter that is refilled from a snapshot copies the index of another, and has that one look meanwhile. So does one
+// A voter that is refilled from a snapshot copies the index of another, and has the others look meanwhile. So does one
 // that has left new keys to the others while its disk was short of space.
 
 const (
@@ -162,12 +162,8 @@ func (v *Voter) findKey(ctx context.Context, named change.Idempotency, readAt tu
 		return change.Receipt{}, nil
 	}
 	for v.keys.Incomplete() != 0 {
-		if source := v.keySource.Load(); source != nil {
-			a, err := v.askForKey(ctx, *source, keyQuestion{AsOf: readAt, Key: named})
-			answered := err == nil && !a.Incomplete
-			if errors.Is(change.Restore(err), change.ErrKeyReused) || answered {
-				return a.Receipt, change.Restore(err)
-			}
+		if receipt, known, err := v.findKeyElsewhere(ctx, keyQuestion{AsOf: readAt, Key: named}); known {
+			return receipt, err
 		}
 		if !pause.For(ctx, keyPause) {
 			return change.Receipt{}, ctx.Err()
@@ -177,6 +173,17 @@ func (v *Voter) findKey(ctx context.Context, named change.Idempotency, readAt tu
 		}
 	}
 	return v.keys.Find(ctx, named)
+}
+
+// findKeyElsewhere is findKey on any other voter that has all the keys. It reports whether one answered.
+func (v *Voter) findKeyElsewhere(ctx context.Context, q keyQuestion) (receipt change.Receipt, known bool, refusal error) {
+	_, _ = v.askInTurn(func(p Peer) (bool, error) { // The caller tries again, whatever has failed.
+		a, err := v.askForKey(ctx, p.Addr, q)
+		receipt, refusal = a.Receipt, change.Restore(err)
+		known = errors.Is(refusal, change.ErrKeyReused) || (err == nil && !a.Incomplete)
+		return known, nil
+	})
+	return receipt, known, refusal
 }
 
 func (v *Voter) askForKey(ctx context.Context, addr string, q keyQuestion) (keyAnswer, error) {
@@ -190,7 +197,7 @@ func (c *core) tickKeys() {
 	keepers := 0
 	if c.shortOfRoom() {
 		for _, p := range c.healthyVoters() {
-			if p.report.Least == change.Adding && !p.report.LacksKeys && c.inTouch(p) {
+			if c.isUp(p.id) && p.report.Least == change.Adding && !p.report.LacksKeys && c.inTouch(p) {
 				keepers++
 			}
 		}
@@ -207,7 +214,6 @@ func (v *Voter) completeKeys() {
 	v.keysCopy.run(v.running, keyPause, due, func() error {
 		missed := v.keys.Incomplete()
 		down, failed := v.copyKeys(missed)
-		v.keySource.Store(nil)
 		if err := errors.Join(down, failed); err != nil {
 			v.config.Logger.Debug("the idempotency keys were not copied", "cause", err)
 		} else {
@@ -243,7 +249,6 @@ func (v *Voter) copyKeys(through tuple.Revision) (down, failed error) {
 	switch {
 	case whole != "":
 		v.keysCopy.note(nil)
-		v.keySource.Store(&whole)
 		return nil, v.copyKeysFrom(whole, through, true)
 	case failed != nil || !votes:
 		return nil, errors.New("no voter that has them all answers")
@@ -262,8 +267,8 @@ func (v *Voter) copyKeys(through tuple.Revision) (down, failed error) {
 
 func (v *Voter) copyKeysFrom(addr string, through tuple.Revision, whole bool) error {
 	for q := (pageQuestion{AsOf: through}); ; {
-		if err := v.awaitRoomForKeys(addr, through, whole); err != nil {
-			return err
+		if v.shortOfRoom() {
+			return errShortOfRoom
 		}
 		q.Lineage = v.Lineage()
 		a, err := callWithin[keyAnswer](v.running, pageTimeout, v.config.Endpoint, addr, keyPageMethod, q)
@@ -278,21 +283,4 @@ func (v *Voter) copyKeysFrom(addr string, through tuple.Revision, whole bool) er
 		}
 		q.From = a.Next
 	}
-}
-
-// awaitRoomForKeys fails if the source does, since findKey relies on that one meanwhile.
-func (v *Voter) awaitRoomForKeys(addr string, through tuple.Revision, whole bool) error {
-	for v.shortOfRoom() {
-		if !pause.For(v.running, keyPause) {
-			return errStopped
-		}
-		a, err := v.askForKey(v.running, addr, keyQuestion{AsOf: through})
-		if err != nil {
-			return err
-		}
-		if whole && a.Incomplete {
-			return errKeysLost
-		}
-	}
-	return nil
 }

@@ -77,11 +77,18 @@ func (c *core) tickLife() {
 	tick := life.Tick{DiskBusy: c.diskBusy, Idle: c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()}
 	tick.MayDemote = c.sequencer != nil && c.leads() && !c.changingMembers() && c.machine.Format() >= format.Level4
 	for _, s := range c.members.List {
-		if tick.MayDemote && s.Demoted && c.keepsUp(s.ID()) {
-			tick.DemotedKeepsUp = true
+		switch id := s.ID(); {
+		case !tick.MayDemote:
+		case s.Demoted:
+			tick.DemotedKeepsUp = c.keepsUp(id) && c.isUp(id)
+		case id != c.id && c.impairment(id) == Hung && c.peers[id].report.SyncTime >= life.DemotionTime:
+			tick.LongHung = append(tick.LongHung, id)
 		}
 	}
 	c.tell(tick)
+	if c.raft != nil && c.standsIn != c.mustStandIn() {
+		c.reconfigure()
+	}
 	if !c.life.Sound() && c.ticks%complainTicks == complainTicks-1 {
 		c.config.Logger.Warn(c.life.Complaint())
 	}

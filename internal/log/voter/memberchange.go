@@ -1,10 +1,11 @@
 package voter
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc/codes"
 
@@ -30,12 +31,8 @@ func (c *core) changeMembers(r MemberChange) error {
 	case !leaving:
 		return nil
 	}
-	left := len(c.healthyVoters()) + 1
-	if p := c.peers[leaver.ID()]; p == nil || c.healthy(p) {
-		left--
-	}
-	if others := c.members.Restored().Voters() - 1; leaver.Voting() && left <= others/2 {
-		return fault.New(codes.FailedPrecondition, "", "without voter %s only %d of %d voters would be up, which is no majority", r.Remove, left, others)
+	if err := c.checkMajorityWithout(leaver); err != nil {
+		return err
 	}
 	if obstacle := c.removalObstacle(r.Remove); obstacle != "" {
 		return fault.New(codes.Aborted, "", "%s", obstacle)
@@ -44,13 +41,35 @@ func (c *core) changeMembers(r MemberChange) error {
 	return nil
 }
 
+// checkMajorityWithout fails if the log would work worse without a member. A removal counts as soon as it is proposed, and
+// cannot be taken back. The code is Aborted if the cause may pass by itself.
+func (c *core) checkMajorityWithout(leaver memberState) error {
+	if !leaver.Voting() {
+		return nil
+	}
+	rest := c.members.Restored().Without(leaver.Name)
+	if rest.Voters() == 0 {
+		return fault.New(codes.FailedPrecondition, "", "voter %s is the only one", leaver.Name)
+	}
+	_, before := c.weakestNeeded(c.members)
+	name, after := c.weakestNeeded(rest)
+	if after <= min(before, Slow) {
+		return nil
+	}
+	code := codes.FailedPrecondition
+	if after == Slow || after == Unvouched {
+		code = codes.Aborted
+	}
+	return fault.New(code, "", "without voter %s there would be no majority but with %s, which %s", leaver.Name, name, after)
+}
+
 func (c *core) addLearner(m Member, replaces string, replacesMember bool) error {
 	refuse := func(format string, args ...any) error {
 		return fault.New(codes.FailedPrecondition, "", format, args...)
 	}
 	if s, isMember := c.members.Find(m.ID()); isMember {
 		if replacesMember && s.Replaces != replaces {
-			return refuse("voter %s is a member already; a voter that keeps its name only needs to be started, even with an empty disk", m.Name)
+			return refuse("voter %s is a member already, so it cannot take the place of %s: to do without that one, run `pemba voter remove %[2]s`", m.Name, replaces)
 		}
 		return nil
 	}
@@ -63,34 +82,31 @@ func (c *core) addLearner(m Member, replaces string, replacesMember bool) error 
 		}
 	}
 	learner := memberState{Member: m, Learner: true, Replaces: replaces}
-	if down := c.votersFailing(c.healthy); c.members.GrowsWith(learner) && down != "" {
-		return refuse("the log grows only while all of its voters are up, and it does not hear from %s: "+
+	if down := c.votersFailing(func(p *peer) bool { return c.isUp(p.id) }); c.members.GrowsWith(learner) && down != "" {
+		return refuse("the log grows only while all of its voters are up, and it does not hear from %s, or a disk hangs there: "+
 			"start, replace or remove each voter that is down, and run this again", down)
 	}
 	c.proposeMembers(append(slices.Clone(c.members.List), learner))
 	return nil
 }
 
-// completeSwap takes the next step of a change of members: a learner that has caught up and has the keys votes, and then the
-// member that it replaces leaves. While that member is up, the learner first copies the audit trail too.
-// Each step changes one member, so that any two quorums overlap. One swap ends before the
-// next votes, since two regions of five would be a quorum if each had two voters.
+// completeSwap takes the next step of a change of members: a learner that has caught up and has its copies votes, and then
+// the member that it replaces leaves. Each step changes one member, so that any two quorums overlap.
+//
+// In between, a region may have two votes, and its loss would stop the log. So a learner votes only once the other can
+// leave at once, and no other vote changes until that has.
 func (c *core) completeSwap() {
-	if c.ticks%pingTicks != 0 {
-		return
-	}
-	if i := slices.IndexFunc(c.members.List, func(s memberState) bool { return c.members.Replacing(s.ID()) }); i >= 0 {
-		if old := c.members.List[i]; old.ID() != c.id { // A leader hands over first.
-			c.removeMember(old.Name)
+	if leaver, _, swapping := c.members.Swap(); swapping {
+		if leaver.ID() != c.id && c.checkMajorityWithout(leaver) == nil { // A leader hands over first.
+			c.removeMember(leaver.Name)
 		}
 		return
 	}
+	if c.ticks%pingTicks != 0 {
+		return
+	}
 	for i, s := range c.members.List {
-		p := c.peers[s.ID()]
-		if s.Learner && c.sound(p) && !p.report.LacksKeys && c.keepsUp(p.id) {
-			if c.promotionObstacle(s) != "" {
-				continue
-			}
+		if s.Learner && c.followersImpairment(s.ID()) == Able && !c.peers[s.ID()].report.LacksKeys && c.promotionObstacle(s) == "" {
 			members := slices.Clone(c.members.List)
 			members[i].Learner = false
 			c.proposeMembers(members)
@@ -101,59 +117,70 @@ func (c *core) completeSwap() {
 
 // promotionObstacle says what keeps a learner from voting even once it has caught up, or returns "".
 func (c *core) promotionObstacle(learner memberState) string {
-	if unaware := c.votersFailing(c.storedMembers); c.members.GrowsWith(learner) && unaware != "" {
+	grows := c.members.GrowsWith(learner)
+	if unaware := c.votersFailing(c.storedMembers); grows && unaware != "" {
 		return fmt.Sprintf("voter %s gets no vote until its name is on the disk of %s. Start, replace or remove any voter that is down",
 			learner.Name, unaware)
 	}
-	if p := c.peers[learner.ID()]; c.healthy(p) && p.report.LacksTrail && c.isUp(learner.Replaces) {
+	// The log is a voter short until a dead one is replaced, so that does not wait for the trail.
+	urgent := !grows && !c.isUp(Member{Name: learner.Replaces}.ID())
+	switch impairment := c.impairment(learner.ID()); {
+	case impairment == Absent:
+		return ""
+	case c.peers[learner.ID()].report.LacksTrail && !urgent:
 		return fmt.Sprintf("voter %s gets no vote until it has copied the audit trail", learner.Name)
+	case impairment == Full || impairment == Hung:
+		return fmt.Sprintf("voter %s gets no vote while it %s", learner.Name, impairment)
+	case learner.Replaces != "":
+		return c.copyObstacle(learner.Replaces, learner.ID())
 	}
 	return ""
 }
 
-// isUp reports whether a member is this voter, or has reported lately.
-func (c *core) isUp(name string) bool {
-	id := Member{Name: name}.ID()
-	if p := c.peers[id]; p != nil {
-		return c.healthy(p)
+// isUp reports whether a member runs, and has a disk that answers.
+func (c *core) isUp(id uint64) bool { return c.impairment(id) < Hung }
+
+// removalObstacle says what a member must wait for before it leaves, or returns "".
+func (c *core) removalObstacle(name string) string {
+	leaver, successor, swapping := c.members.Swap()
+	if swapping && name != leaver.Name && name != successor.Name && c.members.Votes(Member{Name: name}.ID()) {
+		return fmt.Sprintf("voter %s stays until %s, which %s has replaced, has left", name, leaver.Name, successor.Name)
 	}
-	return name != "" && id == c.id
+	return c.copyObstacle(name, raft.None)
 }
 
-// removalObstacle says what keeps a member from leaving, or returns "".
-func (c *core) removalObstacle(name string) string {
+// copyObstacle says which copy keeps a member from leaving, even once a learner has got its vote, or returns "".
+func (c *core) copyObstacle(name string, learner uint64) string {
 	switch id := (Member{Name: name}).ID(); {
-	case c.mayNeedKeysOf(id):
+	case c.mayNeedKeysOf(id, learner):
 		return fmt.Sprintf("voter %s stays until the others are known to have the idempotency keys", name)
-	case c.mayNeedTrailOf(id):
+	case c.mayNeedTrailOf(id, learner):
 		return fmt.Sprintf("voter %s stays until the others have copied the audit trail", name)
 	}
 	return ""
 }
 
 // changeObstacle says what a change of members that has begun is waiting for, or returns "". Only the leader knows.
-func (c *core) changeObstacle() (obstacle string) {
+func (c *core) changeObstacle() string {
+	if leaver, _, swapping := c.members.Swap(); swapping {
+		if err := c.checkMajorityWithout(leaver); err != nil {
+			return fault.From(err).Message
+		}
+		return c.removalObstacle(leaver.Name)
+	}
+	var obstacles []string
 	for _, s := range c.members.List {
 		if s.Learner {
-			obstacle = cmp.Or(obstacle, c.promotionObstacle(s))
-		} else if c.members.Replacing(s.ID()) {
-			obstacle = cmp.Or(obstacle, c.removalObstacle(s.Name))
+			obstacles = append(obstacles, c.promotionObstacle(s))
 		}
 	}
-	return obstacle
+	return strings.Join(slices.DeleteFunc(obstacles, func(obstacle string) bool { return obstacle == "" }), "; ")
 }
 
 func (c *core) removeMember(name string) {
-	if c.removalObstacle(name) != "" {
-		return
+	if c.removalObstacle(name) == "" {
+		c.proposeMembers(c.members.Without(name).List)
 	}
-	members := slices.DeleteFunc(slices.Clone(c.members.List), func(s memberState) bool { return s.Name == name })
-	for i := range members {
-		if members[i].Replaces == name {
-			members[i].Replaces = ""
-		}
-	}
-	c.proposeMembers(members)
 }
 
 func (c *core) changingMembers() bool { return c.proposed.Index > c.members.Index }

@@ -27,6 +27,8 @@ type memberships struct {
 	proposed membership
 	// counted is the one that Raft has.
 	counted membership
+	// standsIn is mustStandIn, as of then.
+	standsIn bool
 }
 
 func decodeMembership(e *raftpb.Entry) (membership, error) {
@@ -119,9 +121,19 @@ func confState(r membership, self uint64) *raftpb.ConfState {
 	return raftpb.EnsureConfState(state)
 }
 
+// mustStandIn reports whether this voter is demoted, and counts its own vote all the same. After an accepted loss it may
+// have the only data, so it must be able to lead until it has committed its own promotion.
+func (c *core) mustStandIn() bool {
+	own, _ := c.committed.Find(c.id)
+	return own.Demoted && (c.life.OwesBreak() || (c.standsIn && c.leader == c.id))
+}
+
 // reconfigure tells Raft by whom it must now count.
 func (c *core) reconfigure() {
 	previous, next := c.counted, c.committed.Deciding(c.proposed, c.id)
+	if c.standsIn = c.mustStandIn(); c.standsIn {
+		next = c.committed.Restored()
+	}
 	c.counted = next
 	for _, voting := range []bool{true, false} { // Raft panics if it is left without a voter, even for a moment.
 		for _, s := range next.List {

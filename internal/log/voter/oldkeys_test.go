@@ -137,7 +137,7 @@ func (g *group) mustStay(judge, leaver *host, prepare func(*core)) {
 	var needed bool
 	_, err := judge.await(g.Context(), func(c *core, w waiter) {
 		prepare(c)
-		needed = c.mayNeedKeysOf(leaver.member.ID())
+		needed = c.mayNeedKeysOf(leaver.member.ID(), 0)
 		w.answer(0, nil)
 	})
 	if g.must(err); !needed {

@@ -36,6 +36,12 @@ type Status struct {
 	CopyingTrail bool
 	// StuckCopy says which of those copies keeps failing, why, and what to do.
 	StuckCopy string `cbor:",omitempty"`
+	// Impairment is its own judgement of itself.
+	Impairment Impairment `cbor:",omitempty"`
+	// Outnumbered is set while it hears from no majority.
+	Outnumbered bool `cbor:",omitempty"`
+	// ChangingVotes is set while a vote is being given or taken, so that no other can be counted on.
+	ChangingVotes bool `cbor:",omitempty"`
 	// Outpaced is set while its disk has stalled, and a majority would do much better without it.
 	Outpaced bool
 	// Late is set while commits reach it late, and OnProbation from when it loses the lead until it has proved itself.
@@ -93,6 +99,10 @@ type Peer struct {
 	RoundTrip time.Duration
 	// Sluggish is set if it has lately answered much more slowly than voters usually do.
 	Sluggish bool
+	// Impairment is zero from a release before format.Level5.
+	Impairment Impairment `cbor:",omitempty"`
+	// Replaced names the member whose place it took, if that is known.
+	Replaced string `cbor:",omitempty"`
 }
 
 // Votes reports whether the member has a vote.
@@ -122,10 +132,13 @@ func (c *core) publishStatus() {
 		Unvouched: own.Unvouched, Awaiting: own.Awaiting, Testimony: survey.Self, CopyingKeys: c.lacksKeys(),
 		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
 		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, MembersChanged: c.life.Membership().Index > recovery.Founding.Index,
-		MembershipIndex: c.life.Membership().Index, BatchTerm: c.batchTerm, CopyingTrail: c.copiesTrail(), Haste: c.haste(), DeliveryHaste: c.deliveryHaste(),
+		MembershipIndex: c.life.Membership().Index, BatchTerm: c.batchTerm, CopyingTrail: c.lacksTrail() && len(c.members.List) > 1, Haste: c.haste(), DeliveryHaste: c.deliveryHaste(),
 	}
 	s.Displaced, s.FormerAddrs, s.DoubtsAddress = own.Displaced, own.FormerAddrs, own.DoubtsAddress
 	s.Late, s.OnProbation, s.Weakness = c.fitness.Late(), c.fitness.OnProbation(), c.fitness.Weakness()
+	_, _, swapping := c.life.Membership().Swap()
+	s.ChangingVotes = swapping || (c.changingMembers() && c.proposed.Voters() != c.members.Voters())
+	s.Impairment, s.Outnumbered = c.impairment(c.id), survey.Present() < survey.Quorum()
 	if c.stalled() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)
 	}
@@ -142,6 +155,7 @@ func (c *core) publishStatus() {
 			peer.Sluggish = c.fitness.Sluggish(p.id)
 			peer.Healthy = c.sound(p)
 		}
+		peer.Impairment, peer.Replaced = c.impairment(memberState.ID()), memberState.Replaced
 		s.Peers = append(s.Peers, peer)
 	}
 	c.publishAwareness()

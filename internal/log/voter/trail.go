@@ -38,8 +38,6 @@ type trail struct {
 	folder trailcopy.Folder
 	// settled is the tail's count of resets when this voter last had all that it could get.
 	settled atomic.Uint64
-	// refilled is that count when the log was last replaced by a snapshot.
-	refilled atomic.Uint64
 	// copying is set from the first page that arrives until the voter has all that it can get.
 	copying atomic.Bool
 }
@@ -79,21 +77,11 @@ func (v *Voter) checkTrailIsReadable() error {
 	return nil
 }
 
-// awaitsTrail reports whether an unfinished copy of the trail counts against this voter.
-func (v *Voter) awaitsTrail() bool {
-	return v.keepsTrail() && v.trail.skipped.Load() != v.tail.resets.Load()
-}
-
-// lacksTrail reports whether this voter may yet copy some of the trail, or has yet to look.
+// lacksTrail reports whether this voter may yet copy some of the trail, or has yet to look, as after every start.
 func (v *Voter) lacksTrail() bool {
-	unfinished := v.trail.settled.Load() != v.tail.resets.Load() || v.trail.copying.Load()
-	return v.awaitsTrail() && unfinished
-}
-
-// copiesTrail reports whether this voter has been refilled and may yet copy some of the trail, or has begun to.
-func (v *Voter) copiesTrail() bool {
-	unfinished := v.trail.refilled.Load() > v.trail.settled.Load() || v.trail.copying.Load()
-	return v.awaitsTrail() && unfinished
+	resets := v.tail.resets.Load()
+	unfinished := v.trail.settled.Load() != resets || v.trail.copying.Load()
+	return v.keepsTrail() && unfinished && v.trail.skipped.Load() != resets
 }
 
 func (v *Voter) completeTrail() {
@@ -160,20 +148,32 @@ func (v *Voter) copyTrailPage() (copied bool, _ error) {
 	}
 	records, err := v.askForTrail(next)
 	if len(records) == 0 {
-		return false, err
+		return false, v.settleWithout(next, err)
 	}
 	page, err := trailcopy.PageOf(records, next)
 	switch {
 	case err != nil || page.Time < oldest:
 		return false, err
 	case short:
-		return false, errors.New("its disk is short of space")
+		return false, errShortOfRoom
 	case folder.SizeBytes()+page.SizeBytes > room:
 		return false, nil
 	}
 	v.trail.copying.Store(true)
 	err = folder.Prepend(page, records)
 	return err == nil, err
+}
+
+// settleWithout ends a copy for which no voter has supplied what comes before a record. All must have said that they have
+// none, now or in an earlier run. Otherwise it returns the failure of those that have not.
+func (v *Voter) settleWithout(first trailcopy.Link, failure error) error {
+	switch known, err := v.trail.folder.BeginsAt(first); {
+	case known:
+		return nil
+	case err != nil || failure != nil:
+		return errors.Join(failure, err)
+	}
+	return v.trail.folder.NoteBeginning(first)
 }
 
 // copiedRoom is what the log's own entries leave of the archive's share.
@@ -187,7 +187,7 @@ func (v *Voter) copiedRoom() (uint64, error) {
 func (v *Voter) askForTrail(next trailcopy.Link) ([]byte, error) {
 	var a trailAnswer
 	down, failed := v.askInTurn(func(p Peer) (_ bool, err error) {
-		if !p.Healthy {
+		if p.Impairment > Slow {
 			return false, errors.New("it was not asked")
 		}
 		a, err = callWithin[trailAnswer](v.running, pageTimeout, v.config.Endpoint, p.Addr, trailPageMethod, trailQuestion{next})
@@ -218,14 +218,19 @@ func (v *Voter) recordsBefore(ctx context.Context, next trailcopy.Link) ([]byte,
 		}
 		return false
 	}
-	// An entry that cannot be read ends the page.
-	for i := v.search(index, func(_ uint64, r run) bool { return r.last >= last }); i > 0 && size < trailPageBytes && ctx.Err() == nil; i-- {
-		if err = v.scanRuns(i, i, take); err != nil {
-			break
-		}
+	// The search may end at entries that are no batch, such as the one that opens a term. The walk back begins beyond those.
+	start := v.search(index, func(_ uint64, r run) bool { return r.last >= last })
+	err = v.scanRuns(start, index, take)
+	for i := start; err == nil && i > 1 && size < trailPageBytes && ctx.Err() == nil; i-- {
+		err = v.scanRuns(i-1, i-1, take) // An entry that cannot be read ends the page.
 	}
 	if len(parts) == 0 {
 		r, err := v.copiedRun(last - 1)
+		if errors.Is(err, change.ErrTrimmed) {
+			// "None" ends a copy for good, so it is the word of the reader that serves the trail.
+			r.records, r.last, err = v.ReadArchive(ctx, last-1, 1)
+			r.after = last - 1
+		}
 		if err != nil {
 			return nil, cmp.Or(ctx.Err(), err)
 		}

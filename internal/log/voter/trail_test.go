@@ -131,6 +131,8 @@ func TestALoneVoterHandsOnItsTrailWhichThenAges(t *testing.T) {
 				swap := MemberChange{Add: &fresh.member, Remove: old.member.Name}
 				if how != "replace" {
 					o.must(o.admin().ChangeMembers(o.within(time.Minute), MemberChange{Add: swap.Add}))
+					o.refill(fresh, slowTrail) // It had the trail before it got its vote.
+					time.Sleep(time.Second)
 					o.eventually("it says that it copies", func() bool { return fresh.Status().CopyingTrail && !fresh.Status().Ready() })
 					swap.Add = nil
 				}

@@ -61,9 +61,7 @@ type Voter struct {
 	log    *raftlog.Log
 	tail   tail
 	keys   *keyindex.Index
-	// keySource is the address of the voter whose keys are being copied, if it has them all.
-	keySource atomic.Pointer[string]
-	status    atomic.Pointer[Status]
+	status atomic.Pointer[Status]
 	// awareness is what the next greeting says of rollbacks.
 	awareness atomic.Pointer[life.Awareness]
 	inbox     chan func(*core)

@@ -115,9 +115,14 @@ func (j *Judge) tripWithout(v View, excluded uint64) (time.Duration, bool) {
 func (j *Judge) Pace() time.Duration { return j.pace }
 
 // Sluggish reports whether a peer has lately answered much more slowly than voters usually reach a majority.
-func (j *Judge) Sluggish(peer uint64) bool {
-	p := j.peers[peer]
-	return p != nil && muchSlower(p.delay.get(), j.usualPace)
+func (j *Judge) Sluggish(peer uint64) bool { return muchSlower(j.Delay(peer), j.usualPace) }
+
+// Delay returns the longest that a peer has lately taken, or zero if that is unknown.
+func (j *Judge) Delay(peer uint64) time.Duration {
+	if p := j.peers[peer]; p != nil {
+		return p.delay.get()
+	}
+	return 0
 }
 
 // Weakness says in what way a voter is much slower than the others.

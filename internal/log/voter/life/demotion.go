@@ -19,14 +19,14 @@ import (
 const DemotionTime = 30 * time.Second
 
 // tendMembers proposes the change of members that a leader owes, if there is one.
-func (m *Machine) tendMembers(demotedKeepsUp bool) {
+func (m *Machine) tendMembers(e Tick) {
 	members := m.view.Members
 	if demoted, found := members.demoted(); found {
-		if p := m.peer(demoted.ID()); m.follows(p) && demotedKeepsUp {
-			m.say(slog.LevelInfo, "a demoted voter has caught up, and gets its vote back", "voter", p.Name)
+		if demoted.ID() == m.id || (m.follows(m.peer(demoted.ID())) && e.DemotedKeepsUp) {
+			m.say(slog.LevelInfo, "a demoted voter has caught up, and gets its vote back", "voter", demoted.Name)
 			m.do(Propose{members.Restored().List})
 		}
-	} else if p := m.dueForDemotion(); p != nil {
+	} else if p := m.dueForDemotion(e.LongHung); p != nil {
 		m.say(slog.LevelWarn, "demoting a silent voter, so that the others can restart without it", "voter", p.Name)
 		m.do(Propose{members.withDemoted(p.Name).List})
 	}
@@ -37,8 +37,8 @@ func (m *Machine) follows(p *peer) bool {
 	return m.healthy(p) && p.said.Standing == recovery.Sound && m.believes(p)
 }
 
-// dueForDemotion returns the voter that has been silent for longest, if only a bare majority is left.
-func (m *Machine) dueForDemotion() *peer {
+// dueForDemotion returns the voter that has been silent for longest, if only a bare majority is left. A hung one counts as silent.
+func (m *Machine) dueForDemotion(hung []uint64) *peer {
 	members := m.view.Members
 	// A majority of an even number would shrink, and is enough for a restart as it is.
 	if members.Voters()%2 == 0 || m.view.Now-m.membershipAt < DemotionTime {
@@ -46,7 +46,7 @@ func (m *Machine) dueForDemotion() *peer {
 	}
 	var silent []*peer
 	for _, p := range m.peers {
-		if members.Votes(p.id) && m.view.Now-p.heardAt >= DemotionTime {
+		if members.Votes(p.id) && (m.view.Now-p.heardAt >= DemotionTime || slices.Contains(hung, p.id)) {
 			silent = append(silent, p)
 		}
 	}

@@ -32,6 +32,8 @@ type (
 		// MayDemote is set if the voter leads, no change of members is under way, and the cluster's format has demotion.
 		// DemotedKeepsUp is then set if a demoted voter has all but the latest entries.
 		MayDemote, DemotedKeepsUp bool
+		// LongHung then holds the voters whose disks have not answered for DemotionTime. They can vouch for no new run.
+		LongHung []uint64
 	}
 	// Received comes before the contents of each envelope. Identity is nil if it is as before.
 	Received struct {
@@ -58,7 +60,8 @@ type (
 	// ViewChanged follows a change of the leader or of the applied members.
 	ViewChanged struct{}
 	// Override is the operator's word that a majority may go on without the others.
-	Override struct{ AcceptLoss bool }
+	// NewCluster says that none of the others has ever held data.
+	Override struct{ AcceptLoss, NewCluster bool }
 	// Move is the operator's word that the voters have left some addresses.
 	Move struct{ Former []string }
 )

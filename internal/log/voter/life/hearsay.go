@@ -56,7 +56,7 @@ func (m *Machine) settleHearsay() {
 }
 
 // disbelieves reports whether a cluster is not this voter's or, until it has one, is not that of most who answer. Its
-// members and its witnesses then do not count. Voters that the config lists outweigh all others.
+// members and its witnesses then do not count.
 func (m *Machine) disbelieves(cluster Cluster) bool {
 	if m.named() || cluster == noCluster {
 		return m.Foreign(cluster)
@@ -66,10 +66,7 @@ func (m *Machine) disbelieves(cluster Cluster) bool {
 		if !m.healthy(p) || p.said.cluster == noCluster {
 			continue
 		}
-		weights[p.said.cluster]++
-		if m.lists(p.Name) {
-			weights[p.said.cluster] += len(m.peers)
-		}
+		weights[p.said.cluster] += m.weightOf(p)
 	}
 	for other, weight := range weights {
 		if cmp.Or(cmp.Compare(weight, weights[cluster]), bytes.Compare(other[:], cluster[:])) > 0 {
@@ -77,6 +74,15 @@ func (m *Machine) disbelieves(cluster Cluster) bool {
 		}
 	}
 	return false
+}
+
+// weightOf is what a peer's word counts for with a voter that knows no members. Those that the config lists outweigh all
+// others, which may be of another cluster, or have left the log.
+func (m *Machine) weightOf(p *peer) int {
+	if m.lists(p.Name) {
+		return 1 + len(m.peers)
+	}
+	return 1
 }
 
 // followMemberships adopts the newest membership that is believed, and gives up one that no longer is, with its witnesses' word.

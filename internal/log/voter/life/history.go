@@ -64,7 +64,7 @@ func ofOneHistory(witnesses []*peer) []*peer {
 		against := opponents(p)
 		return slices.ContainsFunc(against, func(other *peer) bool {
 			weaker := cmp.Or(cmp.Compare(len(against), len(opponents(other))), cmp.Compare(other.said.Standing, p.said.Standing))
-			return weaker > 0 || weaker == 0 && !other.said.Last.Before(p.said.Last)
+			return weaker > 0 || (weaker == 0 && !other.said.Last.Before(p.said.Last))
 		})
 	})
 }

@@ -96,7 +96,8 @@ type Machine struct {
 	rivalAt time.Duration
 
 	// overridden has the next survey take the word of a majority. It ends there, since a later one may lack a voter.
-	overridden bool
+	// mayFound lets it do so although none of them has data.
+	overridden, mayFound bool
 	// loss is nil unless the log owes nodes a break. It is replaced, never changed.
 	loss *acceptedLoss
 }

@@ -28,6 +28,8 @@ type MemberState struct {
 	Learner bool
 	// Replaces names the member that is to leave once this one votes.
 	Replaces string
+	// Replaced names that member once it has left.
+	Replaced string `cbor:",omitempty"`
 	// Demoted is set while a voter has lost its vote for being silent. See demotion.go.
 	Demoted bool `cbor:",omitempty"`
 }
@@ -182,7 +184,7 @@ func (r Membership) Without(name string) Membership {
 	r.List = slices.DeleteFunc(slices.Clone(r.List), func(s MemberState) bool { return s.Name == name })
 	for i := range r.List {
 		if r.List[i].Replaces == name {
-			r.List[i].Replaces = ""
+			r.List[i].Replaces, r.List[i].Replaced = "", name
 		}
 	}
 	return r

@@ -35,8 +35,10 @@ func (e Override) happen(m *Machine) {
 	case s.Present() < s.Quorum():
 		m.refuse("voter %s reaches %d of %d voters, and the log needs %d: start voters with empty disks "+
 			"under the names of lost ones, and run this again", name, s.Present(), s.Voters, s.Quorum())
+	case s.unfounded() && !e.NewCluster:
+		m.refuse("%s", NewClusterAdvice)
 	case !m.overrideRisksLoss(s):
-		m.overridden = !m.Sound()
+		m.overridden, m.mayFound = !m.Sound(), e.NewCluster
 	case e.AcceptLoss:
 		m.acceptLoss(s)
 		m.overridden = !m.Sound()
@@ -52,8 +54,11 @@ func (m *Machine) refuse(format string, args ...any) {
 
 // risksLoss reports whether an acknowledged write may be on none of the surveyed disks, even if none of them is old.
 func (s findings) risksLoss() bool {
-	return s.Intact() < s.Quorum() && recovery.Founding.Before(s.floor)
+	return s.Intact() < s.Quorum() && !s.unfounded()
 }
+
+// unfounded reports whether none of the surveyed disks has a record.
+func (s findings) unfounded() bool { return !recovery.Founding.Before(s.floor) }
 
 // overrideRisksLoss allows for an even number, of which half are enough.
 func (m *Machine) overrideRisksLoss(s findings) bool { return s.risksLoss() && !m.witnessed(s) }

@@ -62,7 +62,7 @@ func (e Tick) happen(m *Machine) {
 	case Recovered:
 		m.finishMove()
 		if e.MayDemote {
-			m.tendMembers(e.DemotedKeepsUp)
+			m.tendMembers(e)
 		}
 	case Withdrawing:
 		if !m.outdated() {

@@ -113,7 +113,7 @@ func (m *Machine) commonDeclaration() (common token.Stamp) {
 	counts := map[token.Stamp]int{}
 	for _, p := range m.peers {
 		if m.view.Now < p.declaredUntil {
-			counts[p.declared]++
+			counts[p.declared] += m.weightOf(p)
 		}
 	}
 	for first, count := range counts {
@@ -168,7 +168,9 @@ func (m *Machine) discarded(other History) bool {
 
 // uninformed reports whether a peer is empty and lacks this voter's declaration. What it says may be from the discarded history.
 func (m *Machine) uninformed(cluster Cluster, declared token.Stamp) bool {
-	return cluster == noCluster && m.note.Rollback.Revision != 0 && declared != m.note.Rollback
+	// A voter that has left hears of no later declaration, and a cold start waits for its answer for as long as it calls.
+	outlived := !m.membership.Has(m.id) && declared.Revision > m.note.Rollback.Revision
+	return cluster == noCluster && m.note.Rollback.Revision != 0 && declared != m.note.Rollback && !outlived
 }
 
 // forgot reports whether a voter is starting without a declaration that every member has noted. One that is in Raft all the

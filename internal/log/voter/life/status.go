@@ -14,6 +14,9 @@ const (
 	StartingTime = 10 * time.Second
 	// OverrideAdvice follows the advice to bring back the voters that are missing.
 	OverrideAdvice = "Only if they are lost for good, or never held data, run `pemba voter override`, which can lose acknowledged writes."
+	// NewClusterAdvice refuses an override that would found a cluster unasked.
+	NewClusterAdvice = "no voter that answers has any data, so this would found a new, empty cluster. Start a voter that has its data, " +
+		"and check that the others have the right folders. Only if this is the cluster's first start, add --new-cluster"
 	// MoveAdvice follows the news that the log waits because voters' disks are at new addresses.
 	MoveAdvice = "If the cluster has moved, or this is a copy of it, check that the config file lists only its own addresses, and run `pemba voter move`."
 )

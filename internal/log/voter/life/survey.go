@@ -76,7 +76,8 @@ func (m *Machine) Survey() recovery.Survey { return m.gather(m.membership).Surve
 func (m *Machine) conclude() (_ findings, vouched bool) {
 	s := m.gather(m.membership)
 	overridden := m.overridden && s.Present() >= s.Quorum() && (m.loss != nil || !m.overrideRisksLoss(s))
-	m.overridden = false
+	overridden = overridden && (m.mayFound || !s.unfounded())
+	m.overridden, m.mayFound = false, false
 	if overridden {
 		return s, true
 	}

@@ -151,6 +151,23 @@ func (f *Folder) Prepend(p Page, records []byte) error {
 	return nil
 }
 
+// NoteBeginning records that no voter has the records before one.
+func (f *Folder) NoteBeginning(first Link) error {
+	file, err := disk.CreateChecked(f.FS, f.beginningPath(), fmt.Append(nil, first))
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), disk.SyncDir(f.FS, f.FS.PathDir(f.Dir)))
+}
+
+// BeginsAt reports whether a record is the last that NoteBeginning was given. A damaged note counts as none.
+func (f *Folder) BeginsAt(first Link) (bool, error) {
+	noted, err := disk.ReadChecked(f.FS, f.beginningPath())
+	return string(noted) == fmt.Sprint(first), err
+}
+
+func (f *Folder) beginningPath() string { return f.Dir + ".beginning" }
+
 // Trim drops the newest page that is damaged, ends before a time or takes the total past maxBytes, and all before it.
 func (f *Folder) Trim(oldest tuple.Time, maxBytes uint64) error {
 	pages, suspect := f.Pages(), f.suspect.Load()

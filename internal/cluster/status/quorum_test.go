@@ -1,0 +1,49 @@
+package status
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter"
+)
+
+// soundVoters returns voters that are all in touch, after edit has seen the status of each.
+func soundVoters(edit func(*voter.Status), names ...string) (voters []*Voter) {
+	for _, name := range names {
+		s, v := voter.Status{Member: voter.Member{Name: name}, Serving: true, Leader: names[0]}, &Voter{Name: name}
+		for _, peer := range names {
+			s.Peers = append(s.Peers, voter.Peer{Member: voter.Member{Name: peer}, Healthy: true})
+		}
+		edit(&s)
+		v.describe(&s, time.Now())
+		voters = append(voters, v)
+	}
+	return voters
+}
+
+func TestARegionsSecondVoteCounts(t *testing.T) {
+	v := soundVoters(func(*voter.Status) {}, "a", "b", "c")
+	r := Report{Regions: []Region{{Voter: v[0]}, {Voter: v[1], SecondVoter: &Voter{Name: "dead"}}, {Voter: v[2]}}}
+	if r.judgeStops(); r.Voter("a").SafeToStop || r.Voter("dead") == nil {
+		t.Errorf("with three of four up: %s", r.describeStops())
+	}
+}
+
+func TestTheOnlyHolderOfTheKeysCannotStop(t *testing.T) {
+	q := quorum(soundVoters(func(s *voter.Status) {
+		if s.Name != "a" {
+			s.CopyingKeys, s.StuckCopy = true, "it lacks the audit trail"
+		}
+	}, "a", "b", "c"))
+	if harm := q.ifStopped(q[0]); !strings.Contains(harm, "idempotency keys") {
+		t.Errorf("the harm is %q", harm)
+	}
+}
+
+func TestVotersThatCopyStillMakeAMajority(t *testing.T) {
+	q := quorum(soundVoters(func(s *voter.Status) { s.CopyingTrail = s.Name != "a" }, "a", "b", "c"))
+	if harm := q.ifStopped(q[0]); !q.works() || !strings.Contains(harm, "a copy to finish") {
+		t.Errorf("the log works: %v, and the harm of a stop is %q", q.works(), harm)
+	}
+}
