@@ -98,7 +98,10 @@ func newTakeover(t *testing.T) *takeover {
 // run takes every step at which a running store removes a file, until one fails. It returns what a crash would then leave.
 func (o *takeover) run(before func(*hastyDisk, errorfs.Op) error) (_ *vfs.MemFS, err error) {
 	disk := newHastyDisk(afterCrash(o.staged, 100))
-	s, frames, whole := openStore(o, disk), o.copy, o.own.Union(o.copied)
+	s, frames, whole := openStore(o, disk), new(pipe), o.own.Union(o.copied)
+	for _, frame := range o.copy { // A file may change what it is given to write.
+		must.Do(frames.send(frame))
+	}
 	s.Hold(o.own, o.copied.Union(o.dropped))
 	disk.before.Store(new(func(op errorfs.Op) error { return before(disk, op) }))
 	for _, step := range []func() error{
