@@ -5,8 +5,9 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"strings"
+	"slices"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/fault"
@@ -71,5 +72,7 @@ var (
 
 // Outdated reports whether a call got one of those. Such a call has changed nothing.
 func Outdated(err error) bool {
-	return err != nil && strings.HasSuffix(status.Convert(err).Message(), greetAgain)
+	failure := status.Convert(err)
+	return failure.Code() == codes.Unavailable && slices.ContainsFunc([]error{ErrOtherHistory, ErrClockStopped, ErrUnproved, ErrLate},
+		func(refusal error) bool { return status.Convert(refusal).Message() == failure.Message() })
 }
