@@ -11,6 +11,7 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
@@ -143,6 +144,21 @@ func TestAReplyMayBeAsLargeAsARequest(t *testing.T) {
 		must.Get(schemas.WriteSchema(t.Context(), &v1.WriteSchemaRequest{Schema: text}))
 		if reply, err := schemas.ReadSchema(t.Context(), &v1.ReadSchemaRequest{}); len(reply.GetSchemaText()) != len(text) {
 			t.Errorf("read %d bytes: %v", len(reply.GetSchemaText()), err)
+		}
+	})
+}
+
+func TestAStreamThatAsksForHeadersLeavesANodeThatRefusesIt(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		for _, p := range cluster.Processes() {
+			cluster.Network.Cut(p.Name, cluster.Nodes[0].Name)
+			defer cluster.Network.Heal(p.Name, cluster.Nodes[0].Name)
+		}
+		time.Sleep(6 * time.Second)
+		// The node sets a header of its response before it runs the call, as it does for assumed relationships.
+		ctx := metadata.AppendToOutgoingContext(t.Context(), "io.spicedb.requestversion", "1")
+		if rows, err := countRows(ctx, c); rows != docs/2+1 {
+			t.Errorf("%d rows: %v", rows, err)
 		}
 	})
 }

@@ -209,11 +209,11 @@ func (s *stream) finish(err error) {
 	switch {
 	case call.method.web:
 		call.end(nil)
-	case s.headerSent || len(s.header) > 0:
+	case s.headerSent || (len(s.header) > 0 && st.Code() != codes.Unavailable): // After headers, no client tries another node.
 		s.sendHeader()
 		call.end(appendMetadata(call.echo(appendStatus(nil, st)), s.trailer))
 	default:
-		call.end(appendMetadata(call.echo(statusBlock(st)), s.trailer))
+		call.end(appendMetadata(appendMetadata(call.echo(statusBlock(st)), s.header), s.trailer))
 	}
 	call.release()
 	if s.answered {
