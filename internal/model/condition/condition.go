@@ -112,6 +112,9 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 		if rounded := p.Type.checkExact(value); err == nil && rounded != nil && (!isStored || c.hasIntegers(request)) {
 			err = rounded
 		}
+		if err != nil && isStored { // The caller's key may not read the relationship, so its value is not quoted.
+			err = errors.New("a relationship's stored value is not exactly of this type; write it again, with a large integer as a string")
+		}
 		if err != nil {
 			return Outcome{}, c.parameterError(p, err)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -141,5 +142,12 @@ func TestTwoLongListsCanBeCompared(t *testing.T) {
 		if outcome, err := compile(t, "a list<string>, b list<string>", expression).Eval(stored, request); err != nil || !outcome.Holds {
 			t.Errorf("%s gave %v, %v", expression, outcome, err)
 		}
+	}
+}
+
+func TestAChecksErrorQuotesNoStoredArgument(t *testing.T) {
+	_, err := compile(t, "v int, w int", "v == w").Eval(contexts(t, `{"v": 1152921504606846976}`, `{"w": {`+string(must.Get(json.Marshal(tuple.IntegerKey)))+`: "9007199254740993"}}`))
+	if err == nil || strings.Contains(err.Error(), "1152921504") {
+		t.Errorf("got %v", err)
 	}
 }
