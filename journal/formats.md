@@ -67,3 +67,20 @@ So a gate could go only if it guarded against an old reader, and nothing that is
 | The older orders of a lookup, and the names of an import's parts | Kept. A client may hold a cursor or a part's name from before the full stop |
 | The mark by which a node says that it reads an import in parts | Still sent, since 0388a78 requires it |
 | The commands' fallbacks for an old node's API | Kept. The backup before an upgrade may be taken with the new program |
+
+## The floor rises to the fifth release
+
+Four recorded faults needed a process of 0388a78 beside a newer one: [change-from-odd-number-loses-writes](bugs/change-from-odd-number-loses-writes.md), assume-ignored-by-old-node, import-during-upgrade, and the step through it in [first-release-upgrade](bugs/first-release-upgrade.md).
+So a rolling upgrade now starts only from de224f49, at format 4.
+
+We expected to refuse 0388a78 by its handshake, as before. But de224f49 had kept `pemba.3`, so the two greet alike.
+
+| How to refuse it | Outcome |
+|---|---|
+| By the format in pings, proposals and reports | Not built. A subscription and a call for lists name none, so each service would need a guard |
+| **Name a `pemba.4`, and speak `pemba.3` only if the format on this process's disk is at least 4** | One test, in the mesh. 0388a78 stops at the record of format 4, so a member of such a cluster is de224f49 |
+
+A process with an empty disk knows no format, and takes either. It refuses new connections once it has learned a lower one, but keeps those that it has: an emptied voter may be replaying the old part of a sound log.
+The rolling upgrade's tests no longer excuse refused imports.
+
+The code that served only 0388a78 has not been deleted yet: proposals as single calls, and the voters' tests of a peer's format.

@@ -40,22 +40,13 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 		u.run(binary, "import", nextFile(), "--endpoint", through.API)
 		files++
 	}
-	wantRefusal := func(binary string, through local.Process, remedy string) {
-		argv := []string{binary, "import", nextFile(), "--endpoint", through.API, "--key", testcluster.Key}
-		if output, code := startCommand(t, argv).wait(); code != 1 || !strings.Contains(output, remedy) {
-			t.Errorf("%v ended with %d:\n%s", argv, code, output)
-		}
-	}
 	importNext(u.old, upgraded)
 	u.restart(upgraded)
 
-	// A mixed cluster imports only if the command and its node are both old, and otherwise says what to do. Any command backs it up.
-	importNext(u.old, dead)
-	wantRefusal(u.old, upgraded, "finish the upgrade first")
-	wantRefusal(self(t), upgraded, "finish the upgrade first")
-	wantRefusal(self(t), dead, "upgrade the cluster first")
+	// Any command imports into a mixed cluster, and backs it up.
 	for _, binary := range []string{u.old, self(t)} {
 		for _, through := range []local.Process{upgraded, dead} {
+			importNext(binary, through)
 			u.run(binary, "backup", filepath.Join(t.TempDir(), "backup"), "--endpoint", through.API)
 		}
 	}
@@ -71,7 +62,7 @@ func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
 	}
 	u.awaitFormat(format.Newest)
 	u.clients[0].MustWrite(testcluster.Touch(viewer(0, 0))) // Its record is in the new format.
-	importNext(u.old, upgraded)                             // It would fail if a refused import had left a row.
+	importNext(u.old, upgraded)
 	importNext(self(t), upgraded)
 
 	// The old release is refused, with its own disk and with an empty one.

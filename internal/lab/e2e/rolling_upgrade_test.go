@@ -7,7 +7,6 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -85,10 +84,6 @@ type loadedUpgrade struct {
 	rows []string
 	// steady is odd while every process is up. A call that begins and ends in one such time may not be refused.
 	steady atomic.Int64
-	// mixed is set while a cluster that keeps the old format is exercised. It may then refuse large imports, and nothing else.
-	mixed atomic.Bool
-	// raised is set once status has shown the newest format.
-	raised atomic.Bool
 }
 
 func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
@@ -113,10 +108,8 @@ func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
 			u.trial.Witness.Import(ctx, u.trial.Target.Nodes[0])
 			snapshots = append(snapshots, u.takeSnapshot())
 			order(u)
-			// Until the format has risen, only large imports are refused. Then nothing is.
 			u.steadily(func() {
 				u.awaitFormat(format.Newest)
-				u.raised.Store(true)
 				u.useEveryNode()
 			})
 			u.refill(self(t), u.nodes()[1])
@@ -153,7 +146,7 @@ func (u *loadedUpgrade) intercept(
 	if isWrite {
 		ctx = metadata.AppendToOutgoingContext(ctx, "idempotency-key", rand.Text())
 	}
-	began := u.now()
+	began := u.steady.Load()
 	err := invoke(ctx, method, request, reply, conn, options...)
 	if isWrite && err == nil {
 		first := reply.(*v1.WriteRelationshipsResponse).GetWrittenAt()
@@ -169,33 +162,13 @@ func (u *loadedUpgrade) intercept(
 func (u *loadedUpgrade) interceptStream(
 	ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	began := u.now()
+	began := u.steady.Load()
 	return open(ctx, desc, conn, method, append(options, grpc.OnFinish(func(err error) { _ = u.judge(began, conn, method, err) }))...)
 }
 
-// moment holds the values of steady and raised at one time.
-type moment struct {
-	steady int64
-	raised bool
-}
-
-func (u *loadedUpgrade) now() moment { return moment{u.steady.Load(), u.raised.Load()} }
-
-const refusedUntilRaised = "finish the upgrade first"
-
-// refusedUntilUpgraded matches what an upgraded node says of a large import, and what an old one says when upgraded nodes decline its rows.
-var refusedUntilUpgraded = regexp.MustCompile(refusedUntilRaised + `|could be stored in only \d of the \d regions`)
-
-// judge fails the test if a call that began at the given moment should not have been refused.
-func (u *loadedUpgrade) judge(began moment, conn *grpc.ClientConn, method string, err error) error {
-	if err != nil && method == v1.PermissionsService_ImportBulkRelationships_FullMethodName {
-		awaitsUpgrade := u.mixed.Load() && refusedUntilUpgraded.MatchString(err.Error())
-		awaitsFormat := !began.raised && strings.Contains(err.Error(), refusedUntilRaised)
-		if awaitsUpgrade || awaitsFormat {
-			return err
-		}
-	}
-	if refused(err) && began.steady%2 == 1 && u.steady.Load() == began.steady {
+// judge fails the test if a call that began at the given value of steady should not have been refused.
+func (u *loadedUpgrade) judge(began int64, conn *grpc.ClientConn, method string, err error) error {
+	if refused(err) && began%2 == 1 && u.steady.Load() == began {
 		u.owner.Errorf("with every process up, %s refused %s: %v", conn.Target(), method, err)
 	}
 	return err
@@ -207,10 +180,8 @@ func (u *loadedUpgrade) steadily(do func()) {
 	do()
 }
 
-// exercise shows that a mixed cluster does all its work but large imports, and keeps the old format.
+// exercise shows that a mixed cluster does all its work, and keeps the old format.
 func (u *loadedUpgrade) exercise() {
-	u.mixed.Store(true)
-	defer u.mixed.Store(false)
 	u.steadily(u.useEveryNode)
 	if r := u.status(); r.Format != lastRelease.format || !strings.Contains(r.Upgrade, fmt.Sprint("keeps format ", lastRelease.format)) {
 		u.Errorf("a mixed cluster has format %d, and says %q", r.Format, r.Upgrade)

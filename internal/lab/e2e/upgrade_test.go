@@ -97,7 +97,7 @@ func takeSteps(t *testing.T, binary string, client *testcluster.Client, backup s
 	for _, step := range releasedSteps() {
 		if len(step) > 1000 {
 			file := filepath.Join(t.TempDir(), "relationships.txt")
-			must(t, os.WriteFile(file, []byte(strings.Join(step, "\n")), 0o600))
+			must(t, os.WriteFile(file, []byte(strings.Join(step, "\n")+"\n"), 0o600))
 			runWith(t, binary, client, "import", file)
 			step = step[:1] // Writing it again changes nothing, and gives a token.
 		}

@@ -4,7 +4,7 @@
 // changes at one revision for everybody, only upwards, and only once every voter and node has said that it reads
 // the new one. So whatever belongs to a level may be written or sent as soon as that level is in force, and not before.
 //
-// No program older than the fourth release can connect, so every peer reads Level3. The lower levels remain for
+// No program older than the fifth release can be a member beside this one, so all read Level4. The lower levels remain for
 // old data, which keeps its level until every member is back after the upgrade.
 //
 // What a process keeps on its own disk has versions of its own, and needs no level until it is sent to a peer.

@@ -13,10 +13,12 @@ import (
 	"net"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/config"
 )
 
@@ -43,6 +45,7 @@ type Endpoint struct {
 	cancel      context.CancelCauseFunc
 	running     sync.WaitGroup
 	oldPeerLog  rate.Sometimes
+	format      atomic.Pointer[func() format.Level]
 
 	mu       sync.Mutex // guards the fields below, and orders additions to running before Close
 	services map[string]func(context.Context, *Stream)
@@ -124,9 +127,8 @@ func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Strea
 			return nil, s.fail(err)
 		}
 	}
-	if s.peerIsTooOld() {
-		e.logOldPeer(addr)
-		return nil, s.closeWith(&StrangerError{addr, tooOld})
+	if err := e.checkVersion(s, addr); err != nil {
+		return nil, s.closeWith(err)
 	}
 	if err := s.Send(e.greetingFor(s, name, service).encode()); err != nil {
 		return nil, err
@@ -151,7 +153,7 @@ func (e *Endpoint) track(raw net.Conn, opener bool) *Stream {
 	conn := raw
 	if e.credentials != nil {
 		config := e.credentials.TLS().Clone()
-		config.NextProtos = []string{protocol, oldProtocol}
+		config.NextProtos = []string{protocol, lastProtocol, oldProtocol}
 		if opener {
 			conn = tls.Client(raw, config)
 		} else {
@@ -204,9 +206,8 @@ func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
 	if err != nil {
 		return nil
 	}
-	if s.peerIsTooOld() {
-		e.logOldPeer(s.raw.RemoteAddr().String())
-		_ = s.Send([]byte("the caller " + tooOld)) // It is refused whether or not it hears why.
+	if err := e.checkVersion(s, s.raw.RemoteAddr().String()); err != nil {
+		_ = s.Send([]byte(err.Error())) // It is refused whether or not it hears why.
 		return nil
 	}
 	g := decodeGreeting(frame)

@@ -137,6 +137,7 @@ func (n *Node) assemble(c Config) error {
 	}
 	n.own(n.Replica.Close)
 	n.Feed.SetFormat(func() format.Level { return n.Replica.Head().Format })
+	endpoint.SetFormat(func() format.Level { return n.Replica.Head().Format })
 	n.Feed.SetProgress(n.Replica.Store().Applied)
 	n.Feed.SetWriteLimit(n.Replica.Store().WriteLimit)
 
