@@ -125,3 +125,24 @@ func TestNoKeyGoesToAStrangerThatTakesOverANodesAddress(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatHasRefusedAKeyCarriesOutNothingUnderIt(t *testing.T) {
+	simulate(t, testcluster.Options{}, "", func(w *world) {
+		live := testcluster.Start(w.T, testcluster.Options{})
+		var n names
+		n.point("first:1", live, live.Nodes[0].API)
+		p := w.sidecar(&n, "first:1", "second:1")
+		w.schemaThrough(p, testcluster.Key)
+		n.dialers.Delete("first:1") // The link stays, and only the other cluster can refuse a new key.
+		n.point("second:1", w.Cluster, w.Nodes[0].API)
+		for try := range 500 {
+			if try == 110 {
+				w.saveKeys(readers)
+			}
+			if code, text := w.fetch(p.Dial, "/v1/schema/read", "one", "{}"); code == http.StatusOK {
+				w.Fatalf("the other cluster answered: %s", text)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}

@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
 // AwaitVerdict returns once a node has accepted the key. Otherwise it returns why none has, which may be a refusal.
@@ -35,6 +37,8 @@ func (r *Router) RoundTrip(request *http.Request) (*http.Response, error) {
 			try.Body = body
 		}
 		if keyRefused(err) {
+			// That node may be of any cluster, and may have taken the key since. No node has this history, so it can only refuse.
+			try.Header.Set(checkstream.HistoryHeader, "none")
 			return r.outage.refuser().web.roundTrip(try)
 		}
 		if err != nil {
