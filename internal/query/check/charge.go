@@ -21,7 +21,7 @@ type charge struct {
 	own                                *budget.Grant
 	// workBytes is the most that one of its long passes has been charged for.
 	workBytes int
-	// refused is set once the budget has refused it more.
+	// refused is set once it has been refused for want of room, which its own call's other checks may have taken.
 	refused bool
 }
 
@@ -31,6 +31,7 @@ func (c *charge) begin(l *lane, r *Request) error {
 	if err == nil {
 		c.talliedBytes, c.spareBytes = sizeBytes, waitingBytes/2
 	}
+	c.refused = err != nil
 	return err
 }
 

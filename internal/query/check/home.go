@@ -1,6 +1,7 @@
 package check
 
 import (
+	"errors"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -27,7 +28,7 @@ func (t *task) refer(a *fetch.Arrival) {
 		t.fansOut = true
 		return
 	}
-	if t.afford(nil) {
+	if t.affordBytes(waitingBytes) { // The search may have to wait for its turn.
 		if t.referrals == nil {
 			t.referrals = map[subproblem.Set]ident.Slot{}
 		}
@@ -58,7 +59,7 @@ func (s homeSearch) run() {
 	isLast := t.arrived(1, func() {
 		switch {
 		case err != nil:
-			t.roundErr = err
+			t.roundErr, t.charge.refused = err, t.charge.refused || errors.Is(err, home.ErrCrowded)
 		case result.Body == nil:
 			t.fansOut = true
 		default:

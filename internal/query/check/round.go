@@ -153,9 +153,11 @@ func (t *task) take(a *fetch.Arrival) {
 }
 
 // afford charges for a list that the task is to hold, and reports whether it may.
-func (t *task) afford(l list.List) bool {
+func (t *task) afford(l list.List) bool { return t.affordBytes(len(l)) }
+
+func (t *task) affordBytes(sizeBytes int) bool {
 	if t.roundErr == nil {
-		t.roundErr = t.charge.add(t.lane, len(l))
+		t.roundErr = t.charge.add(t.lane, sizeBytes)
 	}
 	return t.roundErr == nil
 }

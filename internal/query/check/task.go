@@ -183,11 +183,16 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 			out = eval.Outcome{Err: fault.New(codes.Internal, "", "the check hit a bug in Pemba; the node's log has the details")}
 		}
 	}()
-	if pause := effort.Pause; pause != nil {
-		effort.Pause = func() error { return cmp.Or(t.charge.work(t.lane, p.SizeBytes()+p.lists.SizeBytes()), pause()) }
-	}
 	v := &t.view
 	p.lists.Reset(v)
+	if pause := effort.Pause; pause != nil {
+		var ended error
+		chargeAndPause := func() error {
+			ended = cmp.Or(ended, t.charge.work(t.lane, p.SizeBytes()+p.lists.SizeBytes()), pause())
+			return ended
+		}
+		effort.Pause, p.lists.MayGrow = chargeAndPause, func() bool { return chargeAndPause() == nil }
+	}
 	defer p.Release()
 	before := p.Searches().Meetings
 	graph := eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time}

@@ -19,6 +19,8 @@ type Fetched struct {
 	// subject is the subject's list, once that has been widened.
 	subject  list.List
 	widening list.Widening
+	// searchesRanOut is set once a long pass that made searches has run out of steps. Later ones walk.
+	searchesRanOut bool
 }
 
 type fetchedEntry struct {
@@ -77,6 +79,7 @@ func (f *Fetched) Widen(subject list.List, widening list.Widening) {
 func (f *Fetched) Clear() {
 	clear(f.entries)
 	f.Widen(nil, 0)
+	f.searchesRanOut = false
 	f.entries, f.cells, f.bytes, f.unions = f.entries[:0], f.cells[:0], f.bytes[:0], 0
 	if cap(f.bytes) > keptBytes || cap(f.entries) > 1024 {
 		*f = Fetched{}

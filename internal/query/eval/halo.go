@@ -49,7 +49,7 @@ func (p *Pass) anyFar(ps *peers, target *plan.Relation) value {
 
 func (p *Pass) searchesHalo(objects list.Run, target *plan.Relation) bool {
 	hasFacts := p.query.Known != nil && p.query.Known.SizeBytes() > 0 // Only a walk stops at those.
-	maySearch := p.usable && !p.subjectNumbered && !hasFacts && p.openSteps <= maxOpenSteps
+	maySearch := p.usable && !p.fetched.searchesRanOut && !p.subjectNumbered && !hasFacts && p.openSteps <= maxOpenSteps
 	if !maySearch || target == nil || p.view.Shapes == nil || !p.view.Shapes.IsSearched(target, &p.reader.View) {
 		return false
 	}

@@ -7,6 +7,7 @@
 package eval
 
 import (
+	"errors"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -138,7 +139,13 @@ type Pass struct {
 func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
 	for {
 		view.Skeleton, p.walksAll = view.Skeleton.Remaining(), q.Assumed.barsSearches()
+		searches := p.reader.Counts.Searches
 		out := p.run(q, view, fetched, effort, q.SubjectRelation == nil && !p.walksAll)
+		// A search is forgotten, and may have been repeated at each level. Only a walk, which visits a set once, may refuse a check.
+		if effort.Pause != nil && errors.Is(out.Err, ErrTooLong) && (p.searchedHalo || p.reader.Counts.Searches > searches) {
+			fetched.searchesRanOut = true
+			continue
+		}
 		if len(out.Cycle) > 0 && (p.sought || p.searchedHalo || fetched.unions > 0) { // Those keep no record of the steps that they pass.
 			p.walksAll = true
 			out = p.run(q, view, fetched, effort, false)

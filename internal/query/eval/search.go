@@ -35,7 +35,7 @@ func (s *spending) Allows(links int) bool {
 }
 
 func (p *Pass) searches(r *plan.Relation) bool {
-	return p.reader.Searches(r) && *p.undecided(r) <= maxUndecidedSteps && p.seeks(r)
+	return p.reader.Searches(r) && !p.fetched.searchesRanOut && *p.undecided(r) <= maxUndecidedSteps && p.seeks(r)
 }
 
 // undecided returns the steps that count against a relation. Groups have their own, since a walk of those costs most.
@@ -120,7 +120,7 @@ func (p *Pass) beginFrom(ps *peers, target *plan.Relation) (guarded bool) {
 // mayHold reports false if a search shows that target, which must be walked, holds on none of the peers. Otherwise the
 // walk tries the search's way first. A pass does this once, since each level would search the same sets again.
 func (p *Pass) mayHold(ps *peers, target *plan.Relation) bool {
-	if p.guided || !p.reader.Guides(target) || !p.seeks(target) || !p.sought {
+	if p.guided || p.fetched.searchesRanOut || !p.reader.Guides(target) || !p.seeks(target) || !p.sought {
 		return true
 	}
 	p.guided, p.steps = true, p.steps+ps.len()/LinksPerStep

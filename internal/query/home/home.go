@@ -60,6 +60,8 @@ type Homes struct {
 	config    Config
 	wake      chan struct{}
 	searchers searchers
+	// lines maps the name of each node that this one has asked to a *line.
+	lines sync.Map
 	// waitingBytes is the memory of the searches that have been begun and not answered.
 	waitingBytes       atomic.Int64
 	searched, declined atomic.Uint64

@@ -12,7 +12,6 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
-	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // searchMethod belongs to format.Level4.
@@ -32,7 +31,9 @@ const (
 
 var (
 	errMalformed = errors.New("a peer sent a malformed request to a home")
-	errNoHomes   = errors.New("no such type has homes on this node")
+	// Askers know these two by their texts.
+	errNoHomes       = errors.New("no such type has homes on this node")
+	errFull    error = fault.Unavailable("too many searches are waiting")
 )
 
 // searchRequest asks what a set comes to for one subject, at exactly one snapshot.
@@ -48,40 +49,21 @@ type searchRequest struct {
 	Key string
 }
 
+func (q *searchRequest) sizeBytes() int64 { return int64(searchBytes + len(q.Held)) }
+
+// roomBytes is what the searches that wait at a home like this node may take.
+func (h *Homes) roomBytes() int {
+	return min(max(h.config.MemoryBytes/waitingShare, leastWaitingBytes), mostWaitingBytes)
+}
+
 // searchReply is the body of a result, or is empty if the home declines.
 type searchReply []byte
 
-// Search asks a home about a set, for the subject that has a list. The result holds for that subject and snapshot alone.
-// It has no body if the home has declined, so that the check must read lists. A home that is down, late or overloaded is an
-// error instead, since reading lists costs the cell tens of times as much, and would keep it overloaded.
-func (h *Homes) Search(ctx context.Context, home ident.Slot, set subproblem.Set, at *replica.Snapshot, held list.List, key string) (subproblem.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
-	defer cancel()
-	result, answered := subproblem.Result{Set: set, From: at.Revision, Through: at.Revision}, false
-	replica.Errand[ident.Slot, searchRequest, searchReply]{
-		Method: searchMethod, Local: h.serveSearch, Slot: func(slot *ident.Slot) ident.Slot { return *slot },
-		Request: func([]*ident.Slot) searchRequest {
-			return searchRequest{
-				Revision: at.Revision, SchemaRevision: at.SchemaRevision, Fingerprint: at.Plan.Fingerprint,
-				Relation: set.Relation.Index, Hi: set.ID.Hi, Lo: set.ID.Lo, Held: held, Cell: h.ownCell(), Key: key,
-			}
-		},
-		Take: func(_ []*ident.Slot, reply searchReply) { result.Body, answered = reply, true },
-	}.Run(ctx, h.config.Replica, []ident.Slot{home})
-	if !answered {
-		return result, fault.Unavailable("the check needs a search of a %s's hierarchy, and the node that keeps that is down, behind or overloaded", set.Relation.Type.Name)
-	}
-	if !result.WellFormed(at.Plan) {
-		result.Body = nil
-	}
-	return result, nil
-}
-
 func (h *Homes) serveSearch(ctx context.Context, q searchRequest) (reply searchReply, err error) {
-	sizeBytes := int64(searchBytes + len(q.Held))
+	sizeBytes := q.sizeBytes()
 	defer h.waitingBytes.Add(-sizeBytes)
-	if int(h.waitingBytes.Add(sizeBytes)) > min(max(h.config.MemoryBytes/waitingShare, leastWaitingBytes), mostWaitingBytes) {
-		err = fault.Unavailable("too many searches are waiting")
+	if int(h.waitingBytes.Add(sizeBytes)) > h.roomBytes() {
+		err = errFull
 	} else {
 		reply, err = h.answer(ctx, &q)
 	}

@@ -11,16 +11,21 @@ const (
 	// While the copies have room, one in sampledUses of all the lists that are put together is copied instead.
 	// That finds those whose uses are too far apart to be counted, and a copy costs about as much as so many uses.
 	sampledUses = 4
-	// A pass takes at most mostUnpackedBytes from the halo, and an idle source keeps room for keptUnpackedBytes.
+	// A pass takes mostUnpackedBytes from the halo at a time, and an idle source keeps room for keptUnpackedBytes.
 	mostUnpackedBytes, keptUnpackedBytes = 2 << 20, 32 << 10
 )
 
 // Source is a view as one pass reads it. It implements eval.Lists. The zero value is ready for Reset.
 type Source struct {
+	// MayGrow, unless it is nil, is asked before each further mostUnpackedBytes, which SizeBytes counts by then. Reset clears it.
+	MayGrow func() bool
+
 	view    *View
 	scratch store.Scratch
 	// unpacked holds the lists that have come from the halo.
 	unpacked list.List
+	// grownBytes is what MayGrow has been asked for.
+	grownBytes int
 	// assembled holds some bits of the keys of lists that were put together lately, and in the lowest a count.
 	assembled [1 << 12]uint32
 	// uses counts those of all such lists.
@@ -29,7 +34,7 @@ type Source struct {
 
 // Reset points the source at a view, and ends the life of the lists that it has given.
 func (s *Source) Reset(v *View) {
-	s.view = v
+	s.view, s.MayGrow, s.grownBytes = v, nil, 0
 	s.scratch.Reset()
 	if s.unpacked = s.unpacked[:0]; cap(s.unpacked) > keptUnpackedBytes {
 		s.unpacked = nil
@@ -37,13 +42,31 @@ func (s *Source) Reset(v *View) {
 }
 
 // SizeBytes returns the memory that the lists from the halo take.
-func (s *Source) SizeBytes() int { return 2 * len(s.unpacked) }
+func (s *Source) SizeBytes() int {
+	if s.grownBytes > 0 {
+		return 2*mostUnpackedBytes + s.grownBytes
+	}
+	return 2 * len(s.unpacked)
+}
+
+// makeRoom goes on to new memory if a list may not fit. Those that have been given stay where they are.
+func (s *Source) makeRoom() {
+	if s.MayGrow == nil || len(s.unpacked)+longBytes <= mostUnpackedBytes {
+		return
+	}
+	if s.grownBytes += mostUnpackedBytes; s.MayGrow() {
+		s.unpacked = make(list.List, 0, mostUnpackedBytes)
+	} else {
+		s.MayGrow = nil
+	}
+}
 
 // Get returns a list, if it is in memory.
 func (s *Source) Get(ref list.Ref) (list.List, bool) {
 	v := s.view
 	if h := v.cache.Halo; h != nil && h.IsInUse() && ref.Side() == list.Resource && ref.Type(v.Plan).Inner {
 		var ok bool
+		s.makeRoom()
 		start := len(s.unpacked)
 		if s.unpacked, _, ok = h.AppendList(s.unpacked, ref.ID, v.Revision, min(longBytes, mostUnpackedBytes-start)); ok {
 			return s.unpacked[start:], true

@@ -19,6 +19,8 @@ type Errand[Item, Request, Reply any] struct {
 	// Request makes the call about some items, and Take is given its reply. Those of different owners run at once.
 	Request func([]*Item) Request
 	Take    func([]*Item, Reply)
+	// Failed, unless it is nil, is told at once of each call that fails. Several may run together.
+	Failed func(error)
 }
 
 // Run turns to the next holders of a slot where a call fails or is late, so an item may be taken twice. One that no holder
@@ -58,6 +60,9 @@ func (e Errand[Item, Request, Reply]) runShare(ctx context.Context, r *Replica, 
 			c.reply, err = e.Local(ctx, e.Request(c.items))
 		} else {
 			c.reply, err = mesh.Call[Request, Reply](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), e.Method, e.Request(c.items))
+		}
+		if err != nil && e.Failed != nil {
+			e.Failed(err)
 		}
 		return c, err
 	})
