@@ -1,6 +1,6 @@
 # A cover was inexact although its ban applied to far fewer than 100,000
 
-State: fixed. de224f49 has it.
+State: fixed, but for a ban whose way passes about two million relationships. de224f49 has it.
 
 **Found by** an independent tester (a model), working on covers.
 
@@ -12,4 +12,4 @@ State: fixed. de224f49 has it.
 
 **Cost.** A ban over very many folders is now followed for up to two million relationships, where it was 100,000. Past that the cover is still inexact, since the only other choice is to fail it for memory.
 
-**Test.** `TestABanIsExactUpToItsLimitOfResources` fails without the fix, in both ways.
+**Test.** `TestABanIsExactUpToItsLimitOfResources` fails without the fix, in both ways. `TestABanOverVeryManyFoldersAndFewDocumentsIsExact` is the expected failure for what is left.

@@ -38,7 +38,7 @@ func (w *world) runRestores() {
 	}))
 	w.restartWithOldSkeleton("a damaged one", false, w.withTeamsRenamed)
 	w.restartWithOldSkeleton("one of another history", false, w.redated)
-	w.restartWithOldSkeleton("one of an earlier schema", false, after(func() {
+	w.restartWithOldSkeleton("one of an earlier schema", true, after(func() {
 		before := first.Node.Replica.Head().SchemaRevision
 		w.mesh.keepsSchema.Store(false)
 		w.Await("a new schema", func() bool { return first.Node.Replica.Head().SchemaRevision > before })

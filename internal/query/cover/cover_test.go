@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/lookup"
@@ -178,4 +179,19 @@ func TestABanIsExactUpToItsLimitOfResources(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestABanOverVeryManyFoldersAndFewDocumentsIsExact(t *testing.T) {
+	knownbug.Expect(t, "cover-inexact-below-limit", "got inexact", func(t *testing.T) {
+		rows := []string{"folder:top#viewer@user:ana", "folder:bad#banned@user:ana", "doc:one#parent@folder:0"}
+		for i := range 5000 {
+			rows = append(rows, fmt.Sprintf("folder:%d#parent@folder:bad", i))
+		}
+		w := worldOf(caseOf(foldersWith(withBans+"\npermission blocked = banned + parent->blocked", "permission view = parent->view - parent->blocked"), rows))
+		e := w.engine()
+		e.sizes.maxBans, e.sizes.memoryBytes = 500, 1<<20
+		if c := must.Get(e.Cover(t.Context(), w.snapshot, anaViews("parent"))); !c.Exact {
+			t.Errorf("got %s", describe(c))
+		}
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -67,13 +66,13 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 	}
 	h.isSaving, h.savedRevision, h.savedReads = true, at.Revision, h.counts.Read
 	background.Go(func() {
-		began := time.Now()
-		err := h.writeFile(ctx, at, d, buckets)
+		attempt := saved.Begin()
+		err := h.writeFile(ctx, attempt, at, d, buckets)
 		if err != nil && ctx.Err() == nil {
 			h.config.Logger.Warn("the halo could not be saved, so the next start will take longer to warm", "error", err)
 		}
 		h.locked(func() {
-			h.isSaving, h.lastSave = false, saved.Schedule{Ended: time.Now(), Took: time.Since(began)}
+			h.isSaving, h.lastSave = false, attempt.End()
 			if err == nil {
 				h.counts.Saves++
 			}
@@ -81,11 +80,13 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 	})
 }
 
-func (h *Halo) writeFile(ctx context.Context, at *replica.Snapshot, d description, buckets []*header) (err error) {
+func (h *Halo) writeFile(ctx context.Context, attempt *saved.Attempt, at *replica.Snapshot, d description, buckets []*header) (err error) {
 	if d.Stamp, err = saved.StampOf(ctx, h.config.Source, at); err != nil {
 		return err
 	}
-	return h.file().Write(int64(d.Bytes), func(w io.Writer) error { return encode(ctx, w, d, buckets, h.config.Pacer()) })
+	file, pace := h.file(), h.config.Pacer()
+	file.Attempt = attempt
+	return file.Write(int64(d.Bytes), func(w io.Writer) error { return encode(ctx, w, d, buckets, func() { attempt.Rest(pace) }) })
 }
 
 // giveWay removes the file if the data may soon need its space.
@@ -135,5 +136,8 @@ func (h *Halo) judge(ctx context.Context, d *description) error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if d.SchemaRevision != h.head.SchemaRevision {
+		return errors.New("it was made under another schema")
+	}
 	return d.LeadsTo(h.head)
 }

@@ -23,7 +23,7 @@ func (r *Replica) EachOwnEdge(ctx context.Context, q EdgeQuery, slots ident.Slot
 	return r.readEdges(ctx, &q, slots, visit)
 }
 
-// Replay visits the log's records after a revision, up to a snapshot. They must all have been written under its plan.
+// Replay visits the log's records after a revision, up to a snapshot. It resolves them all under that one's plan.
 func (r *Replica) Replay(ctx context.Context, after tuple.Revision, through *Snapshot, visit func(*list.Resolved) error) error {
 	if after >= through.Revision {
 		return nil

@@ -32,6 +32,8 @@ type File struct {
 	Dir, Name string
 	// Busy reports whether the node is answering checks. It may be nil.
 	Busy func() bool
+	// Attempt, unless it is nil, is not charged for the pauses of a write.
+	Attempt *Attempt
 }
 
 func (f File) path() string      { return f.FS.PathJoin(f.Dir, f.Name) }
@@ -93,7 +95,7 @@ func (w *watchful) writeSlowly(b []byte) (written int, _ error) {
 		now := time.Now()
 		wait := max(w.dueAt.Sub(now), -catchUpTime)
 		w.dueAt = now.Add(wait + time.Duration(float64(len(piece))/bytesPerSecond*float64(time.Second)))
-		time.Sleep(wait)
+		w.Attempt.Rest(func() { time.Sleep(wait) })
 		n, err := w.out.Write(piece)
 		if written += n; err != nil {
 			return written, err

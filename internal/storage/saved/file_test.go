@@ -66,12 +66,16 @@ func TestOnlyABusyNodeSpreadsItsWrites(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			began, piece := time.Now(), make([]byte, bufferBytes)
 			file := File{FS: &smallDisk{vfs.NewMem(), diskBytes}, Busy: func() bool { return time.Since(began) < busyFor }}
+			file.Attempt = Begin()
 			w := &watchful{File: file, out: io.Discard, sizeBytes: sizeBytes}
 			for written := 0; written < sizeBytes; {
 				written += must.Get(w.Write(piece))
 			}
 			if took, want := time.Since(began), min(busyFor, spreadTime); (took - want).Abs() > time.Second {
 				t.Errorf("a node that was busy for %v wrote for %v, want %v", busyFor, took, want)
+			}
+			if cost := file.Attempt.End().Took; cost != 0 {
+				t.Errorf("its pauses count as a cost of %v", cost)
 			}
 		})
 	}

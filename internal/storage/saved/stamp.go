@@ -45,13 +45,13 @@ func (s Stamp) Confirm(ctx context.Context, log Log) error {
 	}
 }
 
-// LeadsTo follows Confirm. It returns an error unless the log can be replayed from the snapshot to a head.
+// LeadsTo follows Confirm. It returns an error unless the log can be replayed from the snapshot to a head, whose schema may be a later one.
 func (s Stamp) LeadsTo(head *replica.Snapshot) error {
 	switch {
 	case head.Revision < s.Revision:
 		return errOtherHistory
-	case s.SchemaRevision != head.SchemaRevision || s.Fingerprint != head.Plan.Fingerprint:
-		return errors.New("it was made under another schema, or by a release that lays out lists differently")
+	case s.SchemaRevision == head.SchemaRevision && s.Fingerprint != head.Plan.Fingerprint:
+		return errors.New("it was made by a release that lays out lists differently")
 	default:
 		return nil
 	}
@@ -89,6 +89,28 @@ const saveShare = 20
 type Schedule struct {
 	Ended time.Time
 	Took  time.Duration
+}
+
+// Attempt times one save, but for its rests. Those can be nearly all of it on a busy node, and cost nothing. One goroutine uses it.
+type Attempt struct {
+	began  time.Time
+	rested time.Duration
+}
+
+// Begin begins one.
+func Begin() *Attempt { return &Attempt{began: time.Now()} }
+
+// Rest runs a step that gives way to others. The attempt may be nil.
+func (a *Attempt) Rest(step func()) {
+	began := time.Now()
+	if step(); a != nil {
+		a.rested += time.Since(began)
+	}
+}
+
+// End returns the schedule of the next.
+func (a *Attempt) End() Schedule {
+	return Schedule{Ended: time.Now(), Took: time.Since(a.began) - a.rested}
 }
 
 // IsDue reports whether it is time to save again.

@@ -37,6 +37,10 @@ func (l *loader) locked(step func() error) error { return l.follower.lockedFor(l
 
 // add may be called by several goroutines, which look up the known objects side by side.
 func (l *loader) add(edges []list.Edge) error {
+	// The numbers of expired links would soon be garbage, and a new graph would be read to be rid of them.
+	if hasExpired := func(e list.Edge) bool { return e.ExpiredAt(l.read.time) }; !l.read.imported && slices.ContainsFunc(edges, hasExpired) {
+		edges = slices.DeleteFunc(slices.Clone(edges), hasExpired)
+	}
 	ends, err := l.follower.number(l.read, edges, growQuickly, l.pacer())
 	if err != nil {
 		return err

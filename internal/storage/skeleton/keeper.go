@@ -91,10 +91,12 @@ type Keeper struct {
 	failingSince, retryAt time.Time
 }
 
-// omissions is what a graph leaves out for want of room. It is immutable.
+// omissions is what a graph leaves out for want of room. Its map is immutable.
 type omissions struct {
 	subjects bool
 	types    map[string]bool
+	// unfitBytes is what all types needed by the counts when they did not fit. It is zero until that is known.
+	unfitBytes int
 }
 
 // published is a graph, and the last snapshot that it is exact for.

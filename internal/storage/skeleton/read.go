@@ -52,6 +52,8 @@ var errImports = errors.New("imports come faster than they can be read")
 type read struct {
 	revision tuple.Revision
 	imported bool
+	// time is that of the newest snapshot when it was asked for. Unless it is an import's, no earlier one has its tracks.
+	time tuple.Time
 	// lanes says where each kind's links go.
 	lanes  map[*plan.Kind]*lanes
 	tracks []*track
@@ -139,7 +141,7 @@ func (f *follower) schedule(p part, wanted []wantedLinks, revision tuple.Revisio
 
 // newRead returns one of those links that the graph keeps.
 func (f *follower) newRead(revision tuple.Revision, wanted []wantedLinks) *read {
-	r := &read{revision: revision, lanes: map[*plan.Kind]*lanes{}, since: time.Now()}
+	r := &read{revision: revision, time: f.through.Time, lanes: map[*plan.Kind]*lanes{}, since: time.Now()}
 	for _, w := range wanted {
 		l := new(lanes)
 		for d := range directions {

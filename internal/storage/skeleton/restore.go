@@ -7,8 +7,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -93,11 +96,14 @@ func (k *Keeper) resume(ctx context.Context, g *graph, d *description, end saved
 		k.mu.Unlock()
 		return nil, err
 	}
-	f := newFollower(ctx, k, k.head, omissions{types: d.Omitted})
+	f := newFollower(ctx, k, k.head, omissions{types: d.Omitted, unfitBytes: d.UnfitBytes})
 	f.graph, f.tracks, f.keepsSubjects = g, d.Tracks.restored(), d.Subjects
 	f.behind, f.restored, f.replaying = true, true, true
 	f.restoredAt = k.head.Revision
 	f.filled.Store(true)
+	if d.SchemaRevision != k.head.SchemaRevision {
+		f.adoptPlan(d.Kinds)
+	}
 	f.relayOut()
 	k.add(f)
 	k.mu.Unlock()
@@ -114,12 +120,36 @@ func (k *Keeper) resume(ctx context.Context, g *graph, d *description, end saved
 	return f, nil
 }
 
+// adoptPlan precedes the replay of a graph that was saved under an earlier schema, with some kinds.
+//
+// Tracks go by the names of kinds, and the whole log is replayed under the head's plan. So whatever schemas came between,
+// a track gets all its changes if that plan may keep its kind, and otherwise none.
+func (f *follower) adoptPlan(savedKinds []string) {
+	kinds := kindsByName(f.through.Plan)
+	maps.DeleteFunc(f.tracks.named, func(name trackName, _ *track) bool { return kinds[name.kind] == nil })
+	f.tracks.prune(f.through.Plan)
+	for _, k := range f.through.Plan.Kinds {
+		if _, existed := slices.BinarySearch(savedKinds, k.String()); existed || savedKinds == nil {
+			continue
+		}
+		for d := range directions {
+			isWanted := f.wanted.wants(k, d) && (d != member || f.keepsSubjects)
+			if isWanted && f.tracks.of(k, d) == nil && f.tracks.hasLaneFor(k, d) {
+				f.tracks.begin(k, d) // The replay will give it all that it has.
+			}
+		}
+	}
+}
+
 // replay makes the log's changes up to the follower's first snapshot, and leaves the rows of imports to reads.
 // No other goroutine of the follower runs yet.
 func (f *follower) replay(after tuple.Revision) error {
 	head := f.through
 	var changes []stamped
 	err := f.keeper.config.Source.Replay(f.ctx, after, head, func(record *list.Resolved) error {
+		if record.Kind == change.Import && record.Revision < head.SchemaRevision {
+			return errors.New("it has an import under an earlier schema")
+		}
 		changes = appendChanges(changes, record)
 		rows := importedBy(record.Record, head.Plan)
 		if rows == nil && len(changes) < sliceLinks {
@@ -140,6 +170,9 @@ func (f *follower) replay(after tuple.Revision) error {
 	return f.locked(func() error {
 		f.replaying = false
 		f.extend(func(*plan.Kind) bool { return false }, down, up)
+		if f.keepsSubjects {
+			f.extend(func(*plan.Kind) bool { return false }, member)
+		}
 		f.reveal()
 		return nil
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -44,9 +45,12 @@ type description struct {
 	Wear, Labelled, Parts int
 
 	// These are the follower's.
-	Tracks   savedTracks
-	Omitted  map[string]bool
-	Subjects bool
+	Tracks     savedTracks
+	Omitted    map[string]bool
+	Subjects   bool
+	UnfitBytes int
+	// Kinds names those of its plan. No other had any relationships.
+	Kinds []string
 }
 
 func (u Usage) links() int { return u.Relationships + u.Memberships }
@@ -80,14 +84,14 @@ func (k *Keeper) keepSaving(ctx context.Context, s saving) {
 		if due == nil {
 			continue
 		}
-		began := time.Now()
-		switch err := f.save(due); {
+		attempt := saved.Begin()
+		switch err := f.save(due, attempt); {
 		case err == nil:
 			k.saves.Add(1)
 		case f.ctx.Err() == nil && !errors.Is(err, errOvertaken):
 			k.config.Logger.Warn("the skeleton could not be saved, so the next start will take longer", "error", err)
 		}
-		s = saving{saved.Schedule{Ended: time.Now(), Took: time.Since(began)}, due.description, f.began}
+		s = saving{attempt.End(), due.description, f.began}
 	}
 }
 
@@ -104,6 +108,7 @@ func (f *follower) imageIfDue(s *saving) *image {
 		Version: config.Version, MaxBytes: config.MaxBytes, Usage: g.Usage,
 		VertexBits: int(g.vertexBits), Blocks: g.blocks, Next: maps.Clone(g.next), Wear: g.wear, Labelled: g.labelled, Parts: g.parts,
 		Tracks: f.tracks.saved(), Omitted: f.omitted.types, Subjects: f.keepsSubjects,
+		UnfitBytes: f.omitted.unfitBytes, Kinds: slices.Sorted(maps.Keys(kindsByName(f.through.Plan))),
 	}}
 }
 
@@ -122,15 +127,17 @@ func (f *follower) staleness(s *saving) saved.Staleness {
 	}
 }
 
-func (f *follower) save(of *image) (err error) {
+func (f *follower) save(of *image, attempt *saved.Attempt) (err error) {
 	config := &f.keeper.config
 	if of.Stamp, err = saved.StampOf(f.ctx, config.Source, of.at); err != nil {
 		return err
 	}
-	return config.File.Write(int64(of.Usage.Bytes), func(w io.Writer) error {
+	file, pace := config.File, config.Pacer()
+	file.Attempt = attempt
+	return file.Write(int64(of.Usage.Bytes), func(w io.Writer) error {
 		out := saved.NewEncoder(w, magic)
 		out.Value(of.description)
-		f.graph.encodeBlocks(f.ctx, out, &of.description, config.Pacer())
+		f.graph.encodeBlocks(f.ctx, out, &of.description, func() { attempt.Rest(pace) })
 		var last *replica.Snapshot
 		err := f.locked(func() error {
 			if last = f.through; last.SchemaRevision != of.SchemaRevision || f.graph.subjectEpoch.Load() != of.subjectEpoch {

@@ -3,6 +3,7 @@ package skeleton_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,11 +49,12 @@ func TestRandomCasesMatchTheReferenceAcrossRestarts(t *testing.T) {
 			w.wide = seed%4 == 3
 			w.restart()
 			c := randomcase.Generate(seed, randomcase.Options{Now: tuple.TimeOf(time.Now()), ExpireWithin: 10 * time.Second})
+			isReplanned := false // It is set while the file is of an earlier schema.
 			for _, step := range c.Steps {
 				what := "a write"
 				switch {
 				case step.Schema != nil:
-					what = "a schema"
+					what, isReplanned = "a schema", true
 					w.setSchema(step.Schema.Text)
 				case random.IntN(3) == 0:
 					what = "an import"
@@ -66,16 +68,17 @@ func TestRandomCasesMatchTheReferenceAcrossRestarts(t *testing.T) {
 				restored := w.State().Restored
 				paths[fmt.Sprintf("after %s, restored: %v", what, restored)]++
 				paths[fmt.Sprintf("wide: %v, restored: %v", w.IsWide(), restored)]++
-				if restored && (what == "a schema" || w.fills.Load() != fills || w.State().Reading) {
+				if restored && ((w.fills.Load() != fills && !isReplanned) || w.State().Reading) {
 					t.Fatalf("seed %d: after %s and %d fills the skeleton is %+v", seed, what, w.fills.Load()-fills, w.State())
 				}
 				w.compareAll(c.Queries, paths)
 				time.Sleep(time.Duration(random.IntN(4000)) * time.Millisecond)
+				isReplanned = isReplanned && w.State().Saves == 0
 			}
 		})
 	}
 	requirePaths(t, paths, "answer yes", "answer no", "gates", "conditions")
-	for _, path := range []string{"after a write, restored: true", "after an import, restored: true", "after a schema, restored: false", "wide: true, restored: true"} {
+	for _, path := range []string{"after a write, restored: true", "after an import, restored: true", "after a schema, restored: false", "after a schema, restored: true", "wide: true, restored: true"} {
 		if paths[path] == 0 {
 			t.Errorf("%q never came up in %v", path, paths)
 		}
@@ -147,7 +150,10 @@ func TestAFileThatIsInAnyDoubtIsThrownAway(t *testing.T) {
 				w.log.Store(w.head.Revision, &change.Record{Revision: w.head.Revision})
 			}
 		},
-		"of another schema":  func(w *world, _ tuple.Revision) { w.setSchema(documents + "\ndefinition other {}") },
+		"behind by an import under another schema": func(w *world, _ tuple.Revision) {
+			w.importOnly(testcluster.Touch("group:other#member@user:ana"))
+			w.setSchema(documents + "\ndefinition other {}")
+		},
 		"of another layout":  func(w *world, _ tuple.Revision) { w.head.Plan.Fingerprint++ },
 		"of another version": func(w *world, _ tuple.Revision) { w.config.Version = "next" },
 		"for less memory":    func(w *world, _ tuple.Revision) { w.config.MaxBytes *= 2 },
@@ -261,6 +267,48 @@ func TestARestoredSkeletonTellsApartTheHierarchiesOfAnImportThatItMissed(t *test
 			if view.MayHold(top, group("west", depth-1, i)) {
 				w.Fatalf("a denial from group %d would search a whole lattice", i)
 			}
+		}
+	})
+}
+
+func TestASavedSkeletonIsExtendedToANewSchema(t *testing.T) {
+	const withGuests = "relation guest: user | group#member\npermission view = guest + viewer"
+	inSavedOffice(t, func(w *world, _ tuple.Revision) {
+		w.setSchema(strings.Replace(documents, "permission view = viewer", withGuests, 1))
+		w.write(testcluster.Touch("folder:low#guest@group:team#member", "folder:top#guest@user:bob"))
+		fills := w.fills.Load()
+		if w.start(); !w.State().Restored || w.fills.Load() != fills {
+			w.Fatalf("after %d fills the skeleton is %+v", w.fills.Load()-fills, w.State())
+		}
+		w.expectWithSubjects(w.head, anaViews, "yes")
+		w.expectWithSubjects(w.head, bobViews, "yes")
+	})
+}
+
+// The replay cannot make the deletion, since the plan at the start lacks its kind.
+func TestAKindThatWasDroppedSinceTheSaveComesBackEmpty(t *testing.T) {
+	inSavedOffice(t, func(w *world, _ tuple.Revision) {
+		w.setSchema(strings.Replace(documents, "member: user | group#member", "member: user", 1))
+		w.start()
+		w.setSchema(documents)
+		settle()
+		if w.expect(w.head, anaViews, "no", true); !w.State().Restored {
+			w.Errorf("the skeleton is %+v", w.State())
+		}
+	})
+}
+
+func TestASaveThatGaveWayToChecksDoesNotPutOffTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newSavingWorld(t)
+		w.openOffice()
+		w.busy.Store(true)
+		time.Sleep(time.Minute)
+		w.busy.Store(false)
+		settle()
+		w.setSchema(documents + "\ndefinition other {}")
+		if time.Sleep(5 * time.Second); w.State().Saves != 2 {
+			t.Errorf("the skeleton is %+v", w.State())
 		}
 	})
 }

@@ -41,6 +41,7 @@ func (f *follower) run() error {
 	workers.Go(func() { f.end(f.keepSweeping()) })
 	workers.Go(func() { f.end(f.keepHubs()) })
 	workers.Go(func() { f.end(f.keepSharpening()) })
+	workers.Go(f.keepWeighingOmissions)
 	f.end(f.tend())
 	workers.Wait()
 	return context.Cause(f.ctx)

@@ -107,10 +107,14 @@ func (t *tracks) lacking(kinds []*plan.Kind, given []*track, in directionSet) (w
 	return wanted
 }
 
+func (t *tracks) hasLaneFor(k *plan.Kind, d direction) bool {
+	return bits.Len32(uint32(t.taken[groupOf(k, d)])) <= t.laneBits
+}
+
 // begin gives a kind a track. That is lost from the start if no lane is left.
 func (t *tracks) begin(k *plan.Kind, d direction) *track {
 	group := groupOf(k, d)
-	begun := &track{lane: t.taken[group], lost: bits.Len32(uint32(t.taken[group])) > t.laneBits}
+	begun := &track{lane: t.taken[group], lost: !t.hasLaneFor(k, d)}
 	t.taken[group]++
 	t.named[trackName{k.String(), d}] = begun
 	return begun

@@ -1,13 +1,17 @@
 package skeleton
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -67,6 +71,18 @@ func (f *follower) unfitTypes(ctx context.Context, revision tuple.Revision) (unf
 	if counter == nil || surelyFit(types, counter, spareBytes) {
 		return nil, nil
 	}
+	neededBytes, err := sampleBytes(ctx, counter, types, revision)
+	if err != nil {
+		return nil, err
+	}
+	for _, i := range leaveOut(neededBytes, spareBytes, counter.Routes().Served().Len()) {
+		unfit = append(unfit, types[i].of().Name)
+		f.keeper.config.Logger.Info("a type would not fit in the skeleton, so checks will ask its owners", "type", types[i].of().Name, "least_bytes", neededBytes[i])
+	}
+	return unfit, nil
+}
+
+func sampleBytes(ctx context.Context, counter Counter, types []weighed, revision tuple.Revision) ([]int, error) {
 	neededBytes := make([]int, len(types))
 	for i, t := range types {
 		count, err := counter.SampleEdges(ctx, replica.EdgeQuery{Revision: revision, Kinds: t.kinds})
@@ -75,11 +91,47 @@ func (f *follower) unfitTypes(ctx context.Context, revision tuple.Revision) (unf
 		}
 		neededBytes[i] = t.leastBytes(count)
 	}
-	for _, i := range leaveOut(neededBytes, spareBytes, counter.Routes().Served().Len()) {
-		unfit = append(unfit, types[i].of().Name)
-		f.keeper.config.Logger.Info("a type would not fit in the skeleton, so checks will ask its owners", "type", types[i].of().Name, "least_bytes", neededBytes[i])
+	return neededBytes, nil
+}
+
+// keepWeighingOmissions has a whole graph read once the types that this one lacks have shrunk. The counts err low, so
+// they must have fallen to half of the budget, and to half of what they were. Otherwise it might be read again without end.
+func (f *follower) keepWeighingOmissions() {
+	const weighPause, weighShare = 30 * time.Second, 100
+	k := f.keeper
+	for rest := time.Duration(0); k.config.Counter != nil && pause.For(f.ctx, rest); {
+		began := time.Now()
+		if f.haveOmissionsShrunk() {
+			k.mu.Lock()
+			k.omitted = omissions{}
+			k.mu.Unlock()
+			f.retire(errors.New("the types that it lacks would now fit"))
+			return
+		}
+		rest = max(weighPause, weighShare*time.Since(began))
 	}
-	return unfit, nil
+}
+
+func (f *follower) haveOmissionsShrunk() bool {
+	config := &f.keeper.config
+	f.mu.Lock()
+	at, lacksSome := f.through, len(f.omitted.types)+len(f.cut) > 0
+	f.mu.Unlock()
+	if !lacksSome {
+		return false
+	}
+	each, err := sampleBytes(f.ctx, config.Counter, wantedLayout(at.Plan, config.Source.Cluster(), nil).heldTypes(), at.Revision)
+	if err != nil {
+		return false
+	}
+	neededBytes := 1
+	for _, needed := range each {
+		neededBytes += needed
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.omitted.unfitBytes = cmp.Or(f.omitted.unfitBytes, neededBytes)
+	return 2*neededBytes <= min(f.omitted.unfitBytes, config.MaxBytes)
 }
 
 // leaveOut returns the indexes of the types that a node with so many slots had better do without. Once any has to be, the
