@@ -11,7 +11,8 @@ Found by cutting the power of five regions [on real machines](../peak-on-real-ma
 **Fix.** A saved skeleton is extended to the new schema. Tracks go by the names of kinds, so the whole log is replayed under the newest plan. A track ends if that plan lacks its kind, since the replay could not make its deletions.
 A kind that the saved plan lacked gets all its links from the replay. Only a kind that existed, and that the skeleton did not hold, is read from the owners.
 
-**What is left.** The file is still thrown away if an import and then a schema have both come since the save, because that import's rows are laid out for the earlier plan. A saved halo is still thrown away after any new schema.
-Both are now saved again as soon as they are whole under the new schema, which a busy node spreads over up to a minute. The fix was not run at 200 million.
+**A first try** still threw the file away if an import had come before the new schema, and both the script and the simulation met that at once. Only the import's list of kinds depends on its plan, so it is now taken to concern them all.
+
+**What is left.** A saved halo is still thrown away after a new schema, until it has been saved again. The fix was not run at 200 million.
 
 **Test.** `TestASavedSkeletonIsExtendedToANewSchema` fails without the fix. `TestRandomCasesMatchTheReferenceAcrossRestarts` holds skeletons that were restored across random schemas to the reference.

@@ -328,6 +328,7 @@ func TestAnImportThatIsReadLateIsLabelledWhileTheNextIsMade(t *testing.T) {
 			rows = append(rows, fmt.Sprintf("group:%d#member@user:%d", i%200, i/200))
 		}
 		var paused atomic.Bool
+		synctest.Wait()
 		w.PauseFloodsWith(func() {
 			if w.IsImporting() && !paused.Swap(true) {
 				w.stallImports.Store(false)

@@ -39,6 +39,7 @@ func (l *loader) locked(step func() error) error { return l.follower.lockedFor(l
 func (l *loader) add(edges []list.Edge) error {
 	// The numbers of expired links would soon be garbage, and a new graph would be read to be rid of them.
 	if hasExpired := func(e list.Edge) bool { return e.ExpiredAt(l.read.time) }; !l.read.imported && slices.ContainsFunc(edges, hasExpired) {
+		l.follower.metExpired.Store(true)
 		edges = slices.DeleteFunc(slices.Clone(edges), hasExpired)
 	}
 	ends, err := l.follower.number(l.read, edges, growQuickly, l.pacer())

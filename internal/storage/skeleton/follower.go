@@ -49,6 +49,8 @@ type follower struct {
 	filled, spent atomic.Bool
 	// narrow is set before spent, if the successor must be wide.
 	narrow atomic.Bool
+	// metExpired is set once a read has left out links that had expired.
+	metExpired atomic.Bool
 	// blurred is set while floods have raised so many labels that searches are costly.
 	blurred atomic.Bool
 	wake    chan struct{}

@@ -13,7 +13,6 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -228,7 +227,7 @@ func (k *Keeper) Apply(records []list.Resolved, head *replica.Snapshot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	b := batch{head: head, changes: k.changes[:0], replans: head.Plan != k.head.Plan}
-	b.imported = importedBy(records[len(records)-1].Record, head.Plan)
+	b.imported = importedBy(records[len(records)-1].Record, head)
 	for i := range records {
 		b.changes = appendChanges(b.changes, &records[i])
 	}
@@ -346,14 +345,17 @@ func appendChanges(changes []stamped, record *list.Resolved) []stamped {
 }
 
 // importedBy returns the kinds that a record may have imported and that a graph may keep, or nil.
-func importedBy(record *change.Record, p *plan.Plan) *imported {
+func importedBy(record *change.Record, head *replica.Snapshot) *imported {
 	if record.Kind != change.Import {
 		return nil
 	}
-	load, _ := store.LoadOf(record) // One that cannot be read names no kinds.
-	touched := list.DecodeTouched(load.Touched, p)
+	load, _ := store.LoadOf(record)            // One that cannot be read names no kinds.
+	if record.Revision < head.SchemaRevision { // It names them as another plan does.
+		load.Touched = nil
+	}
+	touched := list.DecodeTouched(load.Touched, head.Plan)
 	found := &imported{parts: load.Parts, large: touched == nil, at: time.Now()}
-	for _, k := range p.Kinds {
+	for _, k := range head.Plan.Kinds {
 		if (mayKeep(k, down) || mayKeep(k, member)) && (touched == nil || touched.Kinds()[k]) {
 			found.kinds = append(found.kinds, k)
 		}

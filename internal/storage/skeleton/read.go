@@ -233,7 +233,7 @@ func (f *follower) noteFilled() {
 	if f.filled.Load() {
 		return
 	}
-	if u := f.graph.Usage; u.Objects > 0 {
+	if u := f.graph.Usage; u.Objects > 0 || f.metExpired.Load() {
 		f.keeper.config.Logger.Info("read the skeleton", "objects", u.Objects, "relationships", u.Relationships, "bytes", u.Bytes, "took", time.Since(f.began))
 	}
 	f.filled.Store(true)

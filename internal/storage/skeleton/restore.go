@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -147,11 +146,8 @@ func (f *follower) replay(after tuple.Revision) error {
 	head := f.through
 	var changes []stamped
 	err := f.keeper.config.Source.Replay(f.ctx, after, head, func(record *list.Resolved) error {
-		if record.Kind == change.Import && record.Revision < head.SchemaRevision {
-			return errors.New("it has an import under an earlier schema")
-		}
 		changes = appendChanges(changes, record)
-		rows := importedBy(record.Record, head.Plan)
+		rows := importedBy(record.Record, head)
 		if rows == nil && len(changes) < sliceLinks {
 			return nil
 		}

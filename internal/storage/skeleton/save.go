@@ -101,7 +101,8 @@ func (f *follower) imageIfDue(s *saving) *image {
 	defer f.mu.Unlock()
 	g, config := f.graph, &f.keeper.config
 	isWhole := f.filled.Load() && len(f.reads[innerPart])+len(f.reads[subjectPart])+len(f.cut) == 0
-	if !isWhole || f.spent.Load() || g.Objects == 0 || !s.schedule.IsDue(f.staleness(s)) {
+	isImporting := f.lastImport > f.through.Revision // Its links would count as saved, and the file would lack them.
+	if !isWhole || isImporting || f.spent.Load() || g.Objects == 0 || !s.schedule.IsDue(f.staleness(s)) {
 		return nil
 	}
 	return &image{at: f.through, subjectEpoch: g.subjectEpoch.Load(), description: description{

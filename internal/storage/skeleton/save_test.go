@@ -150,10 +150,6 @@ func TestAFileThatIsInAnyDoubtIsThrownAway(t *testing.T) {
 				w.log.Store(w.head.Revision, &change.Record{Revision: w.head.Revision})
 			}
 		},
-		"behind by an import under another schema": func(w *world, _ tuple.Revision) {
-			w.importOnly(testcluster.Touch("group:other#member@user:ana"))
-			w.setSchema(documents + "\ndefinition other {}")
-		},
 		"of another layout":  func(w *world, _ tuple.Revision) { w.head.Plan.Fingerprint++ },
 		"of another version": func(w *world, _ tuple.Revision) { w.config.Version = "next" },
 		"for less memory":    func(w *world, _ tuple.Revision) { w.config.MaxBytes *= 2 },
@@ -282,6 +278,35 @@ func TestASavedSkeletonIsExtendedToANewSchema(t *testing.T) {
 		}
 		w.expectWithSubjects(w.head, anaViews, "yes")
 		w.expectWithSubjects(w.head, bobViews, "yes")
+	})
+}
+
+func TestASavedSkeletonReadsAnImportThatCameBeforeANewSchema(t *testing.T) {
+	inSavedOffice(t, func(w *world, _ tuple.Revision) {
+		w.importOnly(testcluster.Touch("group:staff#member@group:new#member", "group:new#member@user:bob", "group:new#member@user:ana"))
+		w.setSchema("definition bill { relation payer: user | group#member }\n" + documents)
+		w.write(testcluster.Delete("group:new#member@user:ana"))
+		w.start()
+		if settle(); !w.State().Restored {
+			w.Fatalf("the skeleton is %+v", w.State())
+		}
+		w.expectWithSubjects(w.head, bobViews, "yes")
+		w.expectWithSubjects(w.head, anaViews, "no")
+	})
+}
+
+func TestASkeletonIsNotSavedInTheMidstOfAnImport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newSavingWorld(t)
+		w.openOffice()
+		w.stallImports.Store(true)
+		w.importOnly(newcomers(10))
+		settle()
+		during := w.State().Saves
+		w.stallImports.Store(false)
+		if settle(); during != 0 || w.State().Saves != 1 {
+			t.Errorf("it was saved %d times during the import, and is %+v", during, w.State())
+		}
 	})
 }
 

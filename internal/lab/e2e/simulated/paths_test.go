@@ -72,9 +72,13 @@ func TestACheckWhoseSearchesRepeatIsWalked(t *testing.T) {
 		}
 	}
 	t.Run("a ban in the skeleton", func(t *testing.T) { inMesh(t, testcluster.Options{}, bannedAtEach(3000, 12_000, 1600)) })
-	t.Run("a ban in the halo", func(t *testing.T) { inMesh(t, testcluster.Options{Configure: withHalos}, bannedAtEach(12_000, 4000, 0)) })
+	t.Run("a ban in the halo", func(t *testing.T) {
+		inMesh(t, testcluster.Options{Configure: withHalos}, bannedAtEach(12_000, 4000, 0))
+	})
 	t.Run("a chain of intersections", func(t *testing.T) {
-		inMesh(t, testcluster.Options{}, func(m *meshed) { m.expectAll(check.Yes, m.stackDrawers(7000, nil), requestOf("drawer:0#open@user:ana")) })
+		inMesh(t, testcluster.Options{}, func(m *meshed) {
+			m.expectAll(check.Yes, m.stackDrawers(7000, nil), requestOf("drawer:0#open@user:ana"))
+		})
 	})
 }
 
