@@ -23,3 +23,17 @@ A day at 20,000 writes/s is 60 GB. At first one generation could take only a ten
 **Tests.** `TestAKeyThatMemoryHasNoRoomForOutlastsRestarts` and `TestARefilledVoterCopiesTheKeysThatTheLogNoLongerHas` fail with the lookup taken out. `TestEveryKeyIsKeptForADayAndThenItsSpaceIsFreed` covers the day itself. There is no script.
 
 **Not covered.** If no voter within reach has a complete index, as when most lose their disks before one copy ends, a voter takes what a majority has and logs a warning.
+
+## After a restore
+
+State: fixed. CB8, W9.
+
+Found by an independent tester (a model), working on backups.
+
+**How it showed.** The retry of a keyed grant undid its revocation in a restored cluster, if the backup began after the grant, was a single snapshot, was of a cluster that had been restored itself, or had a short `--keep`. It did too if the client's key had another name there.
+
+**Cause.** A base held no keys, and a key is hashed with its client's name.
+
+**Fix and cost.** [Every base and snapshot holds the keys](../keys-in-backups.md), and the names. An older backup says which keys it lacks.
+
+**Tests.** `TestKeysOutliveEveryKindOfBackup`, `TestASnapshotOfThePastHasNoLaterKeys`, `TestEveryKeyIsSavedThoughAVoterFailsBetweenPages` and `TestAKeyHoldsThoughItsClientHasAnotherNameAfterARestore`.

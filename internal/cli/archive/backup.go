@@ -23,10 +23,11 @@ import (
 
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
-// A backup is a directory of three files. The manifest is written last.
+// A backup is a directory of three or four files. The manifest is written last.
 const (
 	// A part of a divided backup has partFormat, so that no earlier release takes it for the whole.
 	backupFormat, partFormat = 1, 2
@@ -34,6 +35,9 @@ const (
 	schemaFile        = "schema.zed"
 	relationshipsFile = "relationships.txt.gz"
 	manifestFile      = "backup.json"
+	// keysFile has the chunks of trail.KeysMethod, in the frames of a file of changes. Of several parts, only the first has it.
+	// Earlier releases neither write nor read it.
+	keysFile = "idempotency-keys"
 )
 
 // Manifest describes a finished backup.
@@ -112,12 +116,35 @@ func backUp(
 	if err != nil {
 		return m, plain(err)
 	}
+	if snapshot.OffersKeys && part.Index == 0 {
+		if m.SHA256[keysFile], err = saveKeys(ctx, nodes, dir, snapshot.Token); err != nil {
+			return m, plain(err)
+		}
+	}
 	m.Checksum = m.checksum()
 	text, err := json.Marshal(m)
 	if err = cmp.Or(err, syncDir(dir)); err != nil {
 		return m, err
 	}
 	return m, replaceFile(filepath.Join(dir, manifestFile), append(text, '\n'))
+}
+
+// saveKeys writes the idempotency keys of a snapshot, and returns their file's checksum.
+func saveKeys(ctx context.Context, nodes []grpc.ClientConnInterface, dir, snapshot string) (checksum string, _ error) {
+	framer := newFramer()
+	err := retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) (err error) {
+		if err := os.RemoveAll(filepath.Join(dir, keysFile)); err != nil {
+			return err
+		}
+		checksum, err = writeFile(dir, keysFile, func(w io.Writer) error {
+			return receiveChunks(ctx, node, trail.KeysMethod, trail.Keys{Through: snapshot}, maxSilence, func(encoded []byte) error {
+				_, err := w.Write(framer.frame(encoded))
+				return err
+			})
+		})
+		return err
+	})
+	return checksum, err
 }
 
 func chooseSnapshot(ctx context.Context, nodes []grpc.ClientConnInterface, request loading.Backup) (snapshot loading.Snapshot, _ error) {
@@ -197,7 +224,11 @@ func VerifyBackup(dir string) (Manifest, error) {
 	if err != nil {
 		return m, err
 	}
-	for _, name := range []string{schemaFile, relationshipsFile} {
+	names := []string{schemaFile, relationshipsFile}
+	if m.hasKeys() {
+		names = append(names, keysFile)
+	}
+	for _, name := range names {
 		file, err := os.Open(filepath.Join(dir, name))
 		if err != nil {
 			return m, err

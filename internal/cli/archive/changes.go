@@ -37,6 +37,25 @@ func frameOf(payload []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(frame, crc32.Checksum(frame, castagnoli)), payload...)
 }
 
+// framer makes frames of encoded chunks.
+type framer struct {
+	deflater *flate.Writer
+	deflated bytes.Buffer
+}
+
+func newFramer() *framer {
+	deflater, _ := flate.NewWriter(nil, flate.BestSpeed) // The level is a valid one.
+	return &framer{deflater: deflater}
+}
+
+func (f *framer) frame(encoded []byte) []byte {
+	f.deflated.Reset()
+	f.deflater.Reset(&f.deflated)
+	_, _ = f.deflater.Write(encoded) // A buffer never fails.
+	_ = f.deflater.Close()
+	return frameOf(f.deflated.Bytes())
+}
+
 // fileEnd is how a file of changes ends.
 type fileEnd struct {
 	// last is its last whole change, which ends at wholeBytes.
@@ -121,10 +140,9 @@ func inflate(payload []byte) (*trail.Chunk, error) {
 
 // changesWriter appends to a backup's last file of changes.
 type changesWriter struct {
-	dir      string
-	file     *os.File
-	deflater *flate.Writer
-	deflated bytes.Buffer
+	*framer
+	dir  string
+	file *os.File
 	// The file begins after first. Its last whole change is last, which ends at wholeBytes.
 	first, last           trail.Change
 	wholeBytes, sizeBytes int64
@@ -133,8 +151,7 @@ type changesWriter struct {
 }
 
 func newChangesWriter(dir string) *changesWriter {
-	deflater, _ := flate.NewWriter(nil, flate.BestSpeed) // The level is a valid one.
-	return &changesWriter{dir: dir, deflater: deflater}
+	return &changesWriter{framer: newFramer(), dir: dir}
 }
 
 // open goes on after the change that the backup had reached, or from the file's start if that is later.
@@ -189,14 +206,6 @@ func (w *changesWriter) begin(after trail.Change) error {
 
 // close loses nothing that has been committed.
 func (w *changesWriter) close() { _ = w.file.Close() }
-
-func (w *changesWriter) frame(encoded []byte) []byte {
-	w.deflated.Reset()
-	w.deflater.Reset(&w.deflated)
-	_, _ = w.deflater.Write(encoded) // A buffer never fails.
-	_ = w.deflater.Close()
-	return frameOf(w.deflated.Bytes())
-}
 
 // append adds an encoded chunk.
 func (w *changesWriter) append(encoded []byte) error {

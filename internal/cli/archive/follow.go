@@ -271,7 +271,16 @@ func (f *Follower) poll(ctx context.Context, node grpc.ClientConnInterface, sile
 		}
 	}
 	committedBytes := w.sizeBytes
-	request, err := loading.Encode(trail.Follow{After: w.last.Token, Time: w.last.Time.UTC()})
+	err := receiveChunks(ctx, node, trail.FollowMethod, trail.Follow{After: w.last.Token, Time: w.last.Time.UTC()}, silence, w.append)
+	if w.sizeBytes != committedBytes {
+		err = cmp.Or(w.commit(), err)
+	}
+	return err
+}
+
+// receiveChunks saves each encoded chunk of a call, unless the node is silent for too long.
+func receiveChunks(ctx context.Context, node grpc.ClientConnInterface, method string, asked any, silence time.Duration, save func([]byte) error) error {
+	request, err := loading.Encode(asked)
 	if err != nil {
 		return err
 	}
@@ -279,7 +288,7 @@ func (f *Follower) poll(ctx context.Context, node grpc.ClientConnInterface, sile
 	defer cancel()
 	watchdog := time.AfterFunc(silence, cancel)
 	defer watchdog.Stop()
-	stream, err := node.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, trail.FollowMethod, grpc.MaxCallRecvMsgSize(maxChunkMessage))
+	stream, err := node.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, method, grpc.MaxCallRecvMsgSize(maxChunkMessage))
 	if err == nil {
 		_ = stream.SendMsg(request) // The first receive says why it failed.
 	}
@@ -287,18 +296,15 @@ func (f *Follower) poll(ctx context.Context, node grpc.ClientConnInterface, sile
 		var message wrapperspb.BytesValue
 		if err = stream.RecvMsg(&message); err == nil {
 			watchdog.Stop()
-			err = w.append(message.GetValue())
+			err = save(message.GetValue())
 			watchdog.Reset(silence)
 		}
 	}
 	switch {
 	case errors.Is(err, io.EOF):
-		err = nil
+		return nil
 	case status.Code(err) == codes.Canceled:
-		err = status.Errorf(codes.Unavailable, "the node sent nothing for %v", silence)
-	}
-	if w.sizeBytes != committedBytes {
-		err = cmp.Or(w.commit(), err)
+		return status.Errorf(codes.Unavailable, "the node sent nothing for %v", silence)
 	}
 	return err
 }

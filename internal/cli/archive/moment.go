@@ -47,8 +47,7 @@ type Moment struct {
 	// The moment holds the changes through end, from the files.
 	end   tuple.Revision
 	files continuous
-	// The restored cluster inherits the trail and the idempotency keys of the changes after these revisions.
-	trailAfter, keysAfter tuple.Revision
+	heritage
 	// schemaChanged is set if the base's schema is not the moment's.
 	schemaChanged bool
 }
@@ -80,10 +79,14 @@ func OpenPart(dir string, until Until, machine loading.Member) (m *Moment, err e
 			return nil, fmt.Errorf("%s is only part %v of a backup; name the directory that it is in", dir, m.base.Part)
 		}
 	}
-	if err == nil && until != (Until{}) {
+	if err != nil {
+		return nil, err
+	}
+	if until != (Until{}) {
 		return nil, fmt.Errorf("%s holds only one snapshot; --until needs a backup that was taken with --follow", dir)
 	}
-	return m, err
+	m.chooseKeys(maxInheritedKeys, m.Time)
+	return m, nil
 }
 
 // maxTimeAhead is as far as a cluster lets the log's time be ahead of its clocks.
@@ -153,7 +156,11 @@ func momentOf(b base) (_ *Moment, err error) {
 	if m.lineage, err = b.Lineage.Then(b.Snapshot); err != nil {
 		return nil, fmt.Errorf("the snapshot in the backup's %s: %w", manifestFile, err)
 	}
-	return m, nil
+	m.heritage = heritage{keysAt: map[int64]int{}, clients: map[string]bool{}}
+	return m, b.eachKey(func(c *trail.Change) error {
+		m.noteKey(c)
+		return nil
+	})
 }
 
 var errReached = errors.New("the moment has been reached")

@@ -7,14 +7,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"time"
 
 	"google.golang.org/grpc"
 
-	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/protocol/loading"
-	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
 // Restore loads a moment of a backup into a cluster that has no schema, or an unfinished restore. The cluster refuses
@@ -46,7 +43,7 @@ func (im *Importer) Restore(ctx context.Context, m *Moment) (_ Totals, err error
 	}
 	var begun loading.Begun
 	err = retry(ctx, im.Nodes, 0, func(node grpc.ClientConnInterface) (err error) {
-		begun, err = loading.Client{Conn: node}.BeginRestore(ctx, loading.BeginRestore{Backup: r.backup, Schema: []byte(m.schema)})
+		begun, err = loading.Client{Conn: node}.BeginRestore(ctx, loading.BeginRestore{Backup: r.backup, Schema: []byte(m.schema), Clients: []byte(m.keyOwners())})
 		return err
 	})
 	switch totals := (Totals{Rows: m.Rows, Repeated: true}); {
@@ -57,64 +54,8 @@ func (im *Importer) Restore(ctx context.Context, m *Moment) (_ Totals, err error
 	case begun.Finished:
 		return totals, im.report(totals)
 	}
-	if err := m.sendTrail(ctx, im.Nodes); err != nil {
+	if err := m.sendHeritage(ctx, im.Nodes); err != nil {
 		return Totals{}, &UnfinishedError{Cause: explain(err, nil), Restore: true}
 	}
 	return r.finish(ctx, begun.Cluster)
-}
-
-const (
-	// inheritBytes is about the size of one call's changes.
-	inheritBytes = 1 << 20
-	// keyLife is how long a cluster remembers an idempotency key.
-	keyLife = 24 * time.Hour
-)
-
-// sendTrail gives a cluster that is being restored the audit trail up to the moment, and its idempotency keys.
-func (m *Moment) sendTrail(ctx context.Context, nodes []grpc.ClientConnInterface) error {
-	if len(m.files.changes) == 0 {
-		return nil
-	}
-	var chunk trail.Chunk
-	sizeBytes := 0
-	flush := func() error {
-		if len(chunk.Changes) == 0 {
-			return nil
-		}
-		request := loading.Inherit{Backup: m.lineage, Chunk: chunk.Encode()}
-		chunk.Changes, sizeBytes = chunk.Changes[:0], 0
-		return retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) error { return loading.Client{Conn: node}.Inherit(ctx, request) })
-	}
-	err := m.each(m.files.changesFrom(min(m.trailAfter, m.keysAfter)), func(c *trail.Change) error {
-		part := m.inheritedOf(*c)
-		if part.Kind == change.Tick && part.Key == nil {
-			return nil
-		}
-		chunk.Changes, sizeBytes = append(chunk.Changes, part), sizeBytes+part.SizeBytes()
-		if sizeBytes < inheritBytes {
-			return nil
-		}
-		return flush()
-	})
-	if err != nil {
-		return err
-	}
-	return flush()
-}
-
-// inheritedOf returns what a restored cluster keeps of a change. That is a Tick if it is at most a key.
-func (m *Moment) inheritedOf(c trail.Change) trail.Change {
-	revision := c.Revision()
-	if revision <= m.keysAfter || m.Time.Sub(c.Time.UTC()) > keyLife {
-		c.Key = nil
-	}
-	partOfImport := c.Kind == change.Import && c.More
-	if partOfImport || revision <= m.trailAfter {
-		return trail.Change{Kind: change.Tick, Key: c.Key}
-	}
-	if c.Kind == change.Import {
-		c.Updates = nil
-	}
-	c.Schema, c.Lineage = "", nil
-	return c
 }

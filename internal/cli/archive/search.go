@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
@@ -12,11 +13,10 @@ import (
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
-// A restored cluster inherits from the newest files, until they pass these limits. At 20,000 writes a second that is
+// A restored cluster inherits the trail of the newest files, until they pass these limits. At 20,000 writes a second that is
 // nearly seven minutes.
 const (
 	maxInheritedChanges = 8 << 20
-	maxInheritedKeys    = 8 << 20
 	maxInheritedBytes   = 1 << 30
 )
 
@@ -29,18 +29,19 @@ type search struct {
 	next *trail.Change
 	// read is the revision of the last whole change that has been read, which may be before the base.
 	read tuple.Revision
+	// unbrokenSince is the time from which no change is missing.
+	unbrokenSince tuple.Time
 	// tallies has one for each file that has been read.
 	tallies []tally
 }
 
-// tally counts what a file would add to a restored cluster's log.
-type tally struct{ changes, keys, sizeBytes int }
+// tally counts what a file would add to a restored cluster's trail.
+type tally struct{ changes, sizeBytes int }
 
 func (s *search) run() error {
-	s.keysAfter = s.files.changes[0].after
 	for i, file := range s.files.changes {
 		if file.after != s.read && s.mayFollowGap(file) {
-			s.read, s.trailAfter = file.after, file.after
+			s.read, s.trailAfter, s.unbrokenSince = file.after, file.after, 0
 		}
 		s.tallies = append(s.tallies, tally{})
 		err := s.readFile(i)
@@ -51,7 +52,8 @@ func (s *search) run() error {
 			return s.advise(err)
 		}
 	}
-	s.chooseInherited()
+	s.chooseTrail()
+	s.chooseKeys(maxInheritedKeys, s.followedSince())
 	return s.settle()
 }
 
@@ -100,7 +102,7 @@ func (s *search) stepOver(i int, end fileEnd) bool {
 	if !found || wholeAfter > oldest {
 		return false
 	}
-	s.files.changes[i], s.read, s.trailAfter, s.keysAfter = rest, rest.after, wholeAfter, rest.after
+	s.files.changes[i], s.read, s.trailAfter, s.unbrokenSince = rest, rest.after, wholeAfter, 0
 	s.Warnings = append(s.Warnings, fmt.Sprintf("The audit trail lacks some changes from before the base: %v.", end.flaw))
 	return true
 }
@@ -117,9 +119,6 @@ func (t *tally) count(c *trail.Change) {
 	if c.Kind == change.Write {
 		t.changes++
 		t.sizeBytes += len(c.Updates) + len(c.Metadata)
-	}
-	if c.Key != nil {
-		t.keys++
 	}
 }
 
@@ -140,7 +139,10 @@ func (s *search) take(c *trail.Change) (err error) {
 	if c.More {
 		return nil
 	}
-	s.read = revision
+	s.read, s.unbrokenSince = revision, cmp.Or(s.unbrokenSince, c.Time)
+	if s.base.addsKey(c) {
+		s.noteKey(c)
+	}
 	if revision > s.end {
 		s.last, s.end, s.Time = *c, revision, c.Time.UTC()
 		if c.Kind == change.Schema {
@@ -153,16 +155,21 @@ func (s *search) take(c *trail.Change) (err error) {
 	return nil
 }
 
-func (s *search) chooseInherited() {
+// followedSince returns the time from which the moment has every change.
+func (s *search) followedSince() time.Time {
+	if s.read < s.base.revision || s.unbrokenSince == 0 {
+		return s.base.Time
+	}
+	return s.unbrokenSince.UTC()
+}
+
+func (s *search) chooseTrail() {
 	var later tally
 	for i, t := range slices.Backward(s.tallies) {
 		if later.changes >= maxInheritedChanges || later.sizeBytes >= maxInheritedBytes {
 			s.trailAfter = max(s.trailAfter, s.files.changes[i+1].after)
 		}
-		if later.keys >= maxInheritedKeys {
-			s.keysAfter = max(s.keysAfter, s.files.changes[i+1].after)
-		}
-		later = tally{later.changes + t.changes, later.keys + t.keys, later.sizeBytes + t.sizeBytes}
+		later = tally{later.changes + t.changes, later.sizeBytes + t.sizeBytes}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
 const (
@@ -32,7 +33,7 @@ func (f *Follower) tend(ctx context.Context) error {
 		}
 		reached := f.reached.Load()
 		oldest := reached.Time.UTC().Add(-f.Keep)
-		if c.needsBase(reached.Revision(), oldest) {
+		if c.needsBase(reached.Revision(), oldest) || f.canAddKeys(ctx, c, reached) {
 			// A base that was ahead of the changes might be of a history that the cluster then loses, and they do not follow.
 			switch _, err := f.takeBase(ctx, loading.Backup{After: reached.Token, Exactly: true}); {
 			case err == nil || ctx.Err() != nil:
@@ -71,6 +72,36 @@ func (c *continuous) needsBase(reached tuple.Revision, oldest time.Time) bool {
 	return newest.Time.Before(oldest) || changesBytes > max(baseBytes, leastChangesBytes) || c.damageAfter(newest.revision) != nil
 }
 
+// canAddKeys reports whether the newest base lacks the idempotency keys that a new one would have, as after an upgrade.
+func (f *Follower) canAddKeys(ctx context.Context, c continuous, reached *trail.Change) bool {
+	if newest := c.bases[len(c.bases)-1]; newest.hasKeys() || reached.Revision() <= newest.revision {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxSilence)
+	defer cancel()
+	snapshot, _ := chooseSnapshot(ctx, f.Nodes, loading.Backup{After: reached.Token, Exactly: true}) // It is asked again soon.
+	return snapshot.OffersKeys
+}
+
+// replacedBy returns the files of changes that no moment from a base on needs. If it has no keys, those of its last day are needed.
+func (c *continuous) replacedBy(b base) []changesFile {
+	count := len(c.changes) - len(c.changesFrom(b.revision))
+	if b.hasKeys() {
+		return c.changes[:count]
+	}
+	for i := range count {
+		var ended time.Time
+		_, _ = c.changes[i+1].read(func(chunk *trail.Chunk) error { // Without the next file's start, these keys are of little use.
+			ended = chunk.Last().Time.UTC()
+			return errReached
+		})
+		if b.Time.Sub(ended) < keyLife {
+			return c.changes[:i]
+		}
+	}
+	return c.changes[:count]
+}
+
 // prune keeps the last sound base from before a time, and all that follows it.
 //
 // Invariant: nothing is removed until the base that replaces it has been read back whole, and its name is durable.
@@ -87,7 +118,7 @@ func (f *Follower) prune(c continuous, oldest time.Time) error {
 		}
 	}
 	bases := slices.DeleteFunc(slices.Concat(c.damaged, c.bases), func(b base) bool { return b.revision >= kept.revision })
-	changes := c.changes[:len(c.changes)-len(c.changesFrom(kept.revision))]
+	changes := c.replacedBy(kept)
 	// If even the first base is recent, an earlier one is damaged or has been moved, and may be put back.
 	if !kept.Time.Before(oldest) || len(bases)+len(changes) == 0 {
 		return nil

@@ -82,6 +82,27 @@ func (c *Client) Keys(ctx context.Context, after, through tuple.Revision) (keys 
 	return nil, failure
 }
 
+// KeptKeys delivers every idempotency key that still counts, of the records through a committed revision. If a voter
+// fails, the next begins again, so a key may come twice. It needs format.Level5.
+func (c *Client) KeptKeys(ctx context.Context, through tuple.Revision, deliver func([]change.KeptKey) error) error {
+	var page message.KeyPage
+	for addrs := c.archives(); ; {
+		r, err := c.askArchive(ctx, addrs[0], message.KeyPageMethod, message.Request{Revision: through, Proposal: page.Next})
+		if err != nil {
+			if addrs, page.Next = addrs[1:], nil; len(addrs) == 0 {
+				return fault.Unavailable("no voter could give all the idempotency keys, and `pemba status` says why: %v", err)
+			}
+			continue
+		}
+		if page, err = message.DecodeKeyPage(r.Encoded); err != nil {
+			return err
+		}
+		if err := deliver(page.Keys); err != nil || len(page.Next) == 0 {
+			return err
+		}
+	}
+}
+
 // archives lists the voters, with the one in use first.
 func (c *Client) archives() []string {
 	chosen := c.voters.current().addr

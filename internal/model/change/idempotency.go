@@ -56,6 +56,14 @@ type Receipt struct {
 	Result uint32
 }
 
+// KeptKey is what the log remembers of a request, without its revision, which means nothing to another cluster.
+type KeptKey struct {
+	Key    IdempotencyKey
+	Digest [8]byte
+	Result uint32
+	Age    time.Duration
+}
+
 // Waiter awaits a proposal's outcome without a goroutine. Its methods may be called from any, and must not block.
 type Waiter interface {
 	// Abandoned reports whether nobody wants the outcome any longer. The proposal is then not sent, or not again.

@@ -1,9 +1,16 @@
 package change
 
 import (
+	"fmt"
+	"iter"
+	"slices"
 	"strings"
 
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // Origin says which backups a cluster's data came from. It is kept at the start of each Schema record's Text, so it
@@ -15,12 +22,41 @@ type Origin struct {
 	// Restoring is set until the last backup's rows are there. Nothing else may be read or written meanwhile.
 	// The log ends it, with a Schema record in the same entry as the next Import.
 	Restoring bool
+	// Heir is set if the last backup has brought idempotency keys. It needs format.Level5.
+	Heir Heir
 }
 
-// A Text with an origin is one of these marks, the lineage on a line, and the schema. No schema starts with either.
+// Heir says whose idempotency keys a restore has brought, and when it began.
+type Heir struct {
+	Clients Clients
+	Since   tuple.Time
+}
+
+// ErrHeir refuses to replace a restore that may have given the log its keys. The log would answer the repeat of a write
+// as if it had been saved, though the other backup may lack it.
+var ErrHeir error = fault.New(codes.FailedPrecondition, "", "the restore of another backup, or of another moment, is too far along to be replaced; "+
+	"finish it with --resume, or restore into a new cluster")
+
+// Clients holds the names of some client keys, in order, with spaces between them. No name has one.
+type Clients string
+
+// ClientsOf drops repeated and empty names.
+func ClientsOf(names ...string) Clients {
+	return Clients(strings.Join(slices.Compact(slices.Sorted(strings.FieldsSeq(strings.Join(names, " ")))), " "))
+}
+
+// All returns the names.
+func (c Clients) All() iter.Seq[string] { return strings.FieldsSeq(string(c)) }
+
+// Has reports whether one of them is a name.
+func (c Clients) Has(name string) bool { return slices.Contains(strings.Fields(string(c)), name) }
+
+// A Text with an origin is one of these marks, a line, and the schema. No schema starts with either.
+// The line has the lineage, and then any heir, as heirPattern has it.
 const (
 	restoredMark  = "\x00"
 	restoringMark = "\x01"
+	heirPattern   = " %d %x"
 )
 
 // Schema returns the body that sets a schema, and the origin.
@@ -31,6 +67,9 @@ func (o Origin) Schema(text string) Body {
 			mark = restoringMark
 		}
 		lineage, _ := o.Lineage.MarshalText() // It never fails.
+		if o.Heir.Clients != "" {
+			lineage = fmt.Appendf(lineage, heirPattern, o.Heir.Since, o.Heir.Clients)
+		}
 		text = mark + string(lineage) + "\n" + text
 	}
 	return Body{Kind: Schema, Text: text}
@@ -41,8 +80,12 @@ func SplitSchema(stored string) (o Origin, text string, _ error) {
 	if o.Restoring = strings.HasPrefix(stored, restoringMark); !o.Restoring && !strings.HasPrefix(stored, restoredMark) {
 		return o, stored, nil
 	}
-	lineage, text, _ := strings.Cut(stored[1:], "\n")
+	line, text, _ := strings.Cut(stored[1:], "\n")
+	lineage, _, isHeir := strings.Cut(line, " ")
 	err := o.Lineage.UnmarshalText([]byte(lineage))
+	if err == nil && isHeir {
+		_, err = fmt.Sscanf(line[len(lineage):], heirPattern, &o.Heir.Since, &o.Heir.Clients)
+	}
 	return o, text, err
 }
 

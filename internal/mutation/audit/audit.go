@@ -30,6 +30,7 @@ type Log interface {
 	Since(context.Context, tuple.Time) (after tuple.Revision, whole bool, _ error)
 	Replay(ctx context.Context, after, through tuple.Revision, deliver func([]change.Record) error) error
 	Keys(ctx context.Context, after, through tuple.Revision) ([]sequence.Keyed, error)
+	KeptKeys(ctx context.Context, through tuple.Revision, deliver func([]change.KeptKey) error) error
 	Commit(context.Context, change.Proposal) (change.Receipt, error)
 }
 

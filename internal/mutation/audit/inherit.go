@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -53,7 +54,7 @@ func (t *Trail) Inherit(ctx context.Context, at *replica.Snapshot, backup token.
 	case !at.Restoring:
 		return nil
 	case at.Format < format.Level4:
-		return fault.Unavailable("restoring a continuous backup needs every voter and node to run this release; finish the upgrade first")
+		return fault.Unavailable("restoring a trail or idempotency keys needs every voter and node to run this release; finish the upgrade first")
 	}
 	if err := budget.FromContext(ctx).Await(ctx, inheritingKeys*inheritingKeyBytes); err != nil {
 		return err
@@ -86,6 +87,9 @@ func (t *Trail) Inherit(ctx context.Context, at *replica.Snapshot, backup token.
 func (t *Trail) commit(ctx context.Context, p change.Proposal) error {
 	_, _ = rand.Read(p.ID[:]) // It never fails.
 	for {
+		if err := cmp.Or(change.Permitted(ctx), t.Replica.CheckRoom(&p)); err != nil {
+			return err
+		}
 		_, err := t.Log.Commit(ctx, p)
 		_, refused := errors.AsType[change.Refusal](err)
 		switch {
@@ -101,19 +105,24 @@ func (t *Trail) commit(ctx context.Context, p change.Proposal) error {
 	}
 }
 
-// CheckNothingInherited refuses a restore that begins after a revision, if another had begun to inherit by then.
-// The log would answer the repeat of a write as if it had been saved, though this backup may lack it.
-func (t *Trail) CheckNothingInherited(ctx context.Context, through tuple.Revision) error {
-	after, _, err := t.start(ctx, Selection{})
-	if err != nil {
+// CheckNothingInherited refuses a backup if another restore may have given its keys to a cluster that is being restored.
+// One that began below format.Level5 has left no change.Heir, so only the trail can tell.
+func (t *Trail) CheckNothingInherited(ctx context.Context, at *replica.Snapshot, backup token.Lineage) error {
+	after, whole, err := t.start(ctx, Selection{})
+	through := at.Revision
+	switch {
+	case err != nil:
 		return err
+	case at.Lineage == backup:
+		through = at.SchemaRevision
+	case !whole:
+		return change.ErrHeir
 	}
 	return t.replay(ctx, after, through, func(r *change.Record) error {
-		if !isInherited(r) {
-			return nil
+		if isInherited(r) {
+			return change.ErrHeir
 		}
-		return fault.New(codes.FailedPrecondition, "", "the restore of another backup, or of another moment, is too far along to be replaced; "+
-			"finish it with --resume, or restore into a new cluster")
+		return nil
 	})
 }
 

@@ -7,16 +7,18 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // BeginRestore gives a cluster that has never had a schema that of a backup, and has it refuse every other call until the Load of
-// that backup is committed. It may take the place of another unfinished restore. It reports whether this one has finished.
+// that backup is committed. It may take the place of another unfinished restore, unless that brings idempotency keys.
+// Clients is set if this one does. It reports whether this one has finished.
 //
 // The schema is there from the start, unseen, so that the rows are checked against it and stored in its layout.
-func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage) (finished bool, _ error) {
+func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage, clients change.Clients) (finished bool, _ error) {
 	restored, err := schema.LoadPaying(schemaText, budget.Payer(ctx))
 	if err == nil {
 		err = restored.CheckParts(schema.MaxRestoredParts)
@@ -30,7 +32,12 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 		case err != nil:
 			return err
 		case snap.Restoring && snap.Lineage == backup && snap.Schema.Text == schemaText:
-			return nil
+			if clients == "" || snap.Heir.Clients != "" || snap.Format < format.Level5 {
+				return nil
+			}
+			// Another machine of a shared restore has begun it, and only the first has the keys.
+		case snap.Restoring && snap.Heir.Clients != "":
+			return change.ErrHeir
 		case snap.Restoring:
 		case snap.SchemaRevision != 0: // One that was emptied would still honour the tokens and keys of the writes that it lost.
 			if finished = snap.Lineage == backup && snap.HasSchema(); finished {
@@ -41,8 +48,11 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 		if err := im.checkPossible(snap); err != nil {
 			return err
 		}
-		body := change.Origin{Lineage: backup, Restoring: true}.Schema(schemaText)
-		_, err = im.commitRecord(ctx, change.Proposal{ReadAt: snap.Revision, Body: body})
+		origin := change.Origin{Lineage: backup, Restoring: true}
+		if snap.Format >= format.Level5 {
+			origin.Heir = change.Heir{Clients: clients, Since: snap.Time}
+		}
+		_, err = im.commitRecord(ctx, change.Proposal{ReadAt: snap.Revision, Body: origin.Schema(schemaText)})
 		return err
 	})
 	return finished, err

@@ -50,15 +50,24 @@ func (im *Importer) Import(ctx context.Context, key write.IdempotencyKey, next f
 	held.Release()
 	var revision tuple.Revision
 	p := part{Importer: im, life: streamLife, listed: true}
-	err := p.receive(ctx, first, next, func() (err error) {
-		revision, err = p.commit(ctx, key.OfImport(rows.digest.Sum(nil)))
+	name := func() (change.Idempotency, error) {
+		return im.Writer.Inherited(ctx, key, key.OfImport(rows.digest.Sum(nil)))
+	}
+	err := p.receive(ctx, first, next, func() error {
+		named, err := name()
+		if err == nil {
+			revision, err = p.commit(ctx, named)
+		}
 		return err
 	})
 	if err == nil || key.Key == "" || fault.From(err).Code == codes.Unavailable || !rows.readRest() {
 		return uint64(p.rows), revision, err
 	}
 	// What refuses this try may be the effect of an earlier one, or any change since.
-	revision, recallErr := im.recall(ctx, key.OfImport(rows.digest.Sum(nil)))
+	named, recallErr := name()
+	if recallErr == nil {
+		revision, recallErr = im.recall(ctx, named)
+	}
 	if recallErr != nil || revision != 0 {
 		return uint64(rows.count), revision, recallErr
 	}

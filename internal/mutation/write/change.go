@@ -41,7 +41,7 @@ func (w *Writer) Change(ctx context.Context, c *Change) (tuple.Revision, error) 
 	for i, f := range c.Clears {
 		cleared[i] = matches{filter: f, held: budget.Part{Grant: budget.FromContext(ctx)}}
 	}
-	receipt, err := w.commit(ctx, c.IdempotencyKey.of(c.describe), func(a *attempt) error {
+	receipt, err := w.commit(ctx, c.IdempotencyKey, c.describe, func(a *attempt) error {
 		defer w.graph.Pin(a.snap.Revision)()
 		if err := w.admit(a, c); err != nil {
 			return err

@@ -69,7 +69,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 		m.after = w.bookmarks.of(d.Filter)
 	}
 	last, losses := new(change.Proposal), 0
-	receipt, err := w.commit(ctx, d.IdempotencyKey.of(d.describe), func(a *attempt) error {
+	receipt, err := w.commit(ctx, d.IdempotencyKey, d.describe, func(a *attempt) error {
 		if err := cmp.Or(d.Admit.check(a.snap.Schema), a.snap.Schema.CheckFilter(d.Filter)); err != nil {
 			return err
 		}

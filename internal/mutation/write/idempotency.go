@@ -18,6 +18,8 @@ type IdempotencyKey struct {
 	Key    string
 	// Quoted is the key as it was sent, if that was in quotes.
 	Quoted string
+	// Former has the names that the client may have had before a recent restore.
+	Former []FormerName
 }
 
 func (k IdempotencyKey) hash(key string) change.IdempotencyKey {

@@ -44,7 +44,7 @@ func (w *Writer) Write(ctx context.Context, req Request) (tuple.Revision, error)
 	if err := distinct(req.Updates); err != nil {
 		return 0, err
 	}
-	receipt, err := w.resume(ctx, req.started, req.IdempotencyKey.of(req.describe), func(a *attempt) error { return w.prepare(ctx, a, &req) })
+	receipt, err := w.resume(ctx, req.started, req.IdempotencyKey, req.describe, func(a *attempt) error { return w.prepare(ctx, a, &req) })
 	return receipt.Revision, err
 }
 
@@ -76,7 +76,7 @@ func (w *Writer) prepare(ctx context.Context, a *attempt, req *Request) error {
 func (w *Writer) Replace(
 	ctx context.Context, metadata []byte, plan func(*replica.Snapshot) (updates []tuple.Update, grounds []tuple.Filter, _ error),
 ) (tuple.Revision, error) {
-	receipt, err := w.commit(ctx, change.Idempotency{}, func(a *attempt) error {
+	receipt, err := w.commit(ctx, IdempotencyKey{}, nil, func(a *attempt) error {
 		if err := w.judgeByTime(a); err != nil {
 			return err
 		}

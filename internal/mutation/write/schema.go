@@ -25,7 +25,7 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 	var safeAt *replica.Snapshot
 	held := budget.Part{Grant: budget.FromContext(ctx)}
 	defer held.Release()
-	receipt, err := w.commit(ctx, key.of(describeSchema(text)), func(a *attempt) error {
+	receipt, err := w.commit(ctx, key, describeSchema(text), func(a *attempt) error {
 		if next.ExtendedIDs && a.snap.Format < format.Level4 {
 			return fault.New(codes.FailedPrecondition, "", "`use extended_ids` needs every voter and node to be upgraded first")
 		}

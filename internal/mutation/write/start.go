@@ -34,7 +34,7 @@ var firstAttempts = sync.Pool{New: func() any { return new(attempt) }}
 // Nor is the caller told an error that Start returns.
 func (w *Writer) Start(req *Request, deadline time.Time, caller Caller) (ok bool, _ error) {
 	req.started.at = time.Now()
-	if len(req.Creates)+len(req.Preconditions) > 0 || !w.graph.KnowsRoom() {
+	if len(req.Creates)+len(req.Preconditions)+len(req.IdempotencyKey.Former) > 0 || !w.graph.KnowsRoom() {
 		return false, nil
 	}
 	a := firstAttempts.Get().(*attempt)

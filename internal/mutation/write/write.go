@@ -101,13 +101,17 @@ func newAttempt(snap *replica.Snapshot, named change.Idempotency) attempt {
 // current one, which is known to hold every write acknowledged before the request arrived.
 // An attempt is repeated only after a definite rejection: a write whose outcome is unknown
 // could, if repeated, undo a later one.
-func (w *Writer) commit(ctx context.Context, named change.Idempotency, prepare func(*attempt) error) (change.Receipt, error) {
-	return w.resume(ctx, started{}, named, prepare)
+func (w *Writer) commit(ctx context.Context, key IdempotencyKey, describe func(*digest), prepare func(*attempt) error) (change.Receipt, error) {
+	return w.resume(ctx, started{}, key, describe, prepare)
 }
 
 // resume is commit, for a request that Start may have begun.
-func (w *Writer) resume(ctx context.Context, from started, named change.Idempotency, prepare func(*attempt) error) (change.Receipt, error) {
+func (w *Writer) resume(ctx context.Context, from started, key IdempotencyKey, describe func(*digest), prepare func(*attempt) error) (change.Receipt, error) {
 	arrived, snap := cmp.Or(from.at, time.Now()), w.graph.Head()
+	named, err := w.Inherited(ctx, key, key.of(describe))
+	if err != nil {
+		return change.Receipt{}, err
+	}
 	began := snap.Time
 	var ticket uint64 // that the log has been shown
 	current := false

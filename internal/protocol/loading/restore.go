@@ -36,6 +36,8 @@ type Snapshot struct {
 	Time    time.Time     `json:"time"`
 	Schema  string        `json:"schema"`
 	Lineage token.Lineage `json:"lineage,omitempty"`
+	// OffersKeys is set if trail.KeysMethod will answer the caller.
+	OffersKeys bool `json:"offers_keys,omitempty"`
 }
 
 // BeginRestore starts to restore a backup into a cluster that has no schema.
@@ -44,6 +46,8 @@ type BeginRestore struct {
 	Backup token.Lineage `json:"backup"`
 	// Schema is bytes so that no escapes can make the largest outgrow a message.
 	Schema []byte `json:"schema"`
+	// Clients is set if the restore brings idempotency keys, to the change.Clients that they may belong to.
+	Clients []byte `json:"clients,omitempty"`
 }
 
 // Begun names the cluster, and says whether it has finished restoring this backup before.
@@ -52,7 +56,7 @@ type Begun struct {
 	Finished bool   `json:"finished,omitempty"`
 }
 
-// Inherit gives the cluster that is being restored some of the audit trail and the idempotency keys of a continuous backup.
+// Inherit gives the cluster that is being restored some of the audit trail and the idempotency keys of a backup.
 type Inherit struct {
 	Backup token.Lineage `json:"backup"`
 	// Chunk is an encoded trail.Chunk. A Tick in it only bears a key.

@@ -23,6 +23,15 @@ type Follow struct {
 	Time time.Time `json:"time"`
 }
 
+// KeysMethod gives a backup the idempotency keys of its snapshot. It takes a Keys, and streams encoded Chunks of Ticks
+// without tokens. Each has a Key and its Time, or as its Author a client that those may belong to. It needs format.Level5.
+const KeysMethod = "/" + Service + "/Keys"
+
+// Keys asks for the idempotency keys of the requests through a token.
+type Keys struct {
+	Through string `json:"through"`
+}
+
 // Chunk is a stretch of the log, as backups store it. So the numbers of its fields, and of a Change's, may never be reused.
 type Chunk struct {
 	// After is the token of the last whole change before this chunk.

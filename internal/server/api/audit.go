@@ -46,6 +46,9 @@ func auditService() *grpc.ServiceDesc {
 			{StreamName: path.Base(trail.FollowMethod), ServerStreams: true, Handler: func(impl any, stream grpc.ServerStream) error {
 				return impl.(*Server).sendChanges(stream)
 			}},
+			{StreamName: path.Base(trail.KeysMethod), ServerStreams: true, Handler: func(impl any, stream grpc.ServerStream) error {
+				return impl.(*Server).sendKeys(stream)
+			}},
 		},
 	}
 }

@@ -27,6 +27,11 @@ func TestOnlyAKeyThatMayReadEverythingFollowsTheLog(t *testing.T) {
 			if err := stream.RecvMsg(new(wrapperspb.BytesValue)); status.Code(err) != want {
 				r.Errorf("following with the key %s gave %v", name, err)
 			}
+			stream = must.Get(conn.NewStream(r.Context(), &grpc.StreamDesc{ServerStreams: true}, trail.KeysMethod))
+			_ = stream.SendMsg(must.Get(loading.Encode(trail.Keys{Through: after})))
+			if err := stream.RecvMsg(new(wrapperspb.BytesValue)); (err == nil) != (name == "all" || name == "exporter") {
+				r.Errorf("asking for the idempotency keys with the key %s gave %v", name, err)
+			}
 			if err := (loading.Client{Conn: conn}).Inherit(r.Context(), loading.Inherit{}); status.Code(err) != codes.PermissionDenied {
 				r.Errorf("adding to the trail with the key %s gave %v", name, err)
 			}

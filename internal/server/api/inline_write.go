@@ -86,7 +86,7 @@ func (m inlineWrites) start(call *front.Call, message string) bool {
 	request := &w.request
 	var ok bool
 	request.Updates, request.Creates, ok = wire.ScanWrite(message, request.Updates)
-	request.IdempotencyKey, err = idempotencyKey(call.Values(wire.IdempotencyKey), key)
+	request.IdempotencyKey, err = s.idempotencyKey(head, call.Values(wire.IdempotencyKey), key)
 	if !ok || err != nil || !permitsAll(key, key.Reach(head.Schema), request.Updates) {
 		w.recycle()
 		return false

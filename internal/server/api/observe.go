@@ -123,7 +123,7 @@ func (s *Server) reportCall(ctx context.Context, method string, code codes.Code,
 	switch method {
 	case v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName,
 		v1.ExperimentalService_BulkCheckPermission_FullMethodName:
-	case checkstream.Method, v1.WatchService_Watch_FullMethodName, trail.FollowMethod, loading.JoinMethod:
+	case checkstream.Method, v1.WatchService_Watch_FullMethodName, trail.FollowMethod, trail.KeysMethod, loading.JoinMethod:
 	default:
 		if client, _ := s.Identify(authorizationOf(ctx)); s.slow.allow() {
 			s.logSlow(ctx, headersOf(ctx), "a slow call", "method", path.Base(method), "code", code.String(), "took", took.String(), "key", client)

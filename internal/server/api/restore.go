@@ -8,7 +8,9 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/bulk"
@@ -41,10 +43,14 @@ func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (load
 	if !snap.HasSchema() || snap.Restoring {
 		return loading.Snapshot{}, fault.New(codes.NotFound, "", "there is nothing to back up: the cluster had no schema at %s", snap.Time.UTC().Format(time.RFC3339))
 	}
+	key, err := s.authorize(ctx, "")
+	if err != nil {
+		return loading.Snapshot{}, err
+	}
 	cluster, terms := s.Replica.Cluster(), s.Feed.Terms()
 	return loading.Snapshot{
 		Token: snap.Lineage.Encode(cluster, terms.Stamp(snap.Revision)), Lineage: snap.Lineage.With(cluster, terms, snap.Revision),
-		Time: snap.Time.UTC(), Schema: snap.Schema.Text,
+		Time: snap.Time.UTC(), Schema: snap.Schema.Text, OffersKeys: snap.Format >= format.Level5 && key.Covers(""),
 	}, nil
 }
 
@@ -76,7 +82,7 @@ func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore)
 	if err := s.checkRestorable(ctx, request.Backup); err != nil {
 		return loading.Begun{}, err
 	}
-	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup)
+	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup, change.ClientsOf(string(request.Clients)))
 	if err == nil { // A restore that this one has replaced may have got further meanwhile.
 		err = s.checkRestorable(ctx, request.Backup)
 	}
@@ -86,13 +92,10 @@ func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore)
 // checkRestorable refuses a backup if the log has the idempotency keys of another.
 func (s *Server) checkRestorable(ctx context.Context, backup token.Lineage) error {
 	snap, err := s.latestEvenIfRestoring(ctx)
-	switch {
-	case err != nil || !snap.Restoring:
+	if err != nil || !snap.Restoring {
 		return err
-	case snap.Lineage == backup:
-		return s.trail.CheckNothingInherited(ctx, snap.SchemaRevision)
 	}
-	return s.trail.CheckNothingInherited(ctx, snap.Revision)
+	return s.trail.CheckNothingInherited(ctx, snap, backup)
 }
 
 func (s *Server) latestEvenIfRestoring(ctx context.Context) (*replica.Snapshot, error) {

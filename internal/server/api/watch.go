@@ -195,6 +195,9 @@ func (w *watcher) start(ctx context.Context, cursor *v1.ZedToken) (after tuple.R
 		if after, err = w.server.revisionOf(ctx, cursor); err != nil {
 			return 0, err
 		}
+		if err := w.server.checkAfterRestore(ctx, after); err != nil {
+			return 0, err
+		}
 		if w.checkFilters(w.server.Replica.Head()) == nil {
 			return after, nil
 		}

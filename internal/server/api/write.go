@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // WriteRelationships applies a set of updates atomically.
@@ -158,14 +159,22 @@ func (s *Server) idempotencyKeyOf(ctx context.Context) (write.IdempotencyKey, er
 	if err != nil {
 		return write.IdempotencyKey{}, err
 	}
-	return idempotencyKey(values, client)
+	var head *replica.Snapshot
+	err = s.proved.Judge(ctx, func(snap *replica.Snapshot) error {
+		head = snap
+		return snap.Usable()
+	})
+	if err != nil {
+		return write.IdempotencyKey{}, err
+	}
+	return s.idempotencyKey(head, values, client)
 }
 
-func idempotencyKey(values []string, client *auth.Key) (write.IdempotencyKey, error) {
+func (s *Server) idempotencyKey(head *replica.Snapshot, values []string, client *auth.Key) (write.IdempotencyKey, error) {
 	if len(values) == 0 {
 		return write.IdempotencyKey{}, nil
 	}
-	key := write.IdempotencyKey{Key: values[0], Client: client.Name}
+	key := write.IdempotencyKey{Key: values[0], Client: client.Name, Former: s.formerNames(head, client.Name)}
 	if strings.HasPrefix(key.Key, `"`) {
 		item, err := httpsfv.UnmarshalItem(values[:1])
 		if err != nil {

@@ -81,7 +81,7 @@ func Needs(method string) Calls {
 	case v1.PermissionsService_ReadRelationships_FullMethodName, v1.PermissionsService_ExpandPermissionTree_FullMethodName,
 		v1.ExperimentalService_ExperimentalCountRelationships_FullMethodName, listing.ListService_Grants_FullMethodName:
 		return Read
-	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName:
+	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName, trail.KeysMethod:
 		return Export
 	case v1.WatchService_Watch_FullMethodName:
 		return Watch

@@ -33,14 +33,19 @@ func (k *Key) String() string { return k.Name }
 type table struct {
 	seed maphash.Seed
 	keys map[uint64]*Key
+	// writers has the names of those that may change anything.
+	writers map[string]bool
 }
 
 func newTable() *table {
-	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}}
+	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}, writers: map[string]bool{}}
 }
 
 func (t *table) add(key *Key) {
 	t.keys[maphash.String(t.seed, key.secret)] = key
+	if key.calls&writing != 0 {
+		t.writers[key.Name] = true
+	}
 }
 
 func (t *table) find(secret string) *Key {

@@ -23,6 +23,7 @@ const (
 	ArchiveMethod    = "feed.archive"
 	SinceMethod      = "feed.since"
 	KeysMethod       = "feed.keys"
+	KeyPageMethod    = "feed.keyPage"
 	CheckpointMethod = "feed.checkpoint"
 	TrimMethod       = "feed.trim"
 	ShunnedMethod    = "feed.shunned"
@@ -53,7 +54,7 @@ type Request struct {
 	Number uint64
 	// Patient lets a probe wait for others to share its trip to a quorum.
 	Patient bool
-	// Proposal is encoded. In a search of the archive it is a time, and in a probe or a call for a checkpoint it is a mark.
+	// Proposal is encoded. In a search of the archive it is a time, for a page of keys a position, and in a probe or a call for a checkpoint it is a mark.
 	Proposal []byte
 }
 

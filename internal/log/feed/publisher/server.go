@@ -65,6 +65,7 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement 
 	s.handle(message.ArchiveMethod, s.readArchive)
 	s.handle(message.SinceMethod, s.since)
 	s.handle(message.KeysMethod, s.archivedKeys)
+	s.handle(message.KeyPageMethod, s.keyPager())
 	s.handle(message.CheckpointMethod, s.checkpoint)
 	s.handle(message.TrimMethod, s.trim)
 	mesh.Handle(endpoint, message.MembersMethod, s.members)

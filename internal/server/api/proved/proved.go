@@ -108,7 +108,11 @@ func (s Source) Judge(ctx context.Context, refusal func(*replica.Snapshot) error
 
 // Exactly returns the snapshot at a revision, which stands only for its own time.
 func (s Source) Exactly(ctx context.Context, revision tuple.Revision) (*replica.Snapshot, error) {
-	return await(ctx, "the requested snapshot", func(ctx context.Context) (*replica.Snapshot, error) { return s.replica.At(ctx, revision) })
+	snap, err := await(ctx, "the requested snapshot", func(ctx context.Context) (*replica.Snapshot, error) { return s.replica.At(ctx, revision) })
+	if snap != nil && snap.Restoring && !s.replica.Head().Restoring { // The retry of a write from before the restore is given such a token.
+		return nil, token.ErrBeforeRestore
+	}
+	return snap, err
 }
 
 // Reach waits until the node has the record that a token names, or refuses the token if the log has lost that.

@@ -1,0 +1,155 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/trail"
+)
+
+const (
+	// inheritBytes is about the size of one call's changes.
+	inheritBytes = 1 << 20
+	// keyLife is how long a cluster remembers an idempotency key: a day, on a clock that may run 6% fast.
+	keyLife = 24 * time.Hour * 106 / 100
+	// maxInheritedKeys is half of what the log takes within a few minutes.
+	maxInheritedKeys = 8 << 20
+)
+
+// heritage is what a restored cluster gets besides the rows: the audit trail, and the idempotency keys.
+//
+// Invariant: it has every key of the moment's last day, or the moment has a warning that says from when it does.
+// A base holds the keys up to its snapshot, and the changes hold the later ones, so no gap or pruning costs any.
+type heritage struct {
+	// trailAfter is the revision after which the trail is inherited.
+	trailAfter tuple.Revision
+	// keysAt counts the keys of each second, and keysSince is the time of the first that is inherited.
+	keysAt    map[int64]int
+	keysSince time.Time
+	// clients has the names of the client keys that those may belong to.
+	clients map[string]bool
+}
+
+func (m Manifest) hasKeys() bool { return m.SHA256[keysFile] != "" }
+
+// eachKey visits the changes that bear the base's keys and their clients' names.
+func (b base) eachKey(visit func(*trail.Change) error) error {
+	if !b.hasKeys() {
+		return nil
+	}
+	end, err := changesFile{path: filepath.Join(b.dir, keysFile)}.read(func(chunk *trail.Chunk) (err error) {
+		for i := 0; err == nil && i < len(chunk.Changes); i++ {
+			err = visit(&chunk.Changes[i])
+		}
+		return err
+	})
+	return cmp.Or(err, end.flaw)
+}
+
+// addsKey reports whether a change that was followed has a key that the base lacks.
+func (b base) addsKey(c *trail.Change) bool {
+	return c.Key != nil && (!b.hasKeys() || c.Revision() > b.revision)
+}
+
+func (h *heritage) noteKey(c *trail.Change) {
+	if c.Key != nil {
+		h.keysAt[c.Time.UTC().Unix()]++
+	}
+	h.clients[c.Author] = true
+}
+
+// chooseKeys picks the newest keys, and warns of any others. The moment has every change since a time.
+func (m *Moment) chooseKeys(limit int, followedSince time.Time) {
+	m.keysSince = m.Time.Add(-keyLife).Truncate(time.Second)
+	maps.DeleteFunc(m.keysAt, func(second int64, _ int) bool { return second < m.keysSince.Unix() })
+	warn := func(which string, args ...any) {
+		m.Warnings = append(m.Warnings, fmt.Sprintf(which, args...)+" The retry of such a request would be applied again, and could undo a revocation.")
+	}
+	for _, second := range slices.Backward(slices.Sorted(maps.Keys(m.keysAt))) {
+		if limit <= 0 {
+			m.keysSince = time.Unix(second+1, 0).UTC()
+			warn("The backup has more idempotency keys than a cluster can inherit, so those of requests before %s are left out.", m.keysSince.Format(time.RFC3339))
+			return
+		}
+		limit -= m.keysAt[second]
+	}
+	switch {
+	case m.base.hasKeys(), m.base.Part.Index > 0:
+	case !followedSince.Before(m.Time):
+		warn("The backup lacks the idempotency keys of its requests.")
+	case followedSince.After(m.keysSince):
+		warn("The backup lacks the idempotency keys of requests before %s.", followedSince.Format(time.RFC3339Nano))
+	}
+}
+
+// keyOwners is empty if no keys are inherited.
+func (h *heritage) keyOwners() change.Clients {
+	if len(h.keysAt) == 0 {
+		return ""
+	}
+	return change.ClientsOf(slices.Collect(maps.Keys(h.clients))...)
+}
+
+// sendHeritage gives it to a cluster that is being restored.
+func (m *Moment) sendHeritage(ctx context.Context, nodes []grpc.ClientConnInterface) error {
+	var chunk trail.Chunk
+	sizeBytes := 0
+	flush := func() error {
+		if len(chunk.Changes) == 0 {
+			return nil
+		}
+		request := loading.Inherit{Backup: m.lineage, Chunk: chunk.Encode()}
+		chunk.Changes, sizeBytes = chunk.Changes[:0], 0
+		return retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) error { return loading.Client{Conn: node}.Inherit(ctx, request) })
+	}
+	add := func(c *trail.Change) error {
+		if c.Time.UTC().Before(m.keysSince) {
+			c.Key = nil
+		}
+		if c.Kind == change.Tick && c.Key == nil {
+			return nil
+		}
+		chunk.Changes, sizeBytes = append(chunk.Changes, *c), sizeBytes+c.SizeBytes()
+		if sizeBytes < inheritBytes {
+			return nil
+		}
+		return flush()
+	}
+	if err := m.each(m.files.changes, func(c *trail.Change) error { return add(m.inheritedOf(*c)) }); err != nil {
+		return err
+	}
+	// The base's keys come last, since the log keeps the first that it is given of a key that was used again after its day.
+	if err := flush(); err != nil {
+		return err
+	}
+	if err := m.base.eachKey(add); err != nil {
+		return err
+	}
+	return flush()
+}
+
+// inheritedOf returns what a restored cluster keeps of a change. That is a Tick if it is at most a key.
+func (m *Moment) inheritedOf(c trail.Change) *trail.Change {
+	if !m.base.addsKey(&c) {
+		c.Key = nil
+	}
+	partOfImport := c.Kind == change.Import && c.More
+	if partOfImport || c.Revision() <= m.trailAfter {
+		return &trail.Change{Kind: change.Tick, Time: c.Time, Key: c.Key}
+	}
+	if c.Kind == change.Import {
+		c.Updates = nil
+	}
+	c.Schema, c.Lineage = "", nil
+	return &c
+}

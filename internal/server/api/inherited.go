@@ -1,0 +1,89 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/mutation/write"
+	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/storage/replica"
+)
+
+// renamingTime is how long after a restore began a request may be the retry of one from before it. That is a day, and as much again as slack.
+const renamingTime = 48 * time.Hour
+
+// sendKeys answers trail.KeysMethod.
+func (s *Server) sendKeys(stream grpc.ServerStream) error {
+	ctx := stream.Context()
+	request, err := loading.Receive[trail.Keys](stream.RecvMsg)
+	if err != nil {
+		return err
+	}
+	if _, err := callerOf(ctx).require(func(key *auth.Key) error { return key.RequireType("") }); err != nil {
+		return err
+	}
+	through, err := s.stampOf(ctx, &v1.ZedToken{Token: request.Through})
+	if err != nil {
+		return err
+	}
+	present, err := s.proved.AtLeast(ctx, through)
+	if err != nil {
+		return err
+	}
+	head := present.Timeless()
+	if head.Format < format.Level5 {
+		return fault.Unavailable("saving the idempotency keys needs every node and voter to be upgraded first")
+	}
+	names := slices.AppendSeq(s.Keys.Writers(), formerClients(head).All())
+	return s.trail.ExportKeys(ctx, through.Revision, change.ClientsOf(names...), func(chunk *trail.Chunk) error {
+		return stream.SendMsg(wrapperspb.Bytes(chunk.Encode()))
+	})
+}
+
+// formerClients returns the clients whose requests from before a restore may still be retried.
+func formerClients(head *replica.Snapshot) change.Clients {
+	if head.Heir.Clients == "" || head.Time.UTC().Sub(head.Heir.Since.UTC()) > renamingTime {
+		return ""
+	}
+	return head.Heir.Clients
+}
+
+// formerNames returns those that a client may have had before a restore. Two names that both clusters have are two clients.
+// Any head since the restore will do, since no later record changes whose keys were inherited.
+func (s *Server) formerNames(head *replica.Snapshot, client string) (names []write.FormerName) {
+	former := formerClients(head)
+	if former == "" {
+		return nil
+	}
+	isNew := !former.Has(client)
+	for name := range former.All() {
+		if isGone := !s.Keys.HasWriter(name); name != client && (isNew || isGone) {
+			names = append(names, write.FormerName{Name: name, Renamed: isNew && isGone})
+		}
+	}
+	return names
+}
+
+// checkAfterRestore refuses the revision of an inherited key, which a retry's token names. The restored rows follow it.
+func (s *Server) checkAfterRestore(ctx context.Context, revision tuple.Revision) error {
+	if s.Replica.Head().Lineage == "" {
+		return nil
+	}
+	if _, err := s.proved.Exactly(ctx, revision); errors.Is(err, token.ErrBeforeRestore) {
+		return err
+	}
+	return nil // A watch needs no snapshot, and the log's tail may be longer than the history.
+}
