@@ -24,7 +24,7 @@ type Expiries map[string]func() time.Time
 func (c Config) metrics() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{c})
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}) // One bad series must not hide the rest.
 }
 
 // collector is what Prometheus calls unchecked: it describes nothing in advance.
@@ -135,11 +135,10 @@ func (c collector) collectCalls(out samples) {
 		out.add(prometheus.CounterValue, "checks_total", "Checks answered, single or in bulk, by their network rounds.",
 			float64(n), prometheus.Labels{"rounds": label})
 	}
-	for name, calls := range totals.Methods {
+	for method, calls := range byLabel(totals.Methods) {
 		if calls == (meter.Calls{}) {
 			continue
 		}
-		method := path.Base(name)
 		for code, n := range calls.ByCode {
 			if code := codes.Code(code); n > 0 || code == codes.Unavailable {
 				out.add(prometheus.CounterValue, "calls_total", "Calls that have ended, by their gRPC code.",
@@ -155,6 +154,23 @@ func (c collector) collectCalls(out samples) {
 		desc := prometheus.NewDesc("pemba_call_seconds", "How long calls took inside the node.", nil, prometheus.Labels{"method": method})
 		out <- prometheus.MustNewConstHistogram(desc, count, calls.Took.Seconds(), buckets)
 	}
+}
+
+// byLabel adds up the methods of different services that have the same name.
+func byLabel(methods map[string]meter.Calls) map[string]meter.Calls {
+	sums := map[string]meter.Calls{}
+	for name, calls := range methods {
+		sum := sums[path.Base(name)]
+		for code, n := range calls.ByCode {
+			sum.ByCode[code] += n
+		}
+		for bucket, n := range calls.ByBucket {
+			sum.ByBucket[bucket] += n
+		}
+		sum.Took += calls.Took
+		sums[path.Base(name)] = sum
+	}
+	return sums
 }
 
 func (c collector) collectKeys(out samples) {
