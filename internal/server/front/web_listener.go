@@ -103,8 +103,13 @@ func (g *greeted) Write(p []byte) (int, error) {
 }
 
 func (g *greeted) Read(p []byte) (int, error) {
-	if len(g.first) == 0 {
-		return g.Conn.Read(p)
+	for len(g.first) == 0 {
+		// During a request net/http looks for a hang-up by reading one byte, and stops looking once it has any.
+		// So it is not given the empty line that some clients send after a body.
+		n, err := g.Conn.Read(p)
+		if stray := len(p) == 1 && n == 1 && (p[0] == '\r' || p[0] == '\n') && g.state.Load() != betweenRequests; !stray || err != nil {
+			return n, err
+		}
 	}
 	n := copy(p, g.first)
 	g.first = g.first[n:]

@@ -2,9 +2,12 @@ package front
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // echoPage answers with the request's body, or abandons its response half way.
@@ -42,6 +45,30 @@ func TestBothVersionsOfHTTPShareThePort(t *testing.T) {
 					t.Errorf("version %d, %d bytes: %v with %d bytes, %v", version, len(sent), response, len(body), err)
 				}
 			}
+		}
+	})
+}
+
+func TestAHangUpIsSeenBehindAnEmptyLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, server := net.Pipe()
+		conn, listener, ended := &greeted{Conn: server, socket: &socket{}}, newWebListener(), make(chan error, 1)
+		web := &http.Server{ReadHeaderTimeout: time.Minute, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			conn.beginRequest()
+			_, _ = io.ReadAll(r.Body)
+			time.Sleep(time.Minute)
+			ended <- r.Context().Err()
+			panic(http.ErrAbortHandler)
+		})}
+		defer web.Close()
+		go func() { _ = web.Serve(listener) }()
+		listener.admit(conn)
+		for _, text := range []string{"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\n{}", "\n"} {
+			_, _ = io.WriteString(client, text)
+			time.Sleep(time.Second)
+		}
+		if client.Close(); <-ended == nil {
+			t.Error("the request outlived its connection")
 		}
 	})
 }
