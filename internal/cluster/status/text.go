@@ -50,6 +50,8 @@ func (r *Report) Print(out io.Writer) error {
 	}
 	if r.Upgrade != "" {
 		fmt.Fprint(out, "\n", r.Upgrade)
+	} else if r.Format != 0 {
+		fmt.Fprintf(out, "\nThe cluster has format %d.", r.Format)
 	}
 	fmt.Fprintln(out)
 	if len(r.Problems) == 0 {
