@@ -2,6 +2,7 @@ package tuple
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -20,6 +21,33 @@ const IntegerKey = "\x00integer"
 // CheckIntegers refuses JSON with an integer whose digits would change if it were read as a double. It lets through
 // whatever a double prints as, and the largest int and uint, which a caveat reads as they were meant.
 func CheckIntegers(text []byte) error {
+	if start, end := nextRounded(text); end > 0 {
+		return fmt.Errorf("%.40s would be rounded, as a number keeps only 53 bits; send it as a string", text[start:end])
+	}
+	return nil
+}
+
+// WrapIntegers puts each integer of up to 64 bits that CheckIntegers would refuse under an IntegerKey. The JSON must be valid.
+func WrapIntegers(text []byte) (wrapped []byte) {
+	for start, end := nextRounded(text); end > 0; start, end = nextRounded(text) {
+		if start > 0 && text[start-1] == '-' {
+			start--
+		}
+		_, notInt := strconv.ParseInt(string(text[start:end]), 10, 64)
+		if _, notUint := strconv.ParseUint(string(text[start:end]), 10, 64); notInt != nil && notUint != nil {
+			break
+		}
+		object, _ := json.Marshal(map[string]string{IntegerKey: string(text[start:end])}) // Strings cannot fail.
+		wrapped, text = append(append(wrapped, text[:start]...), object...), text[end:]
+	}
+	if wrapped == nil {
+		return text
+	}
+	return append(wrapped, text...)
+}
+
+// nextRounded finds the digits of the first such integer, or returns zeros.
+func nextRounded(text []byte) (start, end int) {
 	const safeDigits = 15
 	for i := 0; i < len(text); i++ {
 		start := i
@@ -34,11 +62,11 @@ func CheckIntegers(text []byte) error {
 				i++
 			}
 			if number := text[start : i+1]; len(number) > safeDigits && !bytes.ContainsAny(number, ".eE") && isRounded(string(number)) {
-				return fmt.Errorf("%.40s would be rounded, as a number keeps only 53 bits; send it as a string", number)
+				return start, i + 1
 			}
 		}
 	}
-	return nil
+	return 0, 0
 }
 
 func isRounded(digits string) bool {

@@ -39,7 +39,7 @@ func TestOnlyADefinitePermissionIsTrue(t *testing.T) {
 			c.expect(call, ask("doc:plan", "view", "user", fresh), "400 subject.id must be given")
 			c.expect(call, ask("doc:plan", "view", "user:ana", body{"pemba_token": 7}), "400 context.pemba_token must be a string")
 			c.expect(call, ask("doc:plan", "view", "user:ana", body{"pemba_token": token[1:]}), "400")
-			for _, text := range []string{"", "[]", "{} {}", `{"context": {}, "context": {}}`, `{"context": {"n": 9007199254740993}}`} {
+			for _, text := range []string{"", "[]", "{} {}", `{"context": {}, "context": {}}`, `{"context": {"n": 90071992547409930000001}}`} {
 				c.expect(call, text, "400 the body must be one JSON object:")
 			}
 			c.expect(call, "\ufeff"+`{"subject": {"type": "user", "id": "bob", "ID": "ana"}, "Subject": {"type": "user", "id": "ana"}, "new": [1],
@@ -99,7 +99,7 @@ func TestSearchesListWhatIsAllowedInPagesOfAnySize(t *testing.T) {
 			{"resource", ask("doc", "edit", "user:ana", fresh), ""},
 			{"subject", ask("doc:plan", "view", "user:ignored", fresh), "user:ana, user:ed, lacks floor"},
 			{"subject", ask("doc:plan", "view", "user", inOffice), "user:ana, user:ed, user:otto"},
-			{"subject", ask("doc:news", "view", "user", fresh), "user:ed, all but [bob otto]"},
+			{"subject", ask("doc:news", "view", "user", fresh), "user:ed, all but [bob otto], lacks floor"},
 			{"subject", ask("doc:wall", "view", "user", fresh), "lacks floor"},
 			{"action", ask("doc:plan", "", "user:ed", fresh), "comment, edit, view"},
 			{"action", ask("doc:plan", "", "user:ana", fresh), "comment, view"},
@@ -204,5 +204,18 @@ func TestATokenIsHeededOrRefusedWhereverItStands(t *testing.T) {
 		batch := ask("doc:plan", "view", "user:ana", body{"pemba_token": token[1:]})
 		batch["evaluations"] = []body{{"context": body{"pemba_token": token}}}
 		c.expect("evaluations", batch, "400") // So an item's own token does not displace the batch's.
+	})
+}
+
+func TestALargeIntegerKeepsItsDigitsAndFailsNoOtherItem(t *testing.T) {
+	simulate(t, 0, func(_ *testing.T, client *testcluster.Client, c caller) {
+		const large = 1<<53 + 1
+		batch := ask("doc:memo", "view", "user:sam", body{"pemba_token": share(client)})
+		batch["gateway"], batch["resource"].(body)["properties"] = body{"received_ns": -large}, body{"level": large}
+		at := func(level any) body {
+			return body{"subject": body{"type": "user", "id": "sam", "properties": body{"level": level}}}
+		}
+		batch["evaluations"] = []body{at(large), at("9007199254740992"), at(-large)}
+		c.expect("evaluations", batch, "[true false false]")
 	})
 }

@@ -150,6 +150,7 @@ func (s Service) searchSubjects(ctx context.Context, request object) (any, error
 			r.Context.Everyone = &everyone{Except: []string{}}
 			for _, excluded := range m.GetExcludedSubjects() {
 				r.Context.Everyone.Except = append(r.Context.Everyone.Except, excluded.GetSubjectObjectId())
+				r.add(result{}, false, excluded.GetPartialCaveatInfo().GetMissingRequiredContext())
 			}
 		}
 	})

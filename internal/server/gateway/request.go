@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -94,6 +95,9 @@ func (d *decoder) decodePiece(message any) error {
 
 // unmarshal first pays for the text's values, and for some more.
 func (d *decoder) unmarshal(text []byte, message any, moreBytes int) error {
+	if _, isAuthZEN := message.(*structpb.Struct); isAuthZEN { // Its unknown fields must be ignored, whatever they hold.
+		text = tuple.WrapIntegers(text)
+	}
 	d.exchange.decodedBytes = budget.JSONValueBytes(text) + moreBytes
 	if err := d.exchange.charge(); err != nil {
 		return err
@@ -104,13 +108,16 @@ func (d *decoder) unmarshal(text []byte, message any, moreBytes int) error {
 	return refuseUnknownEnums(message.(proto.Message).ProtoReflect())
 }
 
+// shallow stops well past the deepest legal context. Each level takes kilobytes of stack, which no grant pays for.
+var shallow = protojson.UnmarshalOptions{RecursionLimit: 128}
+
 // unmarshalJSON gives a lookup its batch size as gRPC would: as a field that the linked version of authzed-go does not know.
 func unmarshalJSON(text []byte, message proto.Message) error {
 	if _, isLookup := message.(*v1.LookupResourcesRequest); !isLookup {
-		return protojson.Unmarshal(text, message)
+		return shallow.Unmarshal(text, message)
 	}
 	newer := new(listing.BatchedLookupRequest)
-	if err := protojson.Unmarshal(text, newer); err != nil {
+	if err := shallow.Unmarshal(text, newer); err != nil {
 		return err
 	}
 	return transfer(message, newer)

@@ -25,10 +25,15 @@ func queueLength(method string) int {
 	return 256
 }
 
+// Of the replies that cost over largeReplyBytes, it may run only largeReplies ahead.
+const largeReplyBytes, largeReplies = 16 << 10, 2
+
 // charged is a message on its way, with its share of the call's grant.
 type charged struct {
 	message any
 	part    budget.Part
+	// large is set on a reply that has a place in its stream's largeQueued.
+	large bool
 }
 
 // deliver gives a message and its charge to the receiver.
@@ -44,6 +49,7 @@ type stream struct {
 	requests      chan charged
 	closeRequests func()
 	replies       chan charged
+	largeQueued   chan struct{}
 	// request and reply are the charges for the messages that the handler and the encoder last took.
 	request, reply budget.Part
 	// begun is closed once the header is final: it was sent, or a reply was, or the handler returned.
@@ -59,6 +65,7 @@ func startStream(ctx context.Context, method string, handler func(grpc.ServerStr
 	s := &stream{
 		call: &call{method: method}, exchange: exchangeOf(ctx),
 		requests: make(chan charged, 1), replies: make(chan charged, queueLength(method)), begun: make(chan struct{}),
+		largeQueued: make(chan struct{}, largeReplies),
 	}
 	s.closeRequests = sync.OnceFunc(func() { close(s.requests) })
 	s.begin = sync.OnceFunc(func() { close(s.begun) })
@@ -88,8 +95,16 @@ func (s serverEnd) SendHeader(md metadata.MD) error {
 func (s serverEnd) SetTrailer(md metadata.MD) { _ = s.call.SetTrailer(md) }
 
 func (s serverEnd) SendMsg(m any) error {
-	reply := charged{m, budget.Part{Grant: s.exchange.grant}}
-	if err := reply.part.Resize(s.ctx, replyCost(m)); err != nil {
+	cost := replyCost(m)
+	reply := charged{m, budget.Part{Grant: s.exchange.grant}, cost > largeReplyBytes}
+	if reply.large {
+		select {
+		case s.largeQueued <- struct{}{}:
+		case <-s.ctx.Done():
+			return status.FromContextError(s.ctx.Err()).Err()
+		}
+	}
+	if err := reply.part.Resize(s.ctx, cost); err != nil {
 		return err
 	}
 	s.begin()
@@ -128,7 +143,7 @@ func (c clientEnd) Trailer() metadata.MD {
 }
 
 func (c clientEnd) SendMsg(message any) error {
-	m := charged{message, c.exchange.nextMessage()}
+	m := charged{message: message, part: c.exchange.nextMessage()}
 	if len(c.requests) == 0 {
 		c.requests <- m // A call's only request must not fail, or its error would be lost.
 		return nil
@@ -159,11 +174,18 @@ func (c clientEnd) RecvMsg(into any) error {
 	}
 	select {
 	case m := <-c.replies:
-		return m.deliver(into, &c.reply)
+		return c.take(m, into)
 	case <-c.ctx.Done():
 		if len(c.replies) > 0 {
-			return (<-c.replies).deliver(into, &c.reply)
+			return c.take(<-c.replies, into)
 		}
 		return context.Cause(c.ctx)
 	}
+}
+
+func (c clientEnd) take(reply charged, into any) error {
+	if reply.large {
+		<-c.largeQueued
+	}
+	return reply.deliver(into, &c.reply)
 }
