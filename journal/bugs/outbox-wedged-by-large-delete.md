@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** The deletion was one call, which Pemba refuses at that size, and delivery always began with the oldest row.
 
-**Fix.** A document is deleted in rounds: its parent, then its viewers, and then the rest, so no ban goes before its grant. And any row that Pemba refuses now holds up only its own document's rows.
+**Fix.** A document is deleted in rounds of 1,000: its parent, then its viewers, and then the rest, so no ban goes before its grant. And any row that Pemba refuses now holds up only its own document's rows.
 
 **Cost.** A deletion takes at least three calls, where it took one.
 

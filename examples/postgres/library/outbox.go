@@ -14,8 +14,12 @@ import (
 	"quillhouse.example/pemba/client"
 )
 
-// sendTime is well within the day for which Pemba knows an idempotency key.
-const sendTime = time.Hour
+const (
+	// sendTime is well within the day for which Pemba knows an idempotency key.
+	sendTime = time.Hour
+	// roundRows keeps a round of a deletion far shorter than a stall.
+	roundRows = 1000
+)
 
 // change is a row of the outbox.
 type change struct{ key, document, oldFolder, newFolder string }
@@ -94,7 +98,7 @@ func (l Library) sendDeletion(ctx context.Context, c change, saved func(client.T
 		for complete := false; !complete; {
 			deleted, err := v1.NewPermissionsServiceClient(l.Pemba).DeleteRelationships(rounds, &v1.DeleteRelationshipsRequest{
 				RelationshipFilter:            &v1.RelationshipFilter{ResourceType: "document", OptionalResourceId: c.document, OptionalRelation: relation},
-				OptionalAllowPartialDeletions: true,
+				OptionalAllowPartialDeletions: true, OptionalLimit: roundRows,
 			})
 			if err == nil {
 				err = saved(client.Token(deleted.GetDeletedAt().GetToken()))
