@@ -146,3 +146,31 @@ func TestANodeThatHasRefusedAKeyCarriesOutNothingUnderIt(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestWithLargeHeadersSharesNoConnection(t *testing.T) {
+	simulate(t, testcluster.Options{}, "", func(w *world) {
+		var dials atomic.Int32
+		p := w.StartProxyOf("sidecar", router.Config{Endpoints: []string{"node:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			dials.Add(1)
+			return w.Nodes[0].Dial(ctx, addr)
+		}})
+		transport := &http.Transport{DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return p.Dial(ctx, addr) }}
+		defer transport.CloseIdleConnections()
+		newConnections := func(padding ...string) int32 {
+			time.Sleep(time.Second)
+			before, request := dials.Load(), must.Get(http.NewRequestWithContext(w.Context(), http.MethodPost, "http://pemba/v1/schema/read", strings.NewReader("{}")))
+			request.Header = http.Header{"Authorization": {"Bearer " + testcluster.Key}, "Padding": padding}
+			reply, err := transport.RoundTrip(request)
+			if err != nil || reply.StatusCode != http.StatusOK || reply.Body.Close() != nil {
+				w.Fatal(reply, err)
+			}
+			return dials.Load() - before
+		}
+		newConnections() // This one goes to the endpoint, and the next to the node that it names.
+		newConnections()
+		large, many, usual := newConnections(strings.Repeat("x", 20_000)), newConnections(make([]string, 90)...), newConnections()
+		if large != 1 || many != 1 || usual != 0 {
+			w.Errorf("large headers made %d connections, many %d, and the usual %d", large, many, usual)
+		}
+	})
+}

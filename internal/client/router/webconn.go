@@ -48,11 +48,29 @@ func newWebConn(life context.Context, n *node) *webConn {
 
 // roundTrip sends a request that is the caller's to change.
 func (w *webConn) roundTrip(request *http.Request) (*http.Response, error) {
+	if hasLargeHeaders(request) {
+		life, end := context.WithCancel(w.life)
+		context.AfterFunc(request.Context(), end)
+		w = newWebConn(life, w.node)
+	}
 	conn, err := w.reserve(request.Context())
 	if err != nil {
 		return nil, fault.Unavailable("reach %s: %v", w.node.addr, err)
 	}
 	return conn.RoundTrip(w.addressed(request))
+}
+
+// hasLargeHeaders reports whether a balancer may refuse a request by ending its whole connection.
+// Common limits are 8 KiB and 100 headers.
+func hasLargeHeaders(request *http.Request) bool {
+	const usualBytes, eachBytes = 7 << 10, 96
+	sizeBytes := len(request.URL.RequestURI())
+	for name, values := range request.Header {
+		for _, value := range values {
+			sizeBytes += eachBytes + len(name) + len(value)
+		}
+	}
+	return sizeBytes > usualBytes
 }
 
 func (w *webConn) addressed(request *http.Request) *http.Request {
