@@ -78,8 +78,9 @@ func (p *Spool) endBatch() (err error) {
 	}
 	e := extent{held: p.frame}
 	err = e.store(p.store.extentEncoder, func(stored []byte) (extent, error) {
-		_, err := p.file.WriteAt(stored, p.fileBytes)
-		return extentOf(stored, p.fileBytes), err
+		written := extentOf(stored, p.fileBytes)
+		_, err := p.file.WriteAt(stored, written.Offset)
+		return written, err
 	})
 	p.frames, p.fileBytes = append(p.frames, e), e.end()
 	return p.store.failure.Check(err)
