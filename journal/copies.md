@@ -19,4 +19,7 @@ So the proposal is made as of the revision that the others have saved, with a cl
 **Found on the way.** A node that crashes as an import commits may hold a counted share that it has not applied. If a third region was stuck just before the import, the log could be trimmed to there, and the node would then have given up its disk.
 The log is therefore not trimmed at all while too few regions have saved an import that is a look or more old (`TestTheLogIsNotTrimmedWhileTooFewRegionsHaveSavedAnImport`).
 
+**Status** first failed for the layout alone. But while the log is whole and no large import exists, no row is at risk, and a status that always fails hides every other fault.
+So the layout is only noted until the log has been trimmed, an import exists, the log outgrows a tenth of a voter's space, or a process cannot tell, as with a disk that de224f49 began.
+
 **What is left.** Adding voters raises the number that is needed, and is not refused. Status then fails until enough regions have every slot.

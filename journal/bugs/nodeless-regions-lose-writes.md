@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** The log was trimmed behind a majority of the regions that have nodes.
 
-**Fix.** The trim uses [the one rule for copies](../copies.md), and status fails for as long as too few regions have every slot.
+**Fix.** The trim uses [the one rule for copies](../copies.md), and status says when too few regions have every slot.
 
 **Cost.** A cluster with nodes in too few regions never trims its log. Its voters' disks fill in time, and then refuse additions before revocations.
 

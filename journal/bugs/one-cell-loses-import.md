@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** The commit counted a majority of the regions that have nodes.
 
-**Fix.** It uses [the one rule for copies](../copies.md). A layout that cannot meet it refuses large imports and restores at their start, and status fails and names the regions that lack nodes.
+**Fix.** It uses [the one rule for copies](../copies.md). A layout that cannot meet it refuses large imports and restores at their start, and status names the regions that lack nodes. It fails if any rows may be in too few.
 
 **Cost.** Such a cluster needs nodes in more regions before it can import more than 10,000 rows at once.
 

@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -50,8 +51,8 @@ func TestNodesInAMinorityOfTheRegionsTakeNoImportAndKeepTheLog(t *testing.T) {
 		if trimmed := c.Voters[0].Voter.Log.Status().Trimmed; trimmed != 0 {
 			t.Errorf("the log was trimmed through revision %d", trimmed)
 		}
-		if problems := problemsOf(t, c.Nodes[0]); !strings.Contains(problems, layout) {
-			t.Errorf("status says %q", problems)
+		if r := c.Nodes[0].Node.Status.Report(t.Context()); !strings.Contains(r.Layout, layout) || len(r.Problems) > 0 {
+			t.Errorf("with every row in the log, status notes %q and fails for %q", r.Layout, r.Problems)
 		}
 
 		c.AddNode("us-west-1", "us-west", placement.AnyCell)
@@ -151,4 +152,28 @@ func TestTheLogIsNotTrimmedWhileTooFewRegionsHaveSavedAnImport(t *testing.T) {
 		crashed.Start()
 		c.AwaitTrimmed(written)
 	})
+}
+
+func TestStatusFailsOnceMoreVotersLeaveRowsInTooFewRegions(t *testing.T) {
+	for _, rows := range []string{"imported", "trimmed"} {
+		t.Run(rows, func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, c *testcluster.Cluster) {
+				ledger, n := testcluster.NewLedger(c.Nodes[0]), c.Nodes[0].Node
+				if rows == "imported" {
+					ledger.Import(10_001)
+				} else {
+					must.Do(n.Feed.Trim(t.Context(), ledger.Write(1), n.Replica.Routes().Revision))
+				}
+				for _, region := range []string{"us-west", "eu-west"} {
+					added := c.ListVoter(region+"-log", region+"-log", region, nil)
+					added.Start()
+					must.Do(c.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &added.Seat}))
+				}
+				time.Sleep(10 * time.Second)
+				if problems := problemsOf(t, c.Nodes[0]); !strings.Contains(problems, "none in eu-west, us-west") {
+					t.Errorf("status says %q", problems)
+				}
+			})
+		})
+	}
 }

@@ -38,6 +38,8 @@ type Status struct {
 	// slots it is zero, and Shortage says so in a sentence. Both are unset if the node has not heard from the log lately.
 	Saved    tuple.Revision `cbor:",omitempty"`
 	Shortage string         `cbor:",omitempty"`
+	// LogMaySuffice says that the shortage is only of regions with nodes, and that there has never been a large import.
+	LogMaySuffice bool `cbor:",omitempty"`
 }
 
 // RegionStatus is the state of one region's nodes.
@@ -112,6 +114,7 @@ func (s *Controller) Status(ctx context.Context) (*Status, error) {
 	status.judgeCover(routes.Placement)
 	if copies, err := s.replica.Copies(routes.Placement); err == nil {
 		status.judgeCopies(copies)
+		status.LogMaySuffice = copies.CheckLayout() != nil && s.replica.Store().NeverImported()
 	}
 	return status, ctx.Err()
 }

@@ -126,8 +126,8 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 	report.measureLags()
 	report.judgeStops()
 	report.Problems, report.Stops, report.Upgrade = diagnose(report), report.describeStops(), report.describeUpgrade()
-	if nodes != nil && nodes.Shortage != "" {
-		report.Problems = append(report.Problems, nodes.Shortage)
+	if nodes != nil {
+		report.judgeCopies(nodes)
 	}
 	if nodesErr != nil {
 		report.Problems = append(report.Problems, "The nodes are unknown: "+nodesErr.Error()+".")
@@ -322,7 +322,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	}
 	v.copying, v.lacksKeys, v.impairment, v.changingVotes = s.Serving && !v.Serving, s.CopyingKeys, s.Impairment, s.ChangingVotes
 	v.Revision, v.Trimmed, v.progress = uint64(s.Revision), uint64(s.Trimmed), progress{s.Revision, s.Time, heardAt}
-	v.Program = Program{s.Version, s.Format}
+	v.Program, v.logIsSmall = Program{s.Version, s.Format}, s.LogIsSmall
 	v.changeObstacle = s.ChangeObstacle
 	v.starting, v.testimony = s.Uptime > 0 && s.Uptime < voter.StartingTime, s.Testimony
 	v.wrongTime, v.awaiting = s.Offset.Problem(), s.Awaiting

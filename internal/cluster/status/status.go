@@ -31,6 +31,8 @@ type Report struct {
 	Stops []string `json:"stops"`
 	// Upgrade says what keeps the cluster from the newest format. That is no problem, since an upgrade waits for there to be none.
 	Upgrade string `json:"upgrade,omitempty"`
+	// Layout says that too few regions have nodes, while that has put nothing at risk. Afterwards it is among the Problems.
+	Layout string `json:"layout,omitempty"`
 
 	// region is that of SeenFrom.
 	region string
@@ -133,6 +135,8 @@ type Voter struct {
 	stuckCopy string
 	// reseatObstacle is what it knows to hold up a change of the voters.
 	changeObstacle string
+	// logIsSmall is as in voter.Status.
+	logIsSmall bool
 	// displaced says that its disk belongs at another address.
 	displaced bool
 	// wrongTime is what it knows to be wrong with the log's time.

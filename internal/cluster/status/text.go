@@ -48,6 +48,9 @@ func (r *Report) Print(out io.Writer) error {
 	if ages := r.backupAges(); len(ages) > 0 {
 		fmt.Fprintf(out, "\nThe continuous backup is %v behind.", slices.Min(ages).Round(100*time.Millisecond))
 	}
+	if r.Layout != "" {
+		fmt.Fprint(out, "\n", r.Layout)
+	}
 	if r.Upgrade != "" {
 		fmt.Fprint(out, "\n", r.Upgrade)
 	} else if r.Format != 0 {

@@ -86,10 +86,7 @@ func TestTwoLeadersShow(t *testing.T) {
 			fresh.Start()
 			must.Get(0, cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &fresh.Seat}))
 		}
-		second := cluster.AddNode("us-west-1", "us-west", 0) // With nodes in one region of three, something would be wrong.
-		cluster.AwaitSettled()
 		report(t, cluster.Nodes[0], "Nothing is wrong")
-		second.Stop()
 		first.Stop()
 		for _, other := range cluster.Voters[1:] {
 			cluster.Network.Cut(first.Name, other.Name)

@@ -15,10 +15,17 @@ import (
 // reclaimInterval is how often a voter that is short of space frees that of the entries which have been cut.
 const reclaimInterval = 20 * time.Second
 
+// looksPerSizing has a log that was never trimmed measured every few seconds.
+const looksPerSizing = 32
+
 // watchRoom looks at the disk away from the core and from callers, since a disk may hang.
 func (v *Voter) watchRoom() {
-	for pause.For(v.running, disk.LookLife) {
+	for looks := 0; pause.For(v.running, disk.LookLife); looks++ {
 		v.room.Note(disk.Measure(v.config.FS, v.config.Dir), 0)
+		if looks%looksPerSizing == 0 && v.Status().Trimmed == 0 {
+			sizeBytes, err := v.log.SizeFrom(0)
+			v.logIsLarge.Store(err != nil || sizeBytes > v.archiveBytes() || v.shortOfRoom())
+		}
 	}
 }
 

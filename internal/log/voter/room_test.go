@@ -52,3 +52,25 @@ func TestWritesStopBeforeAMajorityOfDisksIsFullAndGoOnOnceTheLogIsTrimmed(t *tes
 		}
 	})
 }
+
+func TestAKeptLogIsReportedLongBeforeItStopsWrites(t *testing.T) {
+	withHosts(t, 1, func(g *group) {
+		h, random := g.hosts[0], rand.NewChaCha8([32]byte{})
+		h.wrap = func(fs vfs.FS) vfs.FS {
+			return storefault.Sized{FS: fs, TotalBytes: 128 << 20, Overfull: new(atomic.Bool)}
+		}
+		g.start(h)
+		g.awaitServing(h)
+		writtenMiB := 0
+		for ; writtenMiB < 40 && h.Status().LogIsSmall; writtenMiB++ {
+			p := touch(h, fmt.Sprint(writtenMiB))
+			p.Metadata = make([]byte, 1<<20)
+			must.Get(random.Read(p.Metadata))
+			must.Get(h.Propose(g.Context(), p))
+			time.Sleep(5 * time.Second)
+		}
+		if writtenMiB < 10 || writtenMiB == 40 {
+			g.Errorf("on a disk of 128 MiB, the log was small until %d MiB", writtenMiB)
+		}
+	})
+}

@@ -63,6 +63,8 @@ type Status struct {
 	Testimony recovery.Report
 	// Revision is the last one committed, and Trimmed the last that can no longer be read.
 	Revision, Trimmed tuple.Revision
+	// LogIsSmall is set while the log has never been trimmed, and is within the audit trail's share of a disk that has room.
+	LogIsSmall bool `cbor:",omitempty"`
 	// BatchTerm is the term of the last batch that it has applied.
 	BatchTerm uint64
 	// Time is the log's time for Revision.
@@ -117,6 +119,7 @@ func (s Status) Ready() bool {
 // Status returns the voter's view of the log. It is cheap.
 func (v *Voter) Status() Status {
 	s := *v.status.Load()
+	s.LogIsSmall = s.Trimmed == 0 && !v.logIsLarge.Load()
 	if v.running.Err() != nil {
 		s.Serving, s.Leader, s.Problem = false, "", errStopped.Message
 	}

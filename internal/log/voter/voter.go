@@ -75,6 +75,7 @@ type Voter struct {
 	archiveFrom atomic.Uint64
 	trail       trail
 	room        disk.Gauge
+	logIsLarge  atomic.Bool
 	// majorityLeast is a change.Need. See tickRoom.
 	majorityLeast atomic.Uint32
 	// keysCopy fails only for silent voters that may alone have keys which this one lacks.

@@ -144,3 +144,10 @@ func (s *Store) markUnknownLoads() error {
 	}
 	return s.write(pebble.NoSync, func(b *batch) { b.set(unknownLoadsKey, uvarint(uint64(s.Applied()))) })
 }
+
+// NeverImported reports whether the store has seen every record up to the applied revision, and none was an Import.
+// One that an earlier release began cannot tell.
+func (s *Store) NeverImported() bool {
+	marked, err := s.get(unimportedKey)
+	return err == nil && marked != nil
+}

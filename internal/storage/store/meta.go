@@ -28,6 +28,8 @@ var (
 	extentsKey   = []byte("Adelta")
 	termsKey     = []byte("Aterms")
 	migratingKey = []byte("Amigrating")
+	// unimportedKey is there from the log's first record until its first Import.
+	unimportedKey = []byte("Aunimported")
 
 	timelineStart = []byte{byte(placements)}
 	// unknownLoadsKey holds a revision up to which the store may lack loads. It is absent if the store has them all.
@@ -169,6 +171,7 @@ func (b *batch) advance(head *change.Checkpoint, records []change.Record) {
 		case change.Genesis:
 			head.Cluster = *record.Cluster
 			b.setCluster(head)
+			b.set(unimportedKey, uvarint(1))
 		case change.Schema:
 			head.SchemaRevision, head.SchemaText = record.Revision, record.Text
 			b.set(schemas.key(uint64(record.Revision)), []byte(record.Text))
@@ -185,6 +188,7 @@ func (b *batch) advance(head *change.Checkpoint, records []change.Record) {
 				b.setCBOR(termsKey, record.Terms)
 			}
 		case change.Import:
+			b.delete(unimportedKey)
 		}
 	}
 	last := &records[len(records)-1]
@@ -208,6 +212,7 @@ func (b *batch) startAt(start *change.Checkpoint) {
 	b.setApplied(start)
 	b.setCBOR(termsKey, start.Terms)
 	b.set(unknownLoadsKey, uvarint(uint64(start.Revision)))
+	b.delete(unimportedKey)
 	if start.SchemaRevision != 0 {
 		b.set(schemas.key(uint64(start.SchemaRevision)), []byte(start.SchemaText))
 	}

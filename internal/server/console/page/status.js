@@ -52,7 +52,7 @@ async function refresh() {
     [latest, latestAt, failure] = [report, Date.now(), ""];
     waitedMillis = Math.min(latestAt - askedAt, maxWaitMillis);
     fill("summary", [`Revision ${number(report.revision)}, led by ${report.leader || "no known voter"}, as seen from ${report.seen_from}.`]);
-    fill("stops", [...(report.stops ?? []), report.upgrade].filter(Boolean).map((sentence) => element("p", "", sentence)));
+    fill("stops", [...(report.stops ?? []), report.layout, report.upgrade].filter(Boolean).map((sentence) => element("p", "", sentence)));
     fill("processes", report.regions.flatMap((region) => rows(region, report.lag_unknown)));
     chart(report);
   } catch (error) {
