@@ -19,13 +19,13 @@ The ids come *before* the `#`. With `group:eng#member@user:ana,ops` somebody wou
 | Add memberships to the pass's own copy of the subject's list, and walk only for other relationships of inner objects | Chosen |
 
 Searches, subproblems and the halo never depend on the subject, so they stay shared. A home is sent the subject's list with each search, and so gets the memberships too.
-Lookups merge the relationships into their scans, and keep no walk between pages. Covers add them after the cache, and name one by one the resources whose assumed parent the application lacks.
+Lookups merge the relationships into their scans, and keep a walk between pages only [under those relationships](bugs/assumed-pages-quadratic.md). Covers add them after the cache, and name one by one the resources whose assumed parent the application lacks.
 
 Conditions and expiry are not taken. If an assumed copy replaced a stored ban with one that had expired, a caller could remove a relationship, and not only add one.
 
 ## Never ignored
 
-An ignored ban would allow. The guard refuses the header on every call that does not use it, the inline paths leave it to the guard, and a lagging node does not hand such a call to a peer.
+An ignored ban would allow. The guard refuses the header on every call that does not use it, the inline paths leave it to the guard, and a lagging node hands such a call to a peer only [from format 5](bugs/assumed-check-waits-on-lag.md).
 
 The released version ignores unknown headers, which cannot be mended. Three things narrow that: new nodes refuse the header until the whole cluster is upgraded, the released version cannot read a key with `assume`, and
 the proxy and the Go client discard an answer that lacks the node's confirmation. What remains is an official client that sends the header straight to an old node, with a key that the node already had.

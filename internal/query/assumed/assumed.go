@@ -1,6 +1,6 @@
 // Package assumed lets one request read and check the graph as if some further relationships were stored.
 //
-// Invariant: nothing that depends on them outlives the request, or is seen by another.
+// Invariant: nothing that depends on them is seen by a request that does not assume exactly the same.
 package assumed
 
 import (

@@ -14,6 +14,8 @@ type Batch struct {
 	engine *Engine
 	// paced is set if the caller limits how many checks it has under way.
 	paced bool
+	// key is that of a lookup, whose checks name no client.
+	key string
 	// decider holds the checks, which are all at one snapshot. Both are nil while there are none, so an idle batch is small.
 	decider  *decider
 	snapshot *replica.Snapshot
@@ -84,7 +86,7 @@ func (b *Batch) Flush() {
 			continue
 		}
 		t := e.newTask(view, graph, c, s)
-		t.paced = b.paced
+		t.paced, t.lookupKey = b.paced, b.key
 		t.goOn(c, &d.turn)
 	}
 	d.clear()

@@ -3,11 +3,8 @@ package check
 import (
 	"cmp"
 	"context"
-	"hash/maphash"
 	"log/slog"
-	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -91,9 +88,9 @@ type Engine struct {
 	// warmed is set once the node has been warm.
 	warmed atomic.Bool
 
-	started                                        time.Time
-	seed                                           maphash.Seed
-	lanes                                          [lanes]lane
+	started time.Time
+	// These map the name of a key to a *lane: for its checks, and for those of its lookups.
+	lanes, lookupLanes                             sync.Map
 	tasks, passes, deciders                        sync.Pool
 	batched, meetings, cachedResults, haloSearches atomic.Uint64
 	// longSteps counts the work of all long passes.
@@ -109,13 +106,8 @@ func New(cfg Config) *Engine {
 	t.RoundLists, t.Probes = cmp.Or(t.RoundLists, 1<<13), cmp.Or(t.Probes, 64)
 	t.SkeletonBytes = cmp.Or(t.SkeletonBytes, cfg.Replica.Store().ListBytes())
 	cfg.Logger = cmp.Or(cfg.Logger, slog.Default())
-	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), seed: maphash.MakeSeed(), started: time.Now()}
+	e := &Engine{Config: cfg, cache: resident.New(cfg.Replica, cfg.MemoryBytes, t.Limits), started: time.Now()}
 	e.ctx, e.stop = context.WithCancel(context.Background())
-	for i := range e.lanes {
-		e.lanes[i].grant = cfg.Budget.Open("lane "+strconv.Itoa(i), budget.Checks)
-		e.lanes[i].held.Use(e.lanes[i].grant)
-		e.lanes[i].begun = make(chan struct{}, max(2, runtime.GOMAXPROCS(0))*passesPerCore)
-	}
 	e.tasks.New = func() any { return &task{engine: e} }
 	e.passes.New = func() any { return new(pass) }
 	e.deciders.New = func() any { return &decider{engine: e} }
@@ -204,7 +196,7 @@ func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, reque
 
 func (e *Engine) checkTogether(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
 	all := &collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan int, min(len(requests), maxWindow))}
-	batch := Batch{engine: e, paced: true}
+	batch := Batch{engine: e, paced: true, key: pace.OwnerOf(ctx).Key}
 	for w := newWindow(len(requests)); !w.isDone(); {
 		for i, end := w.advance(); i < end; i++ {
 			if i > 0 && i%skeleton.BatchSize == 0 {

@@ -10,9 +10,10 @@ func (e *Engine) LongSteps() int { return int(e.longSteps.Load()) }
 
 // OccupyLongPasses leaves a client no room for another.
 func (e *Engine) OccupyLongPasses(client string) {
-	begun := e.laneOf(client).begun
-	for range cap(begun) {
-		begun <- struct{}{}
+	for _, l := range []*lane{e.laneOf(client), e.laneIn(&e.lookupLanes, client)} {
+		for range cap(l.begun) {
+			l.begun <- struct{}{}
+		}
 	}
 }
 

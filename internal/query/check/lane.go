@@ -1,7 +1,9 @@
 package check
 
 import (
-	"hash/maphash"
+	"runtime"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,8 +12,6 @@ import (
 )
 
 const (
-	// Clients are hashed to lanes, each with its own bounds.
-	lanes = 64
 	// A lane takes no more than crowd checks that wait, for lists or for a long pass, while none of them
 	// has ended within patience: a longer queue would only be slower. Otherwise the budget bounds them.
 	crowd    = 1 << 10
@@ -31,7 +31,18 @@ type lane struct {
 	begun chan struct{}
 }
 
-func (e *Engine) laneOf(client string) *lane { return &e.lanes[maphash.String(e.seed, client)%lanes] }
+func (e *Engine) laneOf(client string) *lane { return e.laneIn(&e.lanes, client) }
+
+// laneIn finds a key's lane, or makes it. A key's two lanes share one account.
+func (e *Engine) laneIn(lanes *sync.Map, key string) *lane {
+	if l, found := lanes.Load(key); found {
+		return l.(*lane)
+	}
+	made := &lane{grant: e.Budget.Open("lane "+key, budget.Checks), begun: make(chan struct{}, max(2, runtime.GOMAXPROCS(0))*passesPerCore)}
+	made.held.Use(made.grant)
+	l, _ := lanes.LoadOrStore(strings.Clone(key), made)
+	return l.(*lane)
+}
 
 func (e *Engine) clock() time.Duration { return time.Since(e.started) }
 

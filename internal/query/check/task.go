@@ -71,6 +71,8 @@ type job struct {
 	since  time.Duration
 	paced  bool
 	charge charge
+	// lookupKey is as in Batch.
+	lookupKey string
 }
 
 func errStopping() error { return fault.Unavailable("this node is stopping; try another") }
@@ -227,6 +229,9 @@ func answerOf(v eval.Verdict) Answer {
 func (t *task) mayWait() error {
 	if t.lane == nil {
 		t.lane, t.since = t.engine.laneOf(t.request.Client), t.engine.clock()
+		if t.request.Client == "" {
+			t.lane = t.engine.laneIn(&t.engine.lookupLanes, t.lookupKey)
+		}
 		if err := t.lane.enter(t.since, t.paced); err != nil {
 			return err
 		}

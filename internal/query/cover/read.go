@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/lookup"
@@ -208,7 +209,8 @@ func readShares(ctx context.Context, shares int, read func(context.Context, int,
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(maxWorkers)
 	for share := range shares {
-		readers.Go(func() error {
+		readers.Go(func() (err error) {
+			defer fault.Contain(&err)
 			if err := ctx.Err(); err != nil {
 				return err
 			}

@@ -94,7 +94,8 @@ func prefetchObjects(view *resident.View, ahead reader) {
 	view.Prefetch(refs)
 }
 
-func (f *Fetcher) serveBulk(ctx context.Context, request bulkRequest) (reply bulkReply, _ error) {
+func (f *Fetcher) serveBulk(ctx context.Context, request bulkRequest) (reply bulkReply, err error) {
+	defer fault.Contain(&err)
 	at, err := f.Replica.Kept(ctx, request.Revision)
 	if err != nil {
 		return reply, err

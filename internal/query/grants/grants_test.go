@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -51,13 +53,14 @@ func randomWorld(seed uint64) (*world, []reference.Query) {
 	return worldOf(h.At(last, now).Schema, rows, now), c.Queries
 }
 
-func (w *world) Scan(_ context.Context, _ *replica.Snapshot, f tuple.Filter, _ replica.Cursor, limit int) (found []tuple.Tuple, _ replica.Cursor, _ error) {
-	for _, t := range w.rows {
-		if !f.Matches(t.Key) {
+func (w *world) Scan(_ context.Context, _ *replica.Snapshot, f tuple.Filter, after replica.Cursor, limit int) (found []tuple.Tuple, _ replica.Cursor, _ error) {
+	first, _ := strconv.Atoi(string(after))
+	for i, t := range w.rows {
+		if i < first || !f.Matches(t.Key) {
 			continue
 		}
 		if found = append(found, t); len(found) == limit {
-			return found, "more", nil
+			return found, replica.Cursor(strconv.Itoa(i + 1)), nil
 		}
 	}
 	return found, "", nil
@@ -266,5 +269,32 @@ func TestGroundsAreRefusedIfABanCannotBeChecked(t *testing.T) {
 	err := g.Add(t.Context(), w, outOfSteps{w, "banned"}, w.at, check.Request{Resource: w.rows[0].Resource, Permission: "view", Subject: w.rows[0].Subject})
 	if status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("the grounds are %v, with the error %v", g, err)
+	}
+}
+
+// paidFor is a world that refuses a scan whose rows have not been charged.
+type paidFor struct {
+	*world
+	budget *budget.Budget
+}
+
+func (w paidFor) Scan(ctx context.Context, at *replica.Snapshot, f tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, replica.Cursor, error) {
+	if held := w.budget.Usage().HeldBytes[budget.Reads]; held+budget.CallBytes < limit*stepBytes {
+		return nil, "", fmt.Errorf("%d rows are read with %d bytes charged", limit, held)
+	}
+	return w.world.Scan(ctx, at, f, after, limit)
+}
+
+func TestGrantsAreChargedBeforeTheyAreRead(t *testing.T) {
+	var rows []string
+	for i := range 3000 {
+		rows = append(rows, fmt.Sprint("folder:low#viewer@user:", i))
+	}
+	w := paidFor{officeWith(rows...), budget.New(0, 0)}
+	grant := w.budget.Open("app", budget.Reads)
+	defer grant.Close()
+	found, more, err := List(budget.NewContext(t.Context(), grant), w, w.at, Query{must.Get(tuple.ParseSubject("folder:low#view")), false, everyType, 10_000})
+	if len(found) != len(rows) || more || err != nil {
+		t.Errorf("got %d grants, %v, %v", len(found), more, err)
 	}
 }

@@ -2,9 +2,11 @@ package grants
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -25,6 +27,8 @@ const (
 	stepBytes       = 256
 	stepsPerPace    = 256
 	concurrentReads = 8
+	// The first scan of a filter asks for firstRows, and each later one for rowsGrowth times as many, up to about scanBytes.
+	firstRows, rowsGrowth, scanBytes = 32, 8, 1 << 20
 )
 
 // reader is one walk's use of a snapshot.
@@ -57,27 +61,60 @@ type page struct {
 	cut  bool
 }
 
-// read returns a page of each of a few filters, in one round trip.
+// read returns a page of each of a few filters. It asks for more rows at each round trip, and pays for them first.
 func (r *reader) read(ctx context.Context, filters []tuple.Filter, limit int) ([]page, error) {
-	pages := make([]page, len(filters))
-	reads, reading := errgroup.WithContext(ctx)
-	for i, f := range filters {
-		reads.Go(func() error {
-			rows, next, err := r.graph.Scan(reading, r.at, f, "", limit+1)
-			pages[i] = page{rows, next != ""}
-			return err
-		})
-	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
-	}
-	for _, p := range pages {
-		for i := range p.rows {
-			r.step()
-			r.textBytes += p.rows[i].SizeBytes() + len(p.rows[i].Context)
+	pages, after := slices.Repeat([]page{{cut: true}}, len(filters)), make([]replica.Cursor, len(filters))
+	for most, meanBytes := firstRows, 0; !r.exhausted(); most = min(most*rowsGrowth, limit+1) {
+		limits, rows := make([]int, len(pages)), 0
+		for i, p := range pages {
+			if p.cut {
+				limits[i] = min(most, limit+1-len(p.rows), 1+scanBytes/(stepBytes+meanBytes))
+				rows += limits[i]
+			}
+		}
+		if rows == 0 {
+			break
+		}
+		if err := r.memory.Resize(ctx, r.sizeBytes()+rows*(stepBytes+meanBytes)); err != nil {
+			return nil, err
+		}
+		found, err := r.scanAll(ctx, filters, after, limits)
+		if err != nil {
+			return nil, err
+		}
+		for i, some := range found {
+			if limits[i] > 0 {
+				pages[i], meanBytes = page{slices.Concat(pages[i].rows, some), after[i] != ""}, max(meanBytes, r.count(some))
+			}
 		}
 	}
-	return pages, r.memory.Resize(ctx, budget.Excess(r.sizeBytes()))
+	return pages, r.memory.Resize(ctx, r.sizeBytes())
+}
+
+// scanAll reads those filters whose limits are not zero, in one round trip, and moves their cursors on.
+func (r *reader) scanAll(ctx context.Context, filters []tuple.Filter, after []replica.Cursor, limits []int) ([][]tuple.Tuple, error) {
+	found := make([][]tuple.Tuple, len(filters))
+	reads, reading := errgroup.WithContext(ctx)
+	for i, f := range filters {
+		if limits[i] > 0 {
+			reads.Go(func() (err error) {
+				defer fault.Contain(&err)
+				found[i], after[i], err = r.graph.Scan(reading, r.at, f, after[i], limits[i])
+				return err
+			})
+		}
+	}
+	return found, reads.Wait()
+}
+
+// count notes some rows that the walk holds, and returns the mean size of their text.
+func (r *reader) count(rows []tuple.Tuple) (meanBytes int) {
+	before := r.textBytes
+	for i := range rows {
+		r.step()
+		r.textBytes += rows[i].SizeBytes() + len(rows[i].Context)
+	}
+	return (r.textBytes - before) / max(len(rows), 1)
 }
 
 // role says how being in a set bears on being in another.

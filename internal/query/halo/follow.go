@@ -88,6 +88,12 @@ func (h *Halo) noteRoot(t *table, c *list.Change) bool {
 
 // edit changes a list that the table has, and that has been as it is since a revision.
 func (h *Halo) edit(t *table, n number, c *list.Change, since, revision tuple.Revision) {
+	forget := func() { t.unsetSome(n.index(), dormant, func(other number, _ form) bool { return other == n }) }
+	if !c.Delete && t.usedBytes() > h.scope.MaxBytes { // A sweep wants it again once there is room.
+		t.cut = true
+		forget()
+		return
+	}
 	_, e := c.Edit(list.Resource, list.Limits{Resource: math.MaxInt})
 	b := t.bucket(n.index())
 	old, _ := t.stored(&b, n)
@@ -106,7 +112,7 @@ func (h *Halo) edit(t *table, n number, c *list.Change, since, revision tuple.Re
 	}
 	h.edited = list.Apply(h.edited[:0], h.unpacked, []list.Edit{e})
 	if len(h.edited) > h.maxListBytes() {
-		t.unsetSome(n.index(), dormant, func(other number, _ form) bool { return other == n })
+		forget()
 	} else {
 		h.packed = t.pack(h.packed[:0], h.edited, h.head.Plan)
 		r := t.rewrite(n.index())

@@ -280,3 +280,24 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestWritesDoNotGrowAHaloPastItsBudget(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const maxBytes = 128 << 10
+		w.set(func() { w.maxBytes = maxBytes })
+		w.grow()
+		for i := range 10 * (folders - 10) {
+			u := tuple.Update{Tuple: link(i/10, folders-1-i%10)}
+			u.Caveat, u.Context = "noted", strings.Repeat("x", 1000)
+			w.write([]tuple.Update{u})
+		}
+		heldBytes := 0
+		for n := range folders {
+			l, _, _ := w.AppendList(nil, w.folder(n), w.newest().Revision, math.MaxInt)
+			heldBytes += len(l)
+		}
+		if w.probe(10*folders) == 0 || heldBytes > maxBytes || !w.State().Cut {
+			t.Errorf("a halo of %+v holds lists of %d bytes", w.State(), heldBytes)
+		}
+	})
+}

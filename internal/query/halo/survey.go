@@ -36,7 +36,8 @@ type progress struct {
 	imports  []tuple.Revision
 	// loosened counts the links that have gone since the last sweep.
 	loosened int
-	filled   bool
+	// warned is set once it has said that it lacks room.
+	filled, warned bool
 
 	began, lastImport, failingSince, sweepAfter time.Time
 	saving
@@ -173,10 +174,10 @@ func (h *Halo) survey(ctx context.Context, t *table) bool {
 	}
 	isComplete := ok && !stoppedEarly && len(h.gaps) == 0 && h.rooted == h.scope.Slots
 	switch {
-	case h.filled:
-	case isComplete && t.cut:
+	case isComplete && t.cut && !h.warned:
+		h.warned = true
 		h.config.Logger.Warn("the halo does not fit, so some checks will take more rounds; raise --memory, or add nodes to the cell", "bytes", t.sizeBytes.Load())
-	case isComplete && t.lists() > 0:
+	case isComplete && !h.filled && t.lists() > 0:
 		h.config.Logger.Info("read the halo", "lists", t.lists(), "restored", h.counts.Restored, "bytes", t.sizeBytes.Load(), "took", time.Since(h.began))
 	}
 	h.filled = h.filled || isComplete || (!ok && time.Since(h.failingSince) > hopefulTime)

@@ -97,7 +97,11 @@ type longList struct {
 
 func (l *longList) sizeBytes() int {
 	const inMapBytes = 160
-	return inMapBytes + cap(l.packed) + cap(l.edits)*int(unsafe.Sizeof(list.Edit{}))
+	size := inMapBytes + cap(l.packed) + cap(l.edits)*int(unsafe.Sizeof(list.Edit{}))
+	for i := range l.edits {
+		size += len(l.edits[i].Payload.Caveat) + len(l.edits[i].Payload.Context)
+	}
+	return size
 }
 
 func indexBitsFor(memoryBytes int) int {

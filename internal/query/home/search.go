@@ -60,6 +60,7 @@ func (h *Homes) roomBytes() int {
 type searchReply []byte
 
 func (h *Homes) serveSearch(ctx context.Context, q searchRequest) (reply searchReply, err error) {
+	defer fault.Contain(&err)
 	sizeBytes := q.sizeBytes()
 	defer h.waitingBytes.Add(-sizeBytes)
 	if int(h.waitingBytes.Add(sizeBytes)) > h.roomBytes() {

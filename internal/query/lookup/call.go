@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/check"
@@ -109,6 +110,7 @@ func (c *call) scanLocal(ctx context.Context, reads []*read) {
 }
 
 func (c *call) scanHeld(ctx context.Context, r *read) {
+	defer fault.Contain(&r.err)
 	before := len(r.lists[0].rows)
 	if c.graph.ScanHeld(ctx, c.snapshot, r.filter(), r.lists[0].more, r.take) == nil {
 		return
@@ -122,6 +124,7 @@ func (c *call) scanHeld(ctx context.Context, r *read) {
 // scan finds exactly the limit unless there are fewer. Where a page ends thus depends on the
 // snapshot alone, not on the node that read it.
 func (c *call) scan(ctx context.Context, r *read) {
+	defer fault.Contain(&r.err)
 	for after, more := r.lists[0].more, true; more; more = r.err == nil && after != "" && r.count < r.limit {
 		var tuples []tuple.Tuple
 		tuples, after, r.err = c.graph.Scan(ctx, c.snapshot, r.filter(), after, r.limit-r.count)

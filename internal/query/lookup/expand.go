@@ -121,6 +121,9 @@ func (x *expansion) subjects(ctx context.Context, object tuple.Object, relation 
 		for _, r := range x.snapshot.Schema.Definition(object.Type).Relations {
 			lists = append(lists, formLists(object, r)...)
 		}
+		for _, l := range lists {
+			l.bare = true
+		}
 		x.lists[object] = lists
 		if err := x.page(ctx, func() error { return x.advance(ctx, [][]*list{lists}, x.pageRows) }); err != nil {
 			return nil, err
@@ -132,6 +135,9 @@ func (x *expansion) subjects(ctx context.Context, object tuple.Object, relation 
 			continue
 		}
 		for l.more != "" && len(l.rows) <= MaxTreeItems {
+			if err := x.charge(ctx, (x.items+len(l.rows)+x.growingPage(l))*treeItemBytes); err != nil {
+				return nil, err
+			}
 			if err := x.page(ctx, func() error { return x.fill(ctx, []*list{l}, x.growingPage) }); err != nil {
 				return nil, err
 			}

@@ -3,6 +3,7 @@ package lookup
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -21,6 +22,8 @@ type list struct {
 	held operand
 	// gate is what the list feeds in a descent.
 	gate gateID
+	// bare is set if its rows need only their ids.
+	bare bool
 
 	rows   []row
 	opened bool
@@ -64,7 +67,9 @@ func (l *list) add(t *tuple.Tuple) {
 	if l.forward() {
 		r.id = t.Subject.ID
 	}
-	if t.Caveat != "" {
+	if l.bare {
+		r.id = strings.Clone(r.id) // It would keep its whole page in memory.
+	} else if t.Caveat != "" {
 		r.condition = t.Caveat + ":" + t.Context
 	}
 	l.rows = append(l.rows, r)

@@ -38,9 +38,9 @@ type Engine struct {
 	checker Checker
 	busy    func() bool
 	sizes   sizes
-	parking parking
-	// oneCall is set if no walk may outlive its call.
-	oneCall bool
+	parking *parking
+	// assumed names the relationships that the graph adds to those that are stored.
+	assumed string
 }
 
 // sizes are the engine's tuning, which tests shrink. The first three decide the order of resources,
@@ -58,14 +58,15 @@ type sizes struct {
 // New returns an engine. busy reports whether the node has checks to leave its cores to.
 func New(graph Graph, checker Checker, busy func() bool) *Engine {
 	return &Engine{
-		graph: graph, checker: checker, busy: busy,
+		graph: graph, checker: checker, busy: busy, parking: new(parking),
 		sizes: sizes{firstRows: 128, laterRows: 1024, distinct: 1 << 20, chunk: 128, shortPath: 32, memoryBytes: 512 << 20},
 	}
 }
 
-// ForOneCall returns an engine like this one, for a graph that only one call sees. Each page of a lookup then repeats the reads of those before it.
-func (e *Engine) ForOneCall(graph Graph, checker Checker) *Engine {
-	return &Engine{graph: graph, checker: checker, busy: e.busy, sizes: e.sizes, oneCall: true}
+// Assuming returns an engine like this one, for a graph that adds the relationships which a text names.
+// Its walks are resumed only under the same text.
+func (e *Engine) Assuming(assumed string, graph Graph, checker Checker) *Engine {
+	return &Engine{graph: graph, checker: checker, busy: e.busy, sizes: e.sizes, parking: e.parking, assumed: assumed}
 }
 
 // Found is one id in the answer of a lookup.

@@ -28,8 +28,8 @@ type parking struct {
 }
 
 type walkKey struct {
-	revision tuple.Revision
-	query    string
+	revision       tuple.Revision
+	query, assumed string
 }
 
 type parked struct {
@@ -74,17 +74,17 @@ func (c *call) keepUp(ctx context.Context, sizeBytes int) error {
 
 // park keeps a copy of the walk, unless replaying it would be cheap or there is no room.
 func (c *call) park(ctx context.Context, key walkKey, a *ascent) {
-	if isCheap := a.steps <= 3 && a.position <= uint64(c.sizes.firstRows); isCheap || c.oneCall {
+	if isCheap := a.steps <= 3 && a.position <= uint64(c.sizes.firstRows); isCheap {
 		return
 	}
 	grant := budget.FromContext(ctx)
 	grant.Return(c.chargedBytes)
 	c.chargedBytes = 0
 	p := &parked{key: key, walk: new(*a), grant: grant.Sibling()}
-	if p.grant.Spare(a.sizeBytes()) != nil {
+	if p.grant.Spare(a.sizeBytes()+len(key.assumed)) != nil {
 		return
 	}
-	m := &c.parking
+	m := c.parking
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if len(m.parked) == maxParked {
@@ -100,7 +100,7 @@ func (c *call) park(ctx context.Context, key walkKey, a *ascent) {
 
 // unpark takes the walk that is nearest before the position, if there is one.
 func (e *Engine) unpark(key walkKey, position uint64) *ascent {
-	m := &e.parking
+	m := e.parking
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var best *parked

@@ -44,7 +44,7 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 	if err != nil {
 		return err
 	}
-	key := walkKey{c.snapshot.Revision, fmt.Sprintf("%#v", q)}
+	key := walkKey{c.snapshot.Revision, fmt.Sprintf("%#v", q), e.assumed}
 	a := e.unpark(key, position)
 	if a == nil {
 		if a, err = c.beginAscent(ctx, q); err != nil {

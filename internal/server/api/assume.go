@@ -47,10 +47,16 @@ func (s *Server) withAssumed(ctx context.Context, method string) (context.Contex
 		return nil, err
 	}
 	slices.SortFunc(keys, compareKeys)
-	if keys = slices.Compact(keys); len(keys) > 0 {
-		ctx = context.WithValue(ctx, assumedKey{}, assumed.New(s.Replica, s.Checker, keys))
+	keys = slices.Compact(keys)
+	return s.assuming(ctx, keys), grpc.SetHeader(ctx, metadata.Pairs(wire.AssumedHeader, strconv.Itoa(len(keys))))
+}
+
+// assuming takes relationships that have been admitted, in order and each once.
+func (s *Server) assuming(ctx context.Context, keys []tuple.Key) context.Context {
+	if len(keys) == 0 {
+		return ctx
 	}
-	return ctx, grpc.SetHeader(ctx, metadata.Pairs(wire.AssumedHeader, strconv.Itoa(len(keys))))
+	return context.WithValue(ctx, assumedKey{}, assumed.New(s.Replica, s.Checker, keys))
 }
 
 func (s *Server) admitAssumed(ctx context.Context, keys []tuple.Key) error {
@@ -107,7 +113,8 @@ func (s *Server) lookupsOf(ctx context.Context) *lookup.Engine {
 	if assumedIn(ctx) == nil {
 		return s.lookups
 	}
-	return s.lookups.ForOneCall(s.graphOf(ctx))
+	graph, checker := s.graphOf(ctx)
+	return s.lookups.Assuming(wire.FormatAssumed(assumedIn(ctx)), graph, checker)
 }
 
 // checkAssumed refuses a call whose relationships are out of its reach, or could not be written under a schema.

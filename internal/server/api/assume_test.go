@@ -142,5 +142,8 @@ func TestANodeThatIsBehindATokenKeepsAnAssumedBan(t *testing.T) {
 		if reply.Permissionship != v1.CheckPermissionResponse_PERMISSIONSHIP_NO_PERMISSION {
 			t.Errorf("got %v", reply)
 		}
+		if behind.Node.Replica.Head().Revision >= testcluster.Revision(token) {
+			t.Error("the check waited for the node to catch up")
+		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -39,6 +40,8 @@ type handover struct {
 	Client   string
 	Request  []byte
 	Enclosed check.Enclosure
+	// Assumed belongs to format.Level5. A node that would ignore it cannot reach a revision of that format.
+	Assumed []tuple.Key `cbor:",omitempty"`
 }
 
 // helpers remembers which peers are worth handing calls to.
@@ -71,7 +74,7 @@ func (s *Server) handOver(ctx context.Context, method string, req checkCall, che
 	if err != nil || revision <= s.Replica.Head().Revision || len(routes.Region()) < 2 || len(checks) == 0 {
 		return false
 	}
-	if assumedIn(ctx) != nil { // A peer is sent no headers.
+	if head := s.Replica.Head(); assumedIn(ctx) != nil && (head.Format < format.Level5 || revision <= head.Revision || checkAssumed(ctx, head.Schema) != nil) {
 		return false
 	}
 	if checkSubjects(reachOf(ctx, s.Replica.Head().Schema), checks, requestSubject) != nil { // A peer does not know the key.
@@ -80,7 +83,7 @@ func (s *Server) handOver(ctx context.Context, method string, req checkCall, che
 	if within(&s.helpers.refusedAt, refusedFor) || (!within(&s.helpers.helpedAt, laggingFor) && s.reaches(ctx, revision)) {
 		return false
 	}
-	call := handover{Method: method, Revision: revision, Client: s.clientOf(ctx), Enclosed: s.Checker.Enclose(checks)}
+	call := handover{Method: method, Revision: revision, Client: s.clientOf(ctx), Enclosed: s.Checker.Enclose(checks), Assumed: assumedIn(ctx)}
 	if call.Request, err = req.MarshalVT(); err != nil {
 		return false
 	}
@@ -142,6 +145,7 @@ func (s *Server) reaches(ctx context.Context, revision tuple.Revision) bool {
 
 // takeOver answers a peer's call. It has the token's revision by then, so it hands nothing on.
 func (s *Server) takeOver(ctx context.Context, h handover) (reply []byte, err error) {
+	defer fault.Contain(&err)
 	if !s.reaches(ctx, h.Revision) {
 		return nil, fault.Unavailable("this node has not reached the token either")
 	}
@@ -149,6 +153,10 @@ func (s *Server) takeOver(ctx context.Context, h handover) (reply []byte, err er
 	grant := s.Budget.Open(h.Client, budget.Checks)
 	defer grant.Close()
 	ctx = budget.NewContext(context.WithValue(ctx, handedOver{}, h.Client), grant)
+	if err := grant.Spare(len(h.Assumed) * assumedBytes); err != nil {
+		return nil, err
+	}
+	ctx = s.assuming(ctx, h.Assumed)
 	if h.Method == v1.PermissionsService_CheckBulkPermissions_FullMethodName {
 		return relay(ctx, h.Request, new(v1.CheckBulkPermissionsRequest), s.CheckBulkPermissions)
 	}

@@ -22,6 +22,8 @@ const (
 	forgottenLinks, forgottenGatedLinks = 96, 16
 	// Other gates are seldom come to twice, so they are shared only after unsharedLinks.
 	unsharedLinks = 512
+	// A batch keeps the contexts that it passes, and is not charged for them. So they count as links: at most 128 KiB for a check.
+	contextBytesPerLink = 32
 	// maxMeetings bounds one check's searches from both ends, since each climbs from the subject afresh.
 	maxMeetings = 6
 	// recordBytes is the most of a record that is prefetched. The processor finds the rest by itself.

@@ -156,7 +156,8 @@ func (e *Evaluator) eachInRuns(c *checking, goal int32, u *union, each func(visi
 		case run.Len() > longRun:
 			e.followLongRun(c, r, visit{goal: goal, action: onward})
 		case c.spend(run.Len()):
-			for i, link := range e.named[run.first:][:run.Len()] {
+			for i := 0; i < run.Len() && !c.done; i++ {
+				link := e.named[run.first+i]
 				each(visit{vertex: c.number(link.vertex, link.id), action: onward}, e.payloadOf(run, i))
 			}
 		}

@@ -69,6 +69,8 @@ type Reader struct {
 	chosen []int
 	// walked holds what Links has returned, and searched the links of one vertex.
 	walked, searched scratch
+	// long holds what Links has returned for the objects that have many.
+	long map[Vertex]Links
 
 	// Counts is for tests and metrics, and is never reset.
 	Counts Counts
@@ -105,6 +107,7 @@ type Way struct {
 func (r *Reader) Reset(v View, budget Budget) {
 	r.View, r.budget, r.subjectType, r.subject, r.work, r.refused = v, budget, nil, subject{}, 0, false
 	r.walked.reset()
+	r.long = nil
 	r.marks.reset()
 	r.chosen, r.unnumbered, r.led = r.chosen[:0], r.unnumbered[:0], nil
 	r.queue, r.deferred, r.roots, r.seeds = r.queue[:0], r.deferred[:0], r.roots[:0], r.seeds[:0]
@@ -116,7 +119,7 @@ func (r *Reader) Reset(v View, budget Budget) {
 
 // SizeBytes estimates the memory that the searches since Reset have filled, with the slack of slices that double.
 func (r *Reader) SizeBytes() int {
-	const markBytes, stateBytes, wayBytes = 8, 8, 80
+	const markBytes, stateBytes, wayBytes, guardedBytes, longBytes = 8, 8, 80, 48, 64
 	cells, states := len(r.marks.cells), len(r.queue)+len(r.deferred)+len(r.roots)+2*(len(r.seeds)+len(r.unnumbered))
 	if m := &r.meeting; m.begun {
 		cells += len(m.marks.cells) + m.marks.count
@@ -125,7 +128,9 @@ func (r *Reader) SizeBytes() int {
 	if r.subjectType != nil && r.reachable.begun {
 		cells, states = cells+len(r.reachable.marks.cells), states+len(r.reachable.sets)
 	}
-	return cells*markBytes + 2*(states*stateBytes+len(r.ways)*wayBytes)
+	// Links that were returned keep alive the arrays that walked has outgrown.
+	walkedBytes := 2*(len(r.walked.plain)*wordBytes+len(r.walked.guarded)*guardedBytes) + len(r.long)*longBytes
+	return cells*markBytes + 2*(states*stateBytes+len(r.ways)*wayBytes+walkedBytes)
 }
 
 // Release lets go of the view.

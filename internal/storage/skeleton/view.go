@@ -78,7 +78,19 @@ func (r *Reader) Links(v Vertex) Links {
 		return Links{}
 	}
 	words, at := r.graph.entry(v, down)
-	return r.walked.read(words, at, r.revision)
+	if at.isShort() || at.weight(words) <= firstEffort {
+		return r.walked.read(words, at, r.revision)
+	}
+	links, found := r.long[v] // Reading may copy them all, and a walk asks again for each way to the object.
+	if !found {
+		if r.long == nil {
+			r.long = map[Vertex]Links{}
+		}
+		links = r.walked.read(words, at, r.revision)
+		r.long[v] = links
+		r.spend(links.Len() / copiedPerLink)
+	}
+	return links
 }
 
 // Run returns those of an object's links that are of one kind.

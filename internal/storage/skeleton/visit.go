@@ -271,6 +271,10 @@ func (e *Evaluator) followGuarded(v visit, payload tuple.Payload) {
 		return
 	}
 	if payload.Caveat != "" {
+		if c := e.goals[v.goal].check; !c.Allows(len(payload.Context) / contextBytesPerLink) {
+			c.done = true
+			return
+		}
 		v.goal, e.payloads = e.addGoal(v.goal, conditional, visit{}, len(e.payloads)), append(e.payloads, payload)
 	}
 	e.enter(v)
