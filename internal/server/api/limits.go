@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // MaxMessageBytes is the largest request message that a server of this API should accept.
@@ -22,7 +23,7 @@ const (
 
 	maxSchemaBytes         = 4 << 20
 	maxMetadataBytes       = 65_000
-	maxRequestContextBytes = 4096
+	maxRequestContextBytes = tuple.MaxRequestContextBytes
 )
 
 const (
