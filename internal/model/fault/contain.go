@@ -9,7 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/model/invariants"
 )
 
-// Contain, when it is deferred, turns a panic into an error. A client would otherwise retry its call on each node until it
+// Contain turns a panic into an error, when it is deferred. A client would otherwise retry its call on each node until it
 // had stopped them all. It is only for work that changes no shared state: a process that may have broken that must stop.
 func Contain(err *error) {
 	if cause := recover(); cause != nil {
