@@ -23,7 +23,7 @@ func Open(dir string, o *pebble.Options) (*pebble.DB, error) {
 	}
 	o.BlockPropertyCollectors = append(o.BlockPropertyCollectors, newNonce)
 	// Without the marker that names its manifest, Pebble would start afresh, and keep only what its journal holds.
-	o.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) })
+	o.ErrorIfNotExists = o.ErrorIfNotExists || slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, tableSuffix) })
 	db, err := pebble.Open(dir, o)
 	lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine)
 	// Pebble has no error value for the wrong size.

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -94,8 +96,18 @@ func (t *tables) open(config Config, guard *disk.Guard) error {
 	for i := range options.Levels {
 		options.Levels[i].FilterPolicy, options.TargetFileSizes[i] = bloom.FilterPolicy(10), tableBytes
 	}
-	guard.Watch(options, config.FS, config.Logger)
-	db, err := disk.Open(config.Dir, options)
+	// The newest progress is in a journal, and would call the index complete whatever tables Pebble had lost.
+	names, err := config.FS.List(config.Dir)
+	if disk.IgnoreNotExist(err) != nil {
+		return err
+	}
+	options.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") })
+	sealed, err := disk.Seal(config.FS, config.Dir, config.FS.PathJoin(config.Dir, "seal"))
+	if err != nil {
+		return err
+	}
+	guard.Watch(options, sealed, config.Logger)
+	db, err = disk.Open(config.Dir, options)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.db = db
