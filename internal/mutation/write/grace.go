@@ -18,27 +18,34 @@ const graceRenewal = change.KeyGrace / 4
 // The log may forget a key change.KeyGrace after a repeat of it has arrived. But once the log has said that it lacks
 // the key, any commit of it is later than that, and will be remembered. So a slow request keeps asking.
 type grace struct {
-	began time.Time
-	// renewed is the time.Duration after began at which the log was last asked, and lacked the key.
-	renewed atomic.Int64
+	// renewed is when the request arrived, or when the log was last asked, and lacked the key.
+	renewed atomic.Pointer[moment]
 	ended   atomic.Bool
 	timer   *time.Timer
 }
+
+// moment is a reading of both of the machine's clocks. The monotonic one stops while the machine is suspended.
+type moment struct{ monotonic, wall time.Time }
+
+func momentOf(t time.Time) *moment { return &moment{t, t.Round(0)} }
+
+func (m *moment) age() time.Duration { return max(time.Since(m.monotonic), time.Since(m.wall)) }
 
 func (w *Writer) graceOf(ctx context.Context, named change.Idempotency, began time.Time) *grace {
 	if !named.Keyed() {
 		return nil
 	}
-	g := &grace{began: began}
+	g := new(grace)
+	g.renewed.Store(momentOf(began))
 	g.timer = time.AfterFunc(graceRenewal-time.Since(began), func() {
 		for more := true; more && !g.ended.Load(); more = pause.For(ctx, graceRenewal) {
-			asked, head := time.Since(g.began), w.graph.Head()
+			asked, head := momentOf(time.Now()), w.graph.Head()
 			_, err := w.propose(ctx, change.Inquiry(named.In(head.Format), head.Revision))
 			if err == nil || g.over() {
 				return
 			}
 			if errors.Is(err, change.ErrConflict) {
-				g.renewed.Store(int64(asked))
+				g.renewed.Store(asked)
 			}
 		}
 	})
@@ -46,7 +53,7 @@ func (w *Writer) graceOf(ctx context.Context, named change.Idempotency, began ti
 }
 
 func (g *grace) over() bool {
-	return g != nil && time.Since(g.began)-time.Duration(g.renewed.Load()) > change.KeyGrace
+	return g != nil && g.renewed.Load().age() > change.KeyGrace
 }
 
 func (g *grace) end() {
