@@ -10,6 +10,10 @@ State: fixed. X82.
 
 **Fix.** Each call has one `caller`, which holds the secret and all that the call has asked for. It is asked again at each message, and just before each proposal to the log, and its key must then permit the whole call. Nothing finds a key by name.
 
-**Cost.** A write has one more allocation, and looks its key up once more. A proposal that is already with the log is not taken back.
+In de224f49 a proposal could still wait on its node for up to a minute, for a voter or for its turn, and then be sent. The node now asks again about any that has waited for 100 ms, and sends no further copy once its key is withdrawn (`TestAWriteThatWaitsOnItsNodeIsNotSentForARemovedKey`).
+
+**What is left.** A copy that a voter already has may commit, as the manual says, and its caller is told that it may. Each node has its own key file and voters have none, so the log has no moment at which a key is removed. A message to take the copy back would only race with it.
+
+**Cost.** A write has one more allocation, and looks its key up once more.
 
 **Test.** `TestACallThatIsKeptOpenIsJudgedByItsSecretAsThatIsNow`, `TestAChangeThatWaitsForTheLogIsNotProposedForARemovedKey` and `TestAQuietWatchEndsWhenItsKeyLosesTheType` fail without the fix. The script passes.

@@ -133,12 +133,7 @@ func TestANodeThatMissedASwapFindsTheVoterInItsConfigFile(t *testing.T) {
 	list("west")
 	resume()
 
-	// The node may have been away for 5 s, and must then refuse other checks until it has caught up. A fully consistent one waits for that.
-	token := client.MustWrite(testcluster.Touch(viewer(1, 1)))
-	if !client.AllowsOrIsUnavailable(wire.AtLeast(token), viewer(1, 1)) {
-		t.Error("a node that may trail neither honoured the token nor refused")
-	}
-	if !client.MustAllow(wire.Latest(), viewer(1, 1)) || !client.MustAllow(wire.AtLeast(token), viewer(1, 1)) {
+	if token := client.MustWrite(testcluster.Touch(viewer(1, 1))); !client.MustAllow(wire.AtLeast(token), viewer(1, 1)) {
 		t.Error("a write to the new voter is not seen")
 	}
 }

@@ -11,9 +11,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/lab/reference"
@@ -146,24 +144,13 @@ func (c *Client) Check(
 // MustAllow reports whether a check, written as a relationship, is answered with yes.
 func (c *Client) MustAllow(at *v1.Consistency, text string) bool {
 	c.t.Helper()
-	allowed, err := c.allow(at, text)
-	if err != nil {
-		c.t.Fatalf("check %s: %v", text, err)
-	}
-	return allowed
-}
-
-// AllowsOrIsUnavailable is MustAllow for a node that may be catching up.
-func (c *Client) AllowsOrIsUnavailable(at *v1.Consistency, text string) bool {
-	allowed, err := c.allow(at, text)
-	return allowed || status.Code(err) == codes.Unavailable
-}
-
-func (c *Client) allow(at *v1.Consistency, text string) (bool, error) {
 	t := tuple.MustParse(text)
 	q := reference.Query{Resource: t.Resource, Permission: t.Relation, Subject: t.Subject}
 	result, _, err := c.Check(c.t.Context(), at, q, grpc.WaitForReady(true))
-	return result.Answer == reference.Yes, err
+	if err != nil {
+		c.t.Fatalf("check %s: %v", text, err)
+	}
+	return result.Answer == reference.Yes
 }
 
 // ResultOf converts the reply to a check, or to one item of a bulk check.

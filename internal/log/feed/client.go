@@ -70,6 +70,8 @@ type Client struct {
 	observer      atomic.Pointer[func(Attempt)]
 	// searching is set while the chosen voter's answers are overdue.
 	searching atomic.Bool
+	// acknowledgedAt is when a waiter was last told of a commit, or is about to be.
+	acknowledgedAt atomic.Pointer[time.Time]
 }
 
 // Connect starts to follow the log and to prove freshness. It does not wait for a voter.

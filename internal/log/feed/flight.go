@@ -76,6 +76,7 @@ func (l *lane) settle(f *flight, a message.Answers) (err error) {
 	}
 	if newest != 0 {
 		l.client.subscriptions.expect(newest)
+		l.client.acknowledgedAt.Store(new(now.Add(a.Hold)))
 	}
 	f.owedSince = now
 	l.advance(now)

@@ -27,6 +27,12 @@ func (c *Client) CheckTime(snapshotTime tuple.Time) error {
 	return nil
 }
 
+// JustCommitted reports whether the log has acknowledged a proposal of this node within the last second.
+func (c *Client) JustCommitted() bool {
+	at := c.acknowledgedAt.Load()
+	return at != nil && time.Since(*at) < time.Second
+}
+
 // Probe returns a revision that covers every write acknowledged before the call. It costs a trip to a quorum.
 func (c *Client) Probe(ctx context.Context) (tuple.Revision, error) { return c.probes.Ask(ctx, 0) }
 

@@ -18,6 +18,9 @@ import (
 // Otherwise a long queue would send only what is about to time out.
 const leastTripTime = time.Second
 
+// permitTime is how long a proposal waits before its author is asked again whether it is still permitted.
+const permitTime = 100 * time.Millisecond
+
 // proposeTimeouts outlast an election or two. A large proposal may also wait for those of every other node.
 var proposeTimeouts = [voter.Lanes]time.Duration{voter.Small: 15 * time.Second, voter.Medium: 15 * time.Second, voter.Large: time.Minute}
 
@@ -87,6 +90,8 @@ type blocked struct {
 
 func (b *blocked) Abandoned() bool { return b.ctx.Err() != nil }
 
+func (b *blocked) Permitted() error { return change.Permitted(b.ctx) }
+
 func (b *blocked) Settle(receipt change.Receipt, err error) {
 	b.receipt, b.err = receipt, err
 	close(b.settled)
@@ -155,7 +160,15 @@ func (p *proposal) recycle() {
 
 // wanted reports whether anybody still waits for the outcome.
 func (p *proposal) wanted(now time.Time) bool {
-	return p.waiter != nil && now.Before(p.expiry) && !p.waiter.Abandoned()
+	return p.waiter != nil && now.Before(p.expiry) && !p.waiter.Abandoned() && p.withdrawal(now) == nil
+}
+
+// withdrawal returns why a proposal that has been waiting may no longer be made, or nil.
+func (p *proposal) withdrawal(now time.Time) error {
+	if now.Sub(p.arrivedAt) < permitTime {
+		return nil
+	}
+	return p.waiter.Permitted()
 }
 
 func (p *proposal) waitedTooLong(now time.Time) bool {
@@ -170,11 +183,13 @@ func (p *proposal) waitedTooLong(now time.Time) bool {
 
 // errGivenUp returns the error for a proposal that the lane ends without an answer.
 func (p *proposal) errGivenUp(now time.Time) error {
-	switch {
+	switch withdrawn := p.withdrawal(now); {
 	case p.expiresAtDeadline && !now.Before(p.expiry):
 		return context.DeadlineExceeded
 	case p.sent:
 		return errUnconfirmed()
+	case withdrawn != nil:
+		return withdrawn
 	case now.Before(p.expiry):
 		return fault.Unavailable("%s: other writes of this size kept this one waiting", p.named.Unwritten())
 	default:

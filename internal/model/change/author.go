@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // Author is the client's call that makes a change.
@@ -12,21 +13,21 @@ type Author interface {
 	KeyName() string
 	// Permitted says whether that key still permits the call. It must be asked just before each change is proposed.
 	Permitted() error
+	// Until is the log's time from which no change of the call may be committed, or zero.
+	Until() tuple.Time
 }
 
 type authorKey struct{}
 
-type author struct {
-	name      string
-	permitted func() error
-}
+type clusterItself struct{}
 
-func (a author) KeyName() string  { return a.name }
-func (a author) Permitted() error { return a.permitted() }
+func (clusterItself) KeyName() string   { return "" }
+func (clusterItself) Permitted() error  { return nil }
+func (clusterItself) Until() tuple.Time { return 0 }
 
-// WithAuthor returns the context of a call that was made with the named client key.
-func WithAuthor(ctx context.Context, name string, permitted func() error) context.Context {
-	return context.WithValue(ctx, authorKey{}, author{name, permitted})
+// WithAuthor returns the context of a client's call.
+func WithAuthor(ctx context.Context, a Author) context.Context {
+	return context.WithValue(ctx, authorKey{}, a)
 }
 
 // AuthorIn returns a context's author. The cluster's own changes have one without a name, who may do anything.
@@ -34,7 +35,7 @@ func AuthorIn(ctx context.Context) Author {
 	if a, ok := ctx.Value(authorKey{}).(Author); ok {
 		return a
 	}
-	return author{permitted: func() error { return nil }}
+	return clusterItself{}
 }
 
 // Permitted asks the context's author.

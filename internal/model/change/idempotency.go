@@ -68,6 +68,8 @@ type KeptKey struct {
 type Waiter interface {
 	// Abandoned reports whether nobody wants the outcome any longer. The proposal is then not sent, or not again.
 	Abandoned() bool
+	// Permitted is its Author's. No further copy is sent once that fails.
+	Permitted() error
 	// Settle is called once, and nothing is called after it.
 	Settle(Receipt, error)
 }

@@ -26,7 +26,7 @@ func (a *attempt) commitBefore(expiry tuple.Time) {
 // waiveTime lets an attempt commit while the log's time is in doubt, unless it has judged anything by that.
 // So access can still be revoked, though a deletion may then count a match that expires meanwhile.
 func (w *Writer) waiveTime(a *attempt) {
-	if a.proposal.Until != 0 && !a.judgesByTime && w.log.CheckTime(a.snap.Time) != nil {
+	if a.proposal.DependsOnExpiry() && !a.judgesByTime && w.log.CheckTime(w.graph.Head().Time) != nil && w.graph.Fresh() {
 		a.proposal.Until = 0
 	}
 }

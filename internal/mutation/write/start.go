@@ -45,6 +45,7 @@ func (w *Writer) Start(req *Request, deadline time.Time, caller Caller) (ok bool
 	}
 	req.started.measure = w.graph.WorthMeasuring(a.snap, req.Updates)
 	a.proposal.Author = change.NameIn(caller, a.snap.Format)
+	a.commitBefore(caller.Until())
 	if req.started.measure || w.mayPropose(&a.proposal, caller) != nil {
 		return false, nil
 	}

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // call is a Caller that remembers what it is told.
@@ -21,6 +22,7 @@ type call struct {
 	err       error
 }
 
+func (*call) Until() tuple.Time  { return 0 }
 func (*call) KeyName() string    { return "app" }
 func (*call) Abandoned() bool    { return false }
 func (c *call) Permitted() error { return c.forbidden }
@@ -32,7 +34,7 @@ func (n *node) start(req Request, c *call) (withoutWrite bool) {
 	if must.Get(n.writer.Start(&req, time.Time{}, c)) && !req.NeedsWrite(c.err) {
 		return true
 	}
-	c.receipt.Revision, c.err = n.writer.Write(change.WithAuthor(n.t.Context(), c.KeyName(), c.Permitted), req)
+	c.receipt.Revision, c.err = n.writer.Write(change.WithAuthor(n.t.Context(), c), req)
 	return false
 }
 

@@ -217,3 +217,5 @@ func (n *node) Replay(ctx context.Context, after, _ tuple.Revision, apply func([
 }
 
 func (n *node) CheckTime(tuple.Time) error { return n.timeDoubt }
+
+func (*node) Fresh() bool { return true }

@@ -45,6 +45,7 @@ const (
 // Graph reads relationships at snapshots. *replica.Replica implements it.
 type Graph interface {
 	Head() *replica.Snapshot
+	Fresh() bool
 	Await(context.Context, tuple.Revision) (*replica.Snapshot, error)
 	Sync(context.Context) (*replica.Snapshot, error)
 	Pin(tuple.Revision) (release func())
@@ -146,6 +147,7 @@ func (w *Writer) resume(ctx context.Context, from started, key IdempotencyKey, d
 				ticket = rand.Uint64() | 1
 			}
 			a.proposal.Ticket, a.proposal.Author = ticket, change.AuthorOf(ctx, snap.Format)
+			a.commitBefore(change.AuthorIn(ctx).Until())
 			w.waiveTime(&a)
 			var receipt change.Receipt
 			receipt, err = w.offer(ctx, &a)

@@ -9,8 +9,12 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/server/auth"
 )
 
@@ -24,6 +28,8 @@ const maxImportedTypes = 1 << 16
 type caller struct {
 	server         *Server
 	header, method string
+	// keyName is that of the key which the call began with.
+	keyName string
 	// notAfter is for inTime.
 	notAfter []string
 
@@ -42,13 +48,20 @@ type callerKey struct{}
 
 // withCaller begins a call, whose header has been found to give the key.
 func (s *Server) withCaller(ctx context.Context, key *auth.Key, header, method string, notAfter []string) (context.Context, *caller) {
-	c := &caller{server: s, header: header, method: method, notAfter: notAfter, permitted: key}
-	return c.context(ctx, key.Name), c
+	c := &caller{server: s, header: header, method: method, keyName: key.Name, notAfter: notAfter, permitted: key}
+	return c.context(ctx), c
 }
 
-// context returns that of a call which began with the named key.
-func (c *caller) context(ctx context.Context, keyName string) context.Context {
-	return change.WithAuthor(context.WithValue(ctx, callerKey{}, c), keyName, c.Permitted)
+func (c *caller) context(ctx context.Context) context.Context {
+	return change.WithAuthor(context.WithValue(ctx, callerKey{}, c), c)
+}
+
+func (c *caller) KeyName() string { return c.keyName }
+
+// Until is zero if the call's limit cannot be read. Permitted then refuses it.
+func (c *caller) Until() tuple.Time {
+	until, _ := untilOf(c.notAfter)
+	return until
 }
 
 // Permitted says whether the call may still make a change.
@@ -93,6 +106,26 @@ func (c *caller) check() error {
 	_, err := c.key()
 	return err
 }
+
+// mayHear returns the outcome of a call, or a refusal if its key no longer permits the call. One that makes changes is
+// still told that it has made them, or may have.
+func (c *caller) mayHear(outcome error) error {
+	refusal := c.check()
+	if refusal == nil {
+		return outcome
+	}
+	kind, _ := Classify(c.method)
+	if kind != budget.Writes && kind != budget.Imports && c.method != trail.UndoMethod {
+		return refusal
+	}
+	if outcome != nil && slices.Contains(tellingCodes, statusOf(outcome).Code()) {
+		return refusal
+	}
+	return outcome
+}
+
+// tellingCodes are those of the errors that can tell of the relationships or the schema.
+var tellingCodes = []codes.Code{codes.InvalidArgument, codes.FailedPrecondition, codes.AlreadyExists, codes.NotFound}
 
 // require adds a need to the call, and returns the key that meets it.
 func (c *caller) require(met need) (*auth.Key, error) {

@@ -78,6 +78,11 @@ func (s *Server) reach(ctx context.Context, want consistency) (*replica.Snapshot
 	if err != nil {
 		return nil, err
 	}
+	if c, ok := ctx.Value(callerKey{}).(*caller); ok { // The key's reach may have changed during the wait.
+		if err := c.check(); err != nil {
+			return nil, err
+		}
+	}
 	return snap, checkAssumed(ctx, snap.Schema)
 }
 

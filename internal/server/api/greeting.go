@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -81,20 +82,23 @@ func (s *Server) prove(ctx context.Context) error {
 	return grpc.SetHeader(ctx, metadata.Pairs(checkstream.HistoryHeader, history, checkstream.ProofHeader, proof))
 }
 
-// inTime refuses a change whose call has these values of checkstream.NotAfterHeader, if the log's time is past that.
-//
-// A change that passes was read at a snapshot from when the log still knew its idempotency key. However long it then
-// takes to reach the log, that either knows the key still, or rejects the snapshot as too old.
-func (s *Server) inTime(values []string) error {
+// untilOf returns the log's time from which a call with these values of checkstream.NotAfterHeader is late, or zero.
+func untilOf(values []string) (tuple.Time, error) {
 	if len(values) == 0 {
-		return nil
+		return 0, nil
 	}
 	notAfter, err := strconv.ParseInt(values[0], 10, 64)
 	if err != nil {
-		return invalidf("the header %s must be a number", checkstream.NotAfterHeader)
+		return 0, invalidf("the header %s must be a number", checkstream.NotAfterHeader)
 	}
-	if s.Replica.Head().Time > tuple.Time(notAfter) {
+	return min(max(tuple.Time(notAfter), 0), change.Forever-1) + 1, nil
+}
+
+// inTime refuses a change that this node knows to be late. Its head may be old, so the leader judges the same limit.
+func (s *Server) inTime(values []string) error {
+	until, err := untilOf(values)
+	if until != 0 && s.Replica.Head().Time >= until {
 		return checkstream.ErrLate
 	}
-	return nil
+	return err
 }

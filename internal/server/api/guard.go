@@ -78,14 +78,13 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 			}
 			oweForItems(key, class, request)
 			traceIfAsked(ctx, key, request)
-			now, err := caller.ask(request)
-			key = cmp.Or(now, key)
+			_, err := caller.ask(request)
 			return err
 		}, interceptor)
-		if err != nil {
-			return nil, conceal(key, method, err)
+		if err = caller.mayHear(err); err != nil {
+			return nil, conceal(cmp.Or(caller.lastKey(), key), method, err)
 		}
-		confine(key, resp)
+		confine(cmp.Or(caller.lastKey(), key), resp)
 		return resp, nil
 	}
 }
@@ -116,7 +115,10 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 		if method == v1.WatchService_Watch_FullMethodName && errors.Is(err, front.ErrIdle) {
 			return fault.New(codes.ResourceExhausted, "", "the watcher has stopped reading; resume from its last changes_through")
 		}
-		return conceal(key, method, err)
+		if err != nil {
+			err = caller.mayHear(err)
+		}
+		return conceal(cmp.Or(caller.lastKey(), key), method, err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -190,6 +191,9 @@ func (c *inlineCall) countDown() {
 	}
 	var failure *status.Status // Nil is OK.
 	prompt, err := c.encode()
+	if prompt < len(c.outcomes) {
+		err = cmp.Or(c.checkKey(), err)
+	}
 	if err != nil {
 		failure = statusOf(err)
 	}
@@ -210,6 +214,15 @@ func (c *inlineCall) countDown() {
 		c.call.Reply(c.reply)
 	}
 	c.calls.Put(c)
+}
+
+// checkKey refuses a call that has waited, if its key no longer permits it.
+func (c *inlineCall) checkKey() error {
+	key, err := c.server.Keys.Authorize(c.call.Authorization(), c.name)
+	if err != nil || key == c.key {
+		return err
+	}
+	return requireTypes(key, c.message.Items, func(item wire.Check) string { return item.Resource.Type })
 }
 
 func (c *inlineCall) report(code codes.Code, took time.Duration) {

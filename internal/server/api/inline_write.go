@@ -47,7 +47,6 @@ var busyStatus = statusOf(change.ErrBusy)
 // inlineWrite is one call. It is a write.Caller.
 type inlineWrite struct {
 	caller
-	keyName string
 	meter   *meter.Method
 	call    *front.Call
 	began   time.Time
@@ -149,7 +148,7 @@ func (w *inlineWrite) goWrite() {
 
 func (w *inlineWrite) write(ctx context.Context) (_ tuple.Revision, err error) {
 	defer w.server.finish(writeMethod, &err)
-	ctx = w.context(ctx, w.keyName)
+	ctx = w.context(ctx)
 	w.request.Admit = admitInReach(ctx, &w.request) // The schema may have changed since permitsAll.
 	return w.server.writer.Write(ctx, w.request)
 }
@@ -174,7 +173,7 @@ func (w *inlineWrite) outcome(room []byte, revision tuple.Revision, err error) (
 		writtenAt := appendField(field[:0], tokenField, s.Replica.Head().Lineage.Append(text[:0], s.Replica.Cluster(), s.stamp(revision)))
 		reply = appendField(room, writtenAtField, writtenAt)
 	} else {
-		failure = statusOf(err)
+		failure = statusOf(w.mayHear(err))
 	}
 	w.meter.Observe(failure.Code(), time.Since(w.began))
 	return reply, failure

@@ -45,7 +45,7 @@ type Log interface {
 	write.Log
 	audit.Log
 	Epochs() token.Epochs
-	Terms() token.Terms
+	proved.Log
 	ReadEncoded(ctx context.Context, after tuple.Revision, mayRead func() error) (sizeBytes int, decode func() ([]change.Record, error), _ error)
 }
 

@@ -36,15 +36,12 @@ func TestANodeFindsTheNewVoterAfterTheOldHasStopped(t *testing.T) {
 	missedSwap{nodes: 1, stop: true, relist: true}.run(t)
 }
 
-// A write needs only the voter, so its reply can come while the node still refuses checks. One that is fully consistent waits.
+// A write needs only the voter, so its reply can come before the node's next proof.
 func TestCallsThatWaitForTheNewVoterLeaveTheNodeServing(t *testing.T) {
 	missedSwap{nodes: 1, stop: true, relist: true}.then(t, func(t *testing.T, cluster *testcluster.Cluster) {
 		client := cluster.Nodes[0].Client()
 		token := client.MustWrite(testcluster.Touch(sharedPlan))
-		if !client.AllowsOrIsUnavailable(wire.AtLeast(token), sharedPlan) {
-			t.Error("a node that may trail neither honoured the token nor refused")
-		}
-		if !client.MustAllow(wire.Latest(), sharedPlan) || !client.MustAllow(wire.AtLeast(token), sharedPlan) {
+		if !client.MustAllow(wire.AtLeast(token), sharedPlan) || !client.MustAllow(wire.Latest(), sharedPlan) {
 			t.Error("a write to the new voter is not seen")
 		}
 	})

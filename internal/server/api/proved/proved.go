@@ -18,6 +18,9 @@ import (
 // timeout bounds the wait for a snapshot that this node has not reached.
 const timeout = 5 * time.Second
 
+// catchUpTime is how long a call with a token waits at a node that has only just found the log again.
+const catchUpTime = 2 * time.Second
+
 // Snapshot stands for the present. Only a Source makes one.
 type Snapshot struct {
 	at *replica.Snapshot
@@ -40,6 +43,7 @@ func (s Snapshot) Timeless() *replica.Snapshot { return s.at }
 type Log interface {
 	Terms() token.Terms
 	CheckTime(tuple.Time) error
+	JustCommitted() bool
 }
 
 // Source proves a node's snapshots.
@@ -80,11 +84,23 @@ func (s Source) Rather(earlier, now *replica.Snapshot) *replica.Snapshot {
 
 // AtLeast returns a recent snapshot that holds a token's record.
 func (s Source) AtLeast(ctx context.Context, at token.Stamp) (Snapshot, error) {
-	if !s.replica.Fresh() {
+	if !s.replica.Fresh() && (at.Revision == 0 || !s.catchesUp(ctx)) {
 		return Snapshot{}, fault.Unavailable("this node cannot prove that its data is under 5 s old, as it is behind the log or cut off from it; try another")
 	}
 	head, err := s.holding(ctx, at)
 	return s.prove(head), err
+}
+
+// catchesUp reports whether a node that is not proved recent soon has the latest snapshot. A write needs only a voter, so
+// its token can come back before the node's next proof. Any other such node is probably cut off, and must refuse at once.
+func (s Source) catchesUp(ctx context.Context) bool {
+	if !s.log.JustCommitted() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	_, err := s.replica.Sync(ctx)
+	return err == nil
 }
 
 // Latest returns a snapshot that holds every write acknowledged so far. During a restore it returns an error as well.
