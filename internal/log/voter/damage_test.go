@@ -50,7 +50,10 @@ func (g *group) startUntilItLasts(h *host) {
 
 func TestDamageToAnyFileOfAVoterCostsNoKeyAndNoWrite(t *testing.T) {
 	withForgottenKey(t, 3, func(g *group, wantKept func(...*host)) {
+		const keys = crowd + 2
 		h := g.hosts[0]
+		must.Get(g.keyed(h, keys, 0))
+		time.Sleep(15 * time.Second)
 		g.kill(h)
 		g.start(h) // That moves the journals' rows to tables.
 		g.awaitServing(h)
@@ -75,8 +78,8 @@ func TestDamageToAnyFileOfAVoterCostsNoKeyAndNoWrite(t *testing.T) {
 				}
 				g.startUntilItLasts(h)
 				wantKept(h)
-				if rows, _, err := h.keys.Page(g.Context(), nil); len(rows) != 1+crowd {
-					g.Fatalf("the voter has %d of %d keys (%v)", len(rows), 1+crowd, err)
+				if rows, _, err := h.keys.Page(g.Context(), nil); len(rows) != keys {
+					g.Fatalf("the voter has %d of %d keys (%v)", len(rows), keys, err)
 				}
 				g.mustHold(h, revision, "kept")
 				g.kill(h)
