@@ -247,7 +247,7 @@ func TestAnAbandonedRestoreIsNotReplacedThoughItsTrailIsGone(t *testing.T) {
 				}
 				must.Do(trimmed.CheckNothingInherited(f.Context(), head, head.Lineage))
 				withdrawn := errors.New("the key was withdrawn")
-				ctx := change.WithAuthor(f.Context(), "admin", func() error { return withdrawn })
+				ctx := change.WithAuthor(f.Context(), adminKey{change.AuthorIn(f.Context()), &withdrawn})
 				chunk := &trail.Chunk{Changes: []trail.Change{{Kind: change.Tick, Key: &trail.Key{Key: change.IdempotencyKey{1}}}}}
 				if err := trimmed.Inherit(ctx, head, head.Lineage, chunk); !errors.Is(err, withdrawn) {
 					f.Errorf("with a key that was withdrawn meanwhile, inheriting gave %v", err)
@@ -301,3 +301,12 @@ func TestARetrysTokenIsLikeOneFromBeforeTheRestore(t *testing.T) {
 		}
 	})
 }
+
+// adminKey is an author whose key may be withdrawn.
+type adminKey struct {
+	change.Author
+	withdrawn *error
+}
+
+func (adminKey) KeyName() string    { return "admin" }
+func (k adminKey) Permitted() error { return *k.withdrawn }
