@@ -35,7 +35,13 @@ The rest had to stay, because a run with no name can still find [another job's n
 
 Parts that a resumed run stages are marked, or a refused run would vouch for its own repeat. The cost is that a run that staged nothing must be made again without the flag.
 
-**What is left.** Another job's note still passes if the parts that it staged are among the resumed job's. All that is known of the two is then the same, and only a name tells them apart. The README says so.
+**Parts in common.** That still let another job's note pass if the parts that it had staged were among the resumed job's. A tester showed it with two piped jobs and `--overwrite`.
+A note now has a checksum of its run's files. With `--overwrite`, rows that it has not sent must come from those very files, so a pipe or a mended file needs `--id`, or a new run.
+Without `--overwrite`, changed rows are refused if an earlier run here has committed one of their parts, which a file beside the notes lists. Refusing after any earlier commit was tried, and stopped a nightly job from ever being mended.
+The cost is that a run with no name reads its files once more. `TestPartsInCommonDoNotMakeANoteThisJobs` shows both refusals.
+
+**What is left.** Without `--overwrite`, a job can still commit twice if every row that it repeats has been deleted since, its rows have changed, it ran on another machine or shares no part with its first run, and another job's note has one of its parts.
+Nothing tells that from a mended file, which the manual promises to resume, and only a name does. `TestAJobFromElsewhereWhoseRowsAreAllGoneIsNotTakenForAMendedOne` is expected to fail.
 
 **Tests.** `TestAReleasedRunWithoutItsNoteIsNotCommittedAgainInAnotherOrder` and `TestARunWithNoNoteAndNoIDIsNotResumed` fail without the refusal.
 `TestANameIsCommittedOnceWhateverItsRowsAndNotes` and `TestRacingRunsOfOneNameNeverBothCommit` cover names. The second fails if the validators are given the id with its hash of rows.

@@ -78,6 +78,8 @@ type UnfinishedError struct {
 	// InDoubt is set if the import may have been committed, whole. Otherwise none of it has been.
 	InDoubt bool
 	Restore bool
+	// NeedsSameFiles is set if a resumed run would take neither mended files nor a pipe.
+	NeedsSameFiles bool
 }
 
 func (e *UnfinishedError) Error() string {
@@ -87,6 +89,8 @@ func (e *UnfinishedError) Error() string {
 		advice = "Until a restore has finished, the cluster refuses every other call. Run again with --resume"
 	case e.InDoubt:
 		advice = "The import may have been committed. Run again with --resume, which commits it only if it was not"
+	case e.NeedsSameFiles:
+		advice = "Nothing was imported. Run again, and add --resume only if the input is the same files, unchanged. A run that has an --id can be resumed with any"
 	}
 	return e.Cause.Error() + "\n" + advice
 }
@@ -108,6 +112,8 @@ type run struct {
 	// began is the token at which the schema was read. A restore has none.
 	began  string
 	ledger *ledger
+	// input is as in its ledger.
+	input string
 	// backup is set if the run is a restore.
 	backup token.Lineage
 	// backupParts is the number of parts of a divided backup.
@@ -151,6 +157,9 @@ func (r *run) finish(ctx context.Context, cluster []byte) (Totals, error) {
 		r.keep(ctx, loading.Keep{Abandoned: parts})
 		err = errors.Join(err, r.ledger.noteLost(parts))
 	}
+	if err == nil && !r.isNamed() {
+		err = r.ledger.markSent()
+	}
 	if err == nil {
 		err = r.report(totals)
 	}
@@ -162,7 +171,7 @@ func (r *run) finish(ctx context.Context, cluster []byte) (Totals, error) {
 		return totals, errors.Join(err, r.ledger.remove())
 	case errors.Is(err, errCannotResume):
 	case r.backup != "" || r.ledger.inDoubt || len(r.ledger.parts()) > 0:
-		err = &UnfinishedError{Cause: err, InDoubt: r.ledger.inDoubt, Restore: r.backup != ""}
+		err = &UnfinishedError{Cause: err, InDoubt: r.ledger.inDoubt, Restore: r.backup != "", NeedsSameFiles: !r.isNamed() && r.Overwrite}
 	}
 	return Totals{}, errors.Join(err, r.ledger.close()) // Even with no parts, it shows that the run has not committed.
 }
@@ -242,6 +251,11 @@ func (r *run) openLedger(ctx context.Context, cluster []byte) error {
 	if err != nil {
 		return err
 	}
+	if !r.isNamed() {
+		if r.input, err = checksumOf(r.files); err != nil {
+			return err
+		}
+	}
 	needed := r.Resume && !r.isNamed()
 	if r.ledger, err = openLedger(path, needed); err != nil {
 		return err
@@ -251,7 +265,7 @@ func (r *run) openLedger(ctx context.Context, cluster []byte) error {
 		err = r.ledger.takeUp()
 	} else if !r.Resume {
 		abandoned = r.ledger.parts()
-		err = r.ledger.restart(r.began)
+		err = r.ledger.restart(r.began, r.input)
 	}
 	if err != nil {
 		return errors.Join(err, r.ledger.close())

@@ -109,6 +109,7 @@ func TestWhatIsAmbiguousOrWrongIsNamed(t *testing.T) {
 		five + "\n// no comment":                                   "1 cells",
 		line + `"resource_id":"a","subject_id":"b"}`:               "two columns hold the subject_id",
 		`doc:a#viewer@user:b[near:{"place":"CORP\\\\eng"}]`:        "doubled",
+		line + `"resource_id":"a","s\u0075bject_id":"b"}`:          "two columns hold the subject_id",
 		"resource_type,resource_id,relation,subject":               "no column subject_type",
 		five + ",deleted_at,valid_to":                              `--ignore-columns "deleted_at,valid_to"`,
 		five + ",expiry,Expiration":                                "two columns",

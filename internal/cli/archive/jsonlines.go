@@ -52,7 +52,8 @@ func (j *jsonLines) read(r row, visit visitor) (more bool) {
 
 // checkRepeats refuses a line with two values for one column, as row_to_json of a join has. Only the last would be read.
 func (j *jsonLines) checkRepeats(line string) error {
-	if !slices.ContainsFunc(j.names, func(name string) bool { return strings.Count(line, `"`+name+`"`) > 1 }) {
+	mayEscapeName := strings.Contains(line, `\`)
+	if !mayEscapeName && !slices.ContainsFunc(j.names, func(name string) bool { return strings.Count(line, `"`+name+`"`) > 1 }) {
 		return nil
 	}
 	decoder, seen := json.NewDecoder(strings.NewReader(line)), map[string]bool{}

@@ -34,6 +34,8 @@ type ledger struct {
 	nonce string
 	// since is a token from when the nonce was chosen.
 	since string
+	// input is the checksum of the first run's files, if it had no name and could read them twice.
+	input string
 	// load is what the last commit was sent for, unless the ledger is older than 0388a78.
 	load loading.ID
 	// inDoubt is set once a commit has been sent that was not certainly refused.
@@ -59,6 +61,7 @@ type ledger struct {
 type entry struct {
 	Nonce   string       `json:"nonce,omitempty"`
 	Since   string       `json:"since,omitempty"`
+	Input   string       `json:"input,omitempty"`
 	Pile    loading.ID   `json:"pile,omitzero"`
 	InDoubt *bool        `json:"in_doubt,omitempty"`
 	Load    loading.ID   `json:"load,omitzero"`
@@ -105,12 +108,12 @@ func readLedger(file *os.File) (*ledger, error) {
 }
 
 // restart gives the ledger to a new run, which began at a token.
-func (l *ledger) restart(began string) error {
+func (l *ledger) restart(began, input string) error {
 	if err := l.setDoubtAside(); err != nil {
 		return err
 	}
 	l.load, l.pile, l.inDoubt, l.original, l.staged = loading.ID{}, randomID(), false, nil, map[string]loading.ID{}
-	return errors.Join(l.file.Truncate(0), l.note(entry{Nonce: rand.Text(), Since: began}), syncDir(filepath.Dir(l.path)))
+	return errors.Join(l.file.Truncate(0), l.note(entry{Nonce: rand.Text(), Since: began, Input: input}), syncDir(filepath.Dir(l.path)))
 }
 
 // takeUp gives the ledger to a resumed run that nothing else identifies.
@@ -128,7 +131,7 @@ func (l *ledger) apply(e entry) {
 	defer l.mu.Unlock()
 	switch {
 	case e.Nonce != "":
-		l.nonce, l.since = e.Nonce, e.Since
+		l.nonce, l.since, l.input = e.Nonce, e.Since, e.Input
 	case e.InDoubt != nil:
 		l.inDoubt, l.load = *e.InDoubt, e.Load
 	case e.Digest != "":
@@ -189,16 +192,11 @@ func (l *ledger) parts() []loading.ID {
 	return slices.Collect(maps.Values(l.staged))
 }
 
-// countOriginal says how many of the first run's chunks are among these, and how many are not.
-func (l *ledger) countOriginal(digests []string) (kept, changed int) {
+// hasOriginal reports whether one of the first run's chunks is among these.
+func (l *ledger) hasOriginal(digests []string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, digest := range l.original {
-		if slices.Contains(digests, digest) {
-			kept++
-		}
-	}
-	return kept, len(l.original) - kept
+	return slices.ContainsFunc(l.original, func(digest string) bool { return slices.Contains(digests, digest) })
 }
 
 func (l *ledger) partsBut(used []loading.ID) []loading.ID {

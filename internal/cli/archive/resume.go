@@ -3,8 +3,11 @@ package archive
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -64,14 +67,33 @@ func (r *run) nameFromLedger(ctx context.Context, p *pass) (loading.ID, error) {
 	}
 }
 
-// continuesLedger reports whether rows that the ledger has not sent bear out what it knows of its run's.
+// continuesLedger reports whether rows that the ledger has not sent are those of its run. Parts in common do not show
+// that, since two jobs may have some. Only the same files do.
 func (r *run) continuesLedger(p *pass) bool {
-	kept, changed := r.ledger.countOriginal(p.digests)
-	if !r.Overwrite { // A staged row may have needed mending, and a second commit would fail at the rows of the first.
-		return kept > 0
+	sameFiles := r.input != "" && r.input == r.ledger.input
+	// A file may need mending. Without Overwrite, a second commit fails at any row of the first that is left.
+	mayBeMended := !r.Overwrite && !r.ledger.mayHaveSent(p.digests)
+	return (sameFiles || mayBeMended) && r.ledger.hasOriginal(p.digests)
+}
+
+// checksumOf returns that of some files, or nothing if one is a pipe.
+func checksumOf(files []File) (string, error) {
+	sum := sha256.New()
+	for _, f := range files {
+		start, err := seek(f.Reader, io.SeekCurrent)
+		if isPipe := err != nil; isPipe {
+			return "", nil
+		}
+		sizeBytes, err := io.Copy(sum, f.Reader)
+		if err == nil {
+			_, err = f.Reader.(io.Seeker).Seek(start, io.SeekStart)
+		}
+		if err != nil {
+			return "", fmt.Errorf("%s cannot be read: %w", f.Name, err)
+		}
+		fmt.Fprintf(sum, "%020d", sizeBytes)
 	}
-	sentOtherRows := r.ledger.load != loading.ID{}
-	return kept > 0 && changed == 0 && !sentOtherRows
+	return hex.EncodeToString(sum.Sum(nil)), nil
 }
 
 // checkNamedFromStart refuses a resumed run that seems to have committed before it was given its ID.

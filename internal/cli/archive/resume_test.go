@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"bytes"
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,6 +15,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/protobuf/proto"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -335,4 +338,54 @@ func TestAnotherJobsNoteCommitsNoChangedRows(t *testing.T) {
 			f.want(rows[1:size])
 		}
 	}
+}
+
+func TestPartsInCommonDoNotMakeANoteThisJobs(t *testing.T) {
+	for _, overwrite := range []bool{true, false} {
+		f, rows := start(t, testSchema), viewers(301)
+		f.Overwrite = overwrite
+		f.mustLoad(rows[:300])
+		f.client.MustWrite(testcluster.Delete(rows...))
+		if overwrite { // The job had run on another machine.
+			f.LedgerDir = t.TempDir()
+		}
+		f.failAfter(rows[:200])
+		f.Resume = true
+		if _, err := f.load(rows); !errors.Is(err, errOtherJob) {
+			t.Errorf("with --overwrite=%v, the run gave %v", overwrite, err)
+		}
+		f.want(nil)
+	}
+}
+
+func TestAJobFromElsewhereWhoseRowsAreAllGoneIsNotTakenForAMendedOne(t *testing.T) {
+	knownbug.Expect(t, "resume-old-note-other-rows", "holds 301 rows, want 0", func(t *testing.T) {
+		f, rows := start(t, testSchema), viewers(301)
+		f.mustLoad(rows[:300])
+		f.client.MustWrite(testcluster.Delete(rows...))
+		f.LedgerDir = t.TempDir()
+		f.failAfter(rows[:200])
+		f.Resume = true
+		_, _ = f.load(rows)
+		f.want(nil)
+	})
+}
+
+func TestARunThatOverwritesIsResumedWithTheSameFilesButNoPipe(t *testing.T) {
+	f, rows := start(t, testSchema), viewers(300)
+	f.Overwrite, f.Streams = true, 1
+	text := strings.Join(rows, "\n") + "\n"
+	ctx, kill := context.WithCancel(t.Context())
+	f.Progress = func(Totals) { kill() }
+	if _, err := f.Import(ctx, File{Name: "rows.txt", Reader: strings.NewReader(text)}); err == nil || !strings.Contains(err.Error(), "the same files") {
+		t.Fatalf("the first run gave %v", err)
+	}
+	f.Resume = true
+	if _, err := f.Import(t.Context(), File{Name: "rows.txt", Reader: bytes.NewBufferString(text)}); !errors.Is(err, errOtherJob) {
+		t.Errorf("from a pipe, the run gave %v", err)
+	}
+	if totals := f.mustLoad(rows); totals.Resumed == 0 {
+		t.Errorf("%+v", totals)
+	}
+	f.want(rows)
 }
