@@ -17,6 +17,8 @@ A removal compares the best majority before and after. Demanding an unimpaired m
 
 Slowness is judged against the other voters, and against the voter's own distance, so that a far region or a load on all of them blocks nothing.
 
+That alone failed the random test of stops: with two narrow links of four, the majority is slow too, and nobody stands out. So a voter that takes 2 s more than its distance is slow in any case, and status counts on none whose commits are late.
+
 ## What it cannot see
 
 A link that is narrow, but wide enough for the present load, shows no delay. A stop is then allowed, and a later rise of the load meets that link.

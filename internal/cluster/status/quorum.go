@@ -159,6 +159,8 @@ func (q quorum) doubtAbout(carriers []string) (doubt string) {
 			distrust(v.Name, v.impairment)
 		} else if v.copying {
 			distrust(v.Name, "has a copy to finish")
+		} else if v.slowness.late {
+			distrust(v.Name, "gets its commits late")
 		}
 	}
 	// A voter with slow links may not know it, and finds all the others slow. So it takes the word of half of the others.

@@ -132,3 +132,19 @@ func TestAReportIsNoOlderThanItsRequest(t *testing.T) {
 		}
 	})
 }
+
+// Neither is much slower than the majority, which needs one of them.
+func TestNoSoundVoterCanStopIfHalfAreNarrow(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 4}, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, v := range cluster.Voters[1:3] {
+			impairments["narrow"](cluster, v)
+			time.Sleep(8 * time.Second)
+		}
+		for range 40 {
+			if r := report(t, cluster.Nodes[0]); r.Voter(cluster.Voters[0].Name).SafeToStop {
+				t.Fatal(r.Stops)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+}

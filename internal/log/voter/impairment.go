@@ -12,8 +12,8 @@ import (
 const (
 	// hungTime is how long a sync takes on a disk that is Hung, however slow the others are.
 	hungTime = 10 * time.Second
-	// A voter that is much slower than the others is Slow if it takes queuedTime more than its distance explains.
-	queuedTime = 500 * time.Millisecond
+	// A voter is Slow if it takes longQueuedTime more than its distance explains, or queuedTime and much more than the others.
+	queuedTime, longQueuedTime = 500 * time.Millisecond, 2 * time.Second
 )
 
 // Impairment says how far a voter is from doing its part in a majority. A voter that answers pings may be of no use,
@@ -58,7 +58,8 @@ func (c *core) impairment(id uint64) Impairment {
 			return Absent
 		}
 		recovered, syncTime, least = c.sound(p), p.report.SyncTime, p.report.Least
-		slow = p.doubted || (c.fitness.Sluggish(id) && c.fitness.Delay(id) > p.distance.get()+queuedTime)
+		queued := c.fitness.Delay(id) - p.distance.get()
+		slow = p.doubted || queued > longQueuedTime || (queued > queuedTime && c.fitness.Sluggish(id))
 	}
 	switch {
 	case !c.life.Membership().Has(id):
