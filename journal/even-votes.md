@@ -38,5 +38,6 @@ An epoch now also begins when exactly half of the voters have restarted. If such
 
 No search had a second process together with an even number of votes: those with a second process had three or five voters and no demotion or change, and the others had no second process. The model could make every move.
 With both in one budget it finds the split in nine moves. Searches now cover two and four voters, three and five with one demoted, and the log's recording of a new address.
+One such search had no end, and took 83 GiB before it was stopped. It let two processes of one name lack witnesses at once, and those can outbid each other for it without limit. No search allows that now, and the explorer fails at a depth of 2,000 moves.
 
 It missed [a panic](bugs/refilled-voter-panics.md) for two reasons. No budget had the four changes that it takes, and the model judged only commits and elections, which a voter that is catching up does not make. It now checks the voters that Raft is told of at each change.

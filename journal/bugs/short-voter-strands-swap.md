@@ -13,7 +13,7 @@ The same mistake needed no fault with two or four regions: in every swap within 
 
 **Considered.** Letting `skip-copy` end the wait for room would have made that voter forget keys, and it would lack the next ones at once. Pausing writes during the swap would have kept restarted voters from ever showing that they have the keys.
 
-**What is left.** Both vote for about two round trips, or for a handover. A zone of three that is lost just then stops the log until a voter is started under one of the two names.
+Both still vote for about two round trips. [Another fix](zone-lost-while-leader-is-swapped.md) lets the log outlive their zone then too.
 
 **Cost.** A swap waits for another swap's copy before its voter gets a vote, where it used to wait after.
 

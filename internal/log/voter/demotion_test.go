@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
@@ -108,6 +109,20 @@ func TestAnEmptyDiskEndsTheWaitOfADemotedVoterThatReturnsTooLate(t *testing.T) {
 			g.mustHold(dead[0], revision, "kept")
 		})
 	}
+}
+
+func TestADemotedVoterThatWasOnlyCutOffStandsInForALostOne(t *testing.T) {
+	knownbug.Expect(t, "demoted-voter-cannot-stand-in", "never happened", func(t *testing.T) {
+		withGroup(t, 3, func(g *group) {
+			g.raiseFormat(format.Level4)
+			heal := g.cut(g.hosts[:2], g.hosts[2:])
+			time.Sleep(life.DemotionTime + 15*time.Second)
+			g.kill(g.hosts[1])
+			heal()
+			time.Sleep(5 * time.Second)
+			g.awaitServing(g.hosts[0], g.hosts[2])
+		})
+	})
 }
 
 func TestAnyVoterCanBeSwappedWhileOneIsDemoted(t *testing.T) {

@@ -86,9 +86,7 @@ func (c *core) tickLife() {
 		}
 	}
 	c.tell(tick)
-	if c.raft != nil && c.standsIn != c.mustStandIn() {
-		c.reconfigure()
-	}
+	c.tickMembers()
 	if !c.life.Sound() && c.ticks%complainTicks == complainTicks-1 {
 		c.config.Logger.Warn(c.life.Complaint())
 	}

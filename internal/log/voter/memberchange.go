@@ -93,8 +93,8 @@ func (c *core) addLearner(m Member, replaces string, replacesMember bool) error 
 // completeSwap takes the next step of a change of members: a learner that has caught up and has its copies votes, and then
 // the member that it replaces leaves. Each step changes one member, so that any two quorums overlap.
 //
-// In between, a region may have two votes, and its loss would stop the log. So a learner votes only once the other can
-// leave at once, and no other vote changes until that has.
+// In between, a region may have two votes. So a learner votes only once the other can leave at once, and no other vote
+// changes until that has.
 func (c *core) completeSwap() {
 	if leaver, _, swapping := c.members.Swap(); swapping {
 		if leaver.ID() != c.id && c.checkMajorityWithout(leaver) == nil { // A leader hands over first.
@@ -142,8 +142,8 @@ func (c *core) isUp(id uint64) bool { return c.impairment(id) < Hung }
 
 // removalObstacle says what a member must wait for before it leaves, or returns "".
 func (c *core) removalObstacle(name string) string {
-	leaver, successor, swapping := c.members.Swap()
-	if swapping && name != leaver.Name && name != successor.Name && c.members.Votes(Member{Name: name}.ID()) {
+	if !c.members.MayLeave(name) {
+		leaver, successor, _ := c.members.Swap()
 		return fmt.Sprintf("voter %s stays until %s, which %s has replaced, has left", name, leaver.Name, successor.Name)
 	}
 	return c.copyObstacle(name, raft.None)

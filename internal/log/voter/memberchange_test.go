@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 func TestSwapUnderLoad(t *testing.T) {
@@ -138,4 +140,43 @@ func TestAChangeOfMembersThatFailsSaysWhetherItHadBegun(t *testing.T) {
 			g.Fatalf("a removal that no leader had seen ended with: %v", err)
 		}
 	})
+}
+
+func TestARegionCanBeLostAtAnyMomentOfItsVotersSwap(t *testing.T) {
+	for _, voters := range []int{3, 5} {
+		for _, whom := range []string{"leader", "follower"} {
+			for delay := time.Duration(0); delay < 500*time.Millisecond; delay += 70 * time.Millisecond {
+				t.Run(fmt.Sprint(voters, " ", whom, " ", delay), func(t *testing.T) {
+					withGroup(t, voters, func(g *group) { loseARegionInASwap(g, whom == "leader", delay) })
+				})
+			}
+		}
+	}
+}
+
+// loseARegionInASwap cuts both voters off, some time after the new one's vote has been proposed.
+func loseARegionInASwap(g *group, ofLeader bool, delay time.Duration) {
+	g.raiseFormat(format.Level5)
+	leader, others := g.split()
+	old := leader
+	if !ofLeader {
+		old, others[0] = others[0], leader
+	}
+	fresh := g.startSuccessor(old)
+	swap := MemberChange{Add: &fresh.member, Remove: old.member.Name}
+	g.inCore(leader, func(c *core) { _ = c.changeMembers(swap) })
+	g.eventually("the vote is proposed", func() (proposed bool) {
+		g.inCore(leader, func(c *core) { proposed = c.proposed.Votes(fresh.member.ID()) })
+		return proposed
+	})
+	time.Sleep(delay)
+	heal := g.cut([]*host{old, fresh}, others)
+	time.Sleep(4 * time.Second)
+	revision := g.mayWrite(others[0], "kept", 2*time.Second)
+	if revision == 0 {
+		g.Fatalf("the other regions commit nothing: %+v", others[0].Status())
+	}
+	heal()
+	g.mustHold(fresh, revision, "kept")
+	g.must(g.admin().ChangeMembers(g.within(time.Minute), swap))
 }

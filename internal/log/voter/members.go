@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // Member names a voter and says where it is.
@@ -27,8 +28,8 @@ type memberships struct {
 	proposed membership
 	// counted is the one that Raft has.
 	counted membership
-	// standsIn is mustStandIn, as of then.
-	standsIn bool
+	// standsIn and byBystanders say how deciding came to it.
+	standsIn, byBystanders bool
 }
 
 func decodeMembership(e *raftpb.Entry) (membership, error) {
@@ -128,13 +129,41 @@ func (c *core) mustStandIn() bool {
 	return own.Demoted && (c.life.OwesBreak() || (c.standsIn && c.leader == c.id))
 }
 
+// deciding returns the membership by which Raft must count, and whether that leaves out both voters of a swap.
+func (c *core) deciding() (_ membership, byBystanders bool) {
+	if c.mustStandIn() {
+		return c.committed.Restored(), false
+	}
+	r := c.committed.Deciding(c.proposed, c.id)
+	// A survey by an earlier release would miss what the bystanders alone have committed.
+	if bystanders, found := r.Bystanders(); found && bystanders.Votes(c.id) && c.machine.Format() >= format.Level5 {
+		if leaver, successor, _ := r.Swap(); c.impairment(leaver.ID()) > Slow && c.impairment(successor.ID()) > Slow {
+			return bystanders, true
+		}
+	}
+	return r, false
+}
+
+// tickMembers follows what deciding takes from outside the log. It waits while Raft may have a snapshot's members.
+func (c *core) tickMembers() {
+	if c.raft == nil || (!c.leads() && c.raft.HasReady()) {
+		return
+	}
+	if _, byBystanders := c.deciding(); byBystanders != c.byBystanders || c.standsIn != c.mustStandIn() {
+		c.reconfigure()
+	}
+}
+
 // reconfigure tells Raft by whom it must now count.
 func (c *core) reconfigure() {
-	previous, next := c.counted, c.committed.Deciding(c.proposed, c.id)
-	if c.standsIn = c.mustStandIn(); c.standsIn {
-		next = c.committed.Restored()
+	previous := c.counted
+	next, byBystanders := c.deciding()
+	if byBystanders != c.byBystanders {
+		// Two votes change, and Raft commits after each. A phantom that acknowledges nothing keeps every quorum between a true one.
+		c.changeRaft(raftpb.ConfChangeAddNode, life.PhantomID)
+		defer c.changeRaft(raftpb.ConfChangeRemoveNode, life.PhantomID)
 	}
-	c.counted = next
+	c.counted, c.byBystanders, c.standsIn = next, byBystanders, c.mustStandIn()
 	for _, voting := range []bool{true, false} { // Raft panics if it is left without a voter, even for a moment.
 		for _, s := range next.List {
 			if s.Voting() == voting {

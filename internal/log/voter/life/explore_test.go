@@ -7,6 +7,7 @@ package life
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"hash/maphash"
 	"runtime"
 	"slices"
@@ -14,6 +15,9 @@ import (
 	"sync"
 	"sync/atomic"
 )
+
+// maxMoves is far more than any budget allows. A search that has no end would take all of the machine's memory.
+const maxMoves = 2000
 
 // explorer visits every world that can follow from one, depth first, until a promise is broken.
 type explorer struct {
@@ -48,6 +52,9 @@ func (e *explorer) visit(w *world, path []move) {
 			h.machine.check()
 		}
 	}
+	if len(path) > maxMoves {
+		panic(fmt.Sprint("the search has no end, as when two processes that both lack witnesses outbid each other for a name: ", path[:40]))
+	}
 	if w.decided() {
 		return
 	}
@@ -71,7 +78,7 @@ func (w *world) decided() bool {
 		for i, other := range w.hosts {
 			backers += bit(other.term <= h.term || h.match[i] > h.commit)
 		}
-		return h.leads && backers >= w.counted(h).Quorum()
+		return h.leads && backers >= w.leastQuorum(h)
 	})
 	for i := range leaders.each {
 		if commonPrefix(w.hosts[i].log, w.committed) < len(w.committed) {
@@ -201,7 +208,7 @@ func (f *fingerprint) addLog(log []entry) {
 		for _, i := range f.order {
 			if e.membership != nil {
 				s, isMember := e.membership.Find(f.hosts[i].machine.id)
-				f.add(bit(isMember), bit(s.Learner), bit(s.Demoted), bit(s.Addr == f.hosts[i].Addr))
+				f.add(bit(isMember), bit(s.Learner), bit(s.Demoted), bit(s.Addr == f.hosts[i].Addr), bit(s.Replaces != ""), bit(e.membership.Replacing(s.ID())))
 			}
 		}
 	}

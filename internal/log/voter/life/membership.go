@@ -179,6 +179,30 @@ func (r Membership) Swap() (leaver, successor MemberState, found bool) {
 	return MemberState{}, MemberState{}, false
 }
 
+// Bystanders returns the voters besides the two of a swap, if the number was odd before it. They may then decide alone, so
+// that the loss of the region which has both stops nothing.
+//
+// A majority of them is one of the old voters and one of the new, and it meets every majority of all. So each voter may
+// count in either way at any time, provided that a survey allows for both, and that no other voter leaves meanwhile.
+func (r Membership) Bystanders() (_ Membership, found bool) {
+	leaver, successor, swapping := r.Swap()
+	if !swapping || !leaver.Voting() || !successor.Voting() || r.Voters()%2 == 1 || r.Voters() == 2 {
+		return Membership{}, false
+	}
+	r.List = slices.Clone(r.List)
+	for i, s := range r.List {
+		// Their region counts once among those whose disks may be old, as a demoted voter does.
+		r.List[i].Learner, r.List[i].Demoted = s.Learner || s == leaver, s.Demoted || s == successor
+	}
+	return r, true
+}
+
+// MayLeave reports whether a member's removal would leave a swap as it is, or else end it.
+func (r Membership) MayLeave(name string) bool {
+	leaver, successor, swapping := r.Swap()
+	return !swapping || name == leaver.Name || name == successor.Name || !r.Votes(Member{Name: name}.ID())
+}
+
 // Without returns the membership that a member has left.
 func (r Membership) Without(name string) Membership {
 	r.List = slices.DeleteFunc(slices.Clone(r.List), func(s MemberState) bool { return s.Name == name })

@@ -57,6 +57,7 @@ func spend(left *int8) bool {
 //	a leaks b 4      the same, but the acknowledgement is lost
 //	a refills b 4    b takes a's snapshot at the fourth entry
 //	a promotes d     a proposes that the learner d votes
+//	a swaps d 3      the same, in place of the third voter
 //	a removes c      a proposes that c leaves
 //	a locates d      a proposes the address of the host d for the voter of its name
 //	a tends bc 4     a hears b and c, and demotes or promotes a voter. Of the silent ones, the fourth was heard last
@@ -143,7 +144,7 @@ func (w *world) attempt(m move) bool {
 	case "strays":
 		w.stray(m.who)
 		return spend(&w.left.Strays)
-	case "promotes", "removes", "locates":
+	case "promotes", "swaps", "removes", "locates":
 		return spend(&w.left.Changes) && w.changeMembers(m)
 	case "restarts":
 		w.start(m.who, w.listFor(h))
@@ -234,10 +235,12 @@ func (w *world) changeMembers(m move) bool {
 		return false
 	case m.verb == "promotes" && members[i].Learner && subject.machine.Sound():
 		members[i].Learner = false
+	case m.verb == "swaps" && members[i].Learner && subject.machine.Sound():
+		members[i].Learner, members[i].Replaces = false, w.hosts[m.entries-1].Name
 	case m.verb == "locates" && members[i].Addr != subject.Addr && subject.machine.warm && (subject == leader || w.follow(m.who, m.others.first())):
 		members[i].Addr = subject.Addr
-	case m.verb == "removes" && leader.members().Restored().Voters() > 2:
-		members = slices.Delete(members, i, i+1)
+	case m.verb == "removes" && leader.members().Restored().Voters() > 2 && leader.members().MayLeave(subject.Name):
+		members = leader.members().Without(subject.Name).List
 	default:
 		return false
 	}
@@ -280,7 +283,7 @@ func (w *world) moves() (all []move) {
 					offer(w.left.Demotions, move{verb: "tends", others: others, entries: silent + 1})
 				}
 			}
-			if h.machine.MayStand() && others.size()+1 == quorum {
+			if h.machine.MayStand() && (others.size()+1 == quorum || others.size()+1 == w.leastQuorum(h)) {
 				offer(w.left.Elections, move{verb: "wins", others: others})
 			}
 		}

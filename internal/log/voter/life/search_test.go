@@ -4,6 +4,7 @@ package life
 
 import (
 	"flag"
+	"slices"
 	"strings"
 	"testing"
 
@@ -69,6 +70,7 @@ const firstOfTwoReplaced = "a promotes c, a sends b 5, a sends c 5, a removes b,
 var (
 	demotedAndDoubled = search{name: "three, one demoted and a copy", voters: 3, coarse: true, first: demotedOfThree + ", a doubles", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}}
 	fourAndDoubled    = search{name: "four, a copy and a disk", voters: 4, coarse: true, onlyEmpty: true, first: "b doubles, a writes, a sends c 3", budget: budget{Elections: 1, Losses: 1, Forgetful: 1}}
+	halfSwapped       = search{name: "three, half a swap", voters: 3, learners: 1, gossip: instant, coarse: true, first: "a swaps d 3, a sends b 4, a sends c 4, a writes", budget: budget{Elections: 1, Losses: 1, Forgetful: 1}}
 	replayedChanges   = search{name: "two, each replaced", voters: 2, learners: 2, gossip: instant, coarse: true, onlyEmpty: true, replays: true, first: firstOfTwoReplaced, budget: budget{Changes: 2, Losses: 1, Forgetful: 1}}
 
 	mostDisksOld = search{name: "three, most disks old", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 2, Forgetful: 3}}
@@ -84,7 +86,7 @@ var quickSearches = []search{
 	{name: "two and a learner", voters: 2, learners: 1, budget: budget{Writes: 1, Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, a demotion", voters: 3, budget: budget{Elections: 1, Demotions: 2, Losses: 1, Forgetful: 1}},
 	{name: "three, a snapshot", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 1, Losses: 1, Forgetful: 1}},
-	strayDisk, demotedAndDoubled, fourAndDoubled, replayedChanges,
+	strayDisk, demotedAndDoubled, fourAndDoubled, replayedChanges, halfSwapped,
 }
 
 var deepSearches = []search{
@@ -108,7 +110,11 @@ var deepSearches = []search{
 	{name: "two, a copy and a disk", voters: 2, budget: budget{Writes: 1, Elections: 2, Twins: 1, Losses: 1, Forgetful: 1}},
 	{name: "four, a copy anywhere and a disk", voters: 4, coarse: true, first: "b doubles", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}},
 	{name: "four, a new address, a change and a disk", voters: 4, coarse: true, onlyEmpty: true, first: "b doubles, e hears acd, a sends e 2", budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
-	{name: "five, one demoted, a copy and a disk", voters: 5, coarse: true, onlyEmpty: true, first: demotedOfFive + ", a sends d 3, b doubles, a writes, a sends c 4", budget: budget{Elections: 1, Losses: 1, Forgetful: 2}},
+	{name: "five, one demoted, a copy and a disk", voters: 5, coarse: true, onlyEmpty: true, first: demotedOfFive + ", a sends d 3, b doubles, a writes, a sends c 4, f hears acd, a sends f 4, a forgets", budget: budget{Elections: 1}},
+	{name: "three, the swap of the leader", voters: 3, learners: 1, gossip: instant, coarse: true, first: "a swaps d 1", budget: budget{Writes: 1, Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, the swap of a follower", voters: 3, learners: 1, gossip: instant, coarse: true, first: "a swaps d 3", budget: budget{Writes: 1, Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, a swap and two elections", voters: 3, learners: 1, gossip: instant, coarse: true, first: "a swaps d 3", budget: budget{Elections: 2, Changes: 1}},
+	{name: "five, a swap", voters: 5, learners: 1, gossip: instant, coarse: true, onlyEmpty: true, first: "a swaps f 5, a sends b 4, a sends c 4", budget: budget{Elections: 1, Losses: 2, Forgetful: 2}},
 	mostDisksOld,
 	{name: "three, most disks old and two elections", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 2, Losses: 2, Forgetful: 3}},
 	{name: "three, most disks old and sparse news", voters: 3, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 2, Forgetful: 3}},
@@ -152,6 +158,7 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 		{search{name: "unheard-removal-loses-writes", voters: 4, first: "a removes d, a sends b 3, a sends c 3", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}}, withoutUnapplied},
 		{demotedAndDoubled, withoutAddresses},
 		{fourAndDoubled, withoutAddresses},
+		{halfSwapped, withoutSwaps},
 		{mostDisksOld, withoutColdness},
 		{strayDisk, withoutOrigins},
 		{forgottenRollback, withoutUnanimity},
@@ -283,6 +290,26 @@ func withoutUnanimity(_ *View, e Event) Event {
 func withoutAddresses(_ *View, e Event) Event {
 	if answered, ok := e.(Answered); ok {
 		answered.Testimony.Membership = binding{}.usable(Member{Addr: "elsewhere"}, answered.Testimony.Membership)
+		return answered
+	}
+	return e
+}
+
+// withoutSwaps has no survey know that a new voter replaces another, and so that the bystanders may decide alone.
+func withoutSwaps(v *View, e Event) Event {
+	hide := func(applied *Membership, unapplied *[]Membership) {
+		all := append(slices.Clone(*unapplied), *applied)
+		for i := range all {
+			all[i].List = slices.Clone(all[i].List)
+			for j := range all[i].List {
+				all[i].List[j].Replaces = ""
+			}
+		}
+		*unapplied, *applied = all[:len(all)-1], all[len(all)-1]
+	}
+	hide(&v.Members, &v.Unapplied)
+	if answered, ok := e.(Answered); ok {
+		hide(&answered.Testimony.Membership, &answered.Testimony.Unapplied)
 		return answered
 	}
 	return e

@@ -103,9 +103,13 @@ func (m *Machine) witnessed(s findings) bool {
 // A change of members that a voter holds and has not applied may be committed all the same. Quorums of the new members
 // may then have acknowledged writes, and after a removal they can be smaller.
 func (m *Machine) unvouchedBy() (_ Membership, found bool) {
-	for _, r := range m.unappliedAnywhere() {
-		if r.Votes(m.id) && m.gather(r).Verdict() == recovery.Wait {
+	lacksWitnesses := func(r Membership) bool { return r.Votes(m.id) && m.gather(r).Verdict() == recovery.Wait }
+	for _, r := range append(m.unappliedAnywhere(), m.membership) {
+		if r.Index > m.membership.Index && lacksWitnesses(r) {
 			return r, true
+		}
+		if bystanders, found := r.Bystanders(); found && lacksWitnesses(bystanders) {
+			return bystanders, true
 		}
 	}
 	return Membership{}, false

@@ -166,6 +166,33 @@ func (w *world) counted(h *host) Membership {
 	return w.deciding(h.members(), lastMembership(h.log), h.ID())
 }
 
+// counts returns each membership by which a host may count.
+func (w *world) counts(h *host) []Membership {
+	counted := w.counted(h)
+	if bystanders, found := counted.Bystanders(); found && bystanders.Votes(h.ID()) {
+		return []Membership{counted, bystanders}
+	}
+	return []Membership{counted}
+}
+
+// isMajority reports whether some hosts are one for a leader or a candidate.
+func (w *world) isMajority(h *host, hosts hostSet) bool {
+	return slices.ContainsFunc(w.counts(h), func(members Membership) bool {
+		votes := 0
+		for j := range hosts.each {
+			if members.Votes(w.hosts[j].ID()) {
+				votes++
+			}
+		}
+		return votes >= members.Quorum()
+	})
+}
+
+func (w *world) leastQuorum(h *host) int {
+	counts := w.counts(h)
+	return counts[len(counts)-1].Quorum()
+}
+
 // checkCount is called whenever package voter would tell Raft of other voters. They must be a vote at most from the applied ones.
 func (w *world) checkCount(h *host) {
 	applied, counted := h.members(), w.counted(h)
@@ -348,7 +375,7 @@ func (w *world) reaches(i, j int) bool {
 func (w *world) elect(i int, voters hostSet) bool {
 	h := w.hosts[i]
 	members, term, names := w.counted(h), h.term, []string{h.Name}
-	if !h.machine.MayStand() || !members.Votes(h.ID()) || voters.size()+1 < members.Quorum() {
+	if !h.machine.MayStand() || !members.Votes(h.ID()) || !w.isMajority(h, voters|1<<i) {
 		return false
 	}
 	for j := range voters.each {
@@ -462,15 +489,14 @@ func (w *world) replicateAll(i int, followers hostSet) {
 // commit advances a leader's commit index. As in etcd's Raft, a change of members counts from when it is applied.
 func (w *world) commit(i int) {
 	h := w.hosts[i]
-	members := w.counted(h)
 	for through := len(h.log); h.leads && through > h.commit && h.log[through-1].term == h.term; through-- {
-		holders := 0
-		for j, other := range w.hosts {
-			if h.match[j] >= through && members.Votes(other.ID()) {
-				holders++
+		var holders hostSet
+		for j := range w.hosts {
+			if h.match[j] >= through {
+				holders |= 1 << j
 			}
 		}
-		if holders < members.Quorum() {
+		if !w.isMajority(h, holders) {
 			continue
 		}
 		if same := commonPrefix(h.log, w.committed); same < min(through, len(w.committed)) {
