@@ -243,3 +243,15 @@ func TestADeliveryLeavesNoTokenThatARestoreHasLost(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestARepeatedChangeDoesNotSetTheTokenBack(t *testing.T) {
+	l, ctx := startStores(t).withOpenFolder("plan"), t.Context()
+	const repeated = "INSERT INTO outbox (idempotency_key, document, new_folder) VALUES ('k', 'memo', 'open')"
+	must.Get(l.DB.Exec(ctx, repeated))
+	must.Do(l.Move(ctx, "plan", "private"))
+	moved := must.Get(l.Deliver(ctx))
+	must.Get(l.DB.Exec(ctx, repeated)) // As when its first delivery was saved, and its transaction was not.
+	if again := must.Get(l.Deliver(ctx)); client.Newer(moved, again) != again {
+		t.Error("the token no longer reflects the move")
+	}
+}

@@ -8,8 +8,10 @@ State: fixed.
 
 **Cause.** The example stored `client.Newer` of the last token and the new one, which keeps one token of each history.
 
-**Fix.** Deliveries are serial, so the new token covers the earlier ones, and is stored alone.
+**Fix.** When the two have no order, a check has a node judge them. Its token is stored, or the new one alone if the last was lost.
 
-**Cost.** None.
+**What failed.** The first fix stored the new token alone, since deliveries are serial. A second tester pointed out that a repeated change gets its first token, which may be older than the last. `TestARepeatedChangeDoesNotSetTheTokenBack` shows that.
+
+**Cost.** One check after each change of the log's leader.
 
 **Test.** `TestADeliveryLeavesNoTokenThatARestoreHasLost` fails without the fix.

@@ -40,7 +40,9 @@ func (l Library) Deliver(ctx context.Context) (token client.Token, refusals erro
 				return err
 			}
 			return l.send(ctx, c, func(saved client.Token) error {
-				_, err := tx.Exec(ctx, "UPDATE delivered SET token = $1", saved)
+				if token, err = l.covering(ctx, token, saved); err == nil {
+					_, err = tx.Exec(ctx, "UPDATE delivered SET token = $1", token)
+				}
 				return err
 			})
 		})
@@ -61,6 +63,20 @@ func lock(ctx context.Context, tx pgx.Tx) (last client.Token, err error) {
 		err = tx.QueryRow(ctx, "SELECT token FROM delivered FOR UPDATE").Scan(&last)
 	}
 	return last, err
+}
+
+// covering returns one token for both. That of a repeated change may be the older, and a restore may have lost the last.
+func (l Library) covering(ctx context.Context, last, saved client.Token) (client.Token, error) {
+	both := client.Newer(last, saved)
+	if both == last || both == saved {
+		return both, nil
+	}
+	anyone := client.Object{Type: "user", ID: "anyone"} // The two have no order, so any check will do to have a node judge them.
+	judged, err := l.Pemba.Check(ctx, client.Check{Resource: client.Object{Type: "folder", ID: "any"}, Permission: "view", Subject: anyone, Token: both})
+	if status.Code(err) == codes.InvalidArgument {
+		return saved, nil
+	}
+	return judged.Token, err
 }
 
 func takeOldest(ctx context.Context, tx pgx.Tx, exceptOf []string) (c change, err error) {
