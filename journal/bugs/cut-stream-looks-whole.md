@@ -1,6 +1,6 @@
 # Behind a proxy, a JSON stream whose node died looked whole
 
-State: fixed as far as a reader can tell. The rest is [part of the format](../../docs/api.md#http).
+State: open, and `TestAStreamThatIsCutBetweenLinesIsNoShorterStream` is expected to fail. It had been closed as: fixed as far as a reader can tell. The rest is [part of the format](../../docs/api.md#http).
 
 **Found by** an independent tester (a model), working on the clients.
 
@@ -15,4 +15,4 @@ So only a mark at the end tells them apart, and only to a client that looks for 
 
 **Cost.** The latest line of a lookup or a read is complete only when the next one, or the end, comes.
 
-**Test.** `TestAStreamIsWholeJSONOnlyOnceItHasEnded` fails without the fix. `TestAStreamThatIsCutBetweenLinesIsAShorterStream` shows the rest. The script passed its 15 kills.
+**Test.** `TestAStreamIsWholeJSONOnlyOnceItHasEnded` fails without the fix. `TestAStreamThatIsCutBetweenLinesIsNoShorterStream` shows the rest. The script passed its 15 kills.

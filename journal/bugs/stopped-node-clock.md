@@ -1,6 +1,6 @@
 # A node whose clock stops or runs slow answers from old data
 
-State: fixed for the Go client and the proxy, and otherwise as far as a node can tell. The rest is an [assumption](../../docs/promises.md#what-they-assume). X9.
+State: open, and `TestANodeThatHasJustWokenIsNotFresh` is expected to fail. It had been closed as: fixed for the Go client and the proxy, and otherwise as far as a node can tell. The rest is an [assumption](../../docs/promises.md#what-they-assume). X9.
 
 Found by earlier tests and a reading of the journal and documents.
 

@@ -1,6 +1,6 @@
 # A stored schema with a misspelt ban goes on allowing
 
-State: not a fault. The answer is [exact for that schema](../../docs/modelling.md#permissions). X12.
+State: open, and `TestAStoredDeadArrowAllowsNobodyWhomItWasMeantToBan` is expected to fail. It had been closed as: not a fault. The answer is [exact for that schema](../../docs/modelling.md#permissions). X12.
 
 **Found by.** Earlier tests and a reading of the journal and documents.
 
@@ -26,4 +26,4 @@ and `zed validate` 1.2.1 passes that assertion, with a warning. So whatever deni
 
 `pemba status` exits 1 and names the arrow, `pemba validate` fails, and no later WriteSchema is accepted until it is corrected.
 
-**Test.** `TestAStoredDeadArrowExcludesNobodyUntilItIsCorrected`.
+**Test.** `TestAStoredDeadArrowCanBeCorrected`.

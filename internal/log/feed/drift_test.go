@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/log/feed/fresh"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -78,5 +79,16 @@ func TestANodeThatHasJustWokenTrustsItsProofButProbesPastIt(t *testing.T) {
 		if probed, err := n.Probe(c.Context()); err != nil || probed < missed {
 			c.Errorf("after the write at revision %d, a probe gave %d and %v", missed, probed, err)
 		}
+	})
+}
+
+func TestANodeThatHasJustWokenIsNotFresh(t *testing.T) {
+	knownbug.Expect(t, "stopped-node-clock", "passes for fresh", func(t *testing.T) {
+		simulate(t, func(c *cluster) {
+			n := c.nodes[0]
+			if missed := c.freeze(n); n.fresh() && n.head() < missed {
+				c.Errorf("revision %d of %d passes for fresh", n.head(), missed)
+			}
+		})
 	})
 }

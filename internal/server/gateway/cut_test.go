@@ -12,6 +12,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/platform/budget"
 )
 
@@ -60,7 +61,11 @@ func TestAStreamIsWholeJSONOnlyOnceItHasEnded(t *testing.T) {
 }
 
 // SpiceDB's clients take every line for a result, so no line may mark the end.
-func TestAStreamThatIsCutBetweenLinesIsAShorterStream(t *testing.T) {
+func TestAStreamThatIsCutBetweenLinesIsNoShorterStream(t *testing.T) {
+	knownbug.Expect(t, "cut-stream-looks-whole", "begins with a whole stream", cutBetweenLines)
+}
+
+func cutBetweenLines(t *testing.T) {
 	streamOf := func(rows int) string {
 		reads, response := pausingReads{rows: make(chan struct{}, rows)}, httptest.NewRecorder()
 		for range rows {
@@ -71,8 +76,8 @@ func TestAStreamThatIsCutBetweenLinesIsAShorterStream(t *testing.T) {
 		return response.Body.String()
 	}
 	one, two := streamOf(1), streamOf(2)
-	if count, whole := wholeLines(one); count != 1 || !whole || two != one+one {
-		t.Errorf("one row is %q, and two are %q", one, two)
+	if strings.HasPrefix(two, one) {
+		t.Errorf("%q begins with a whole stream", two)
 	}
 }
 
