@@ -126,7 +126,7 @@ func (p *Proxy) passStream(caller grpc.ServerStream, method string, shape *grpc.
 	} else if err := passRequest(caller, node); err != nil {
 		return err
 	}
-	err = passReplies(node, caller)
+	err = passReplies(node, chargeBacklog(caller, cancel))
 	switch {
 	case err == nil || ctx.Err() == nil:
 		return err

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -77,6 +78,7 @@ func TestAWriteOverHTTPGetsItsNodesStatus(t *testing.T) {
 		}
 		const deletion = `{"relationshipFilter": {"resourceType": "folder"}}`
 		expect(http.StatusOK, "/v1/relationships/delete", deletion, "Expect", "100-continue")
+		expect(http.StatusBadRequest, "/v1/relationships/delete", deletion, "Grpc-Timeout", "soon")
 		expect(http.StatusBadRequest, "/v1/relationships/importbulk", strings.Repeat(badRow+"\n", 50_000))
 		w.Network.Cut(w.Nodes[0].Name, w.proxy.Name)
 		defer w.Network.Heal(w.Nodes[0].Name, w.proxy.Name)
@@ -103,5 +105,20 @@ func stallAndCheck(t *testing.T, authorization string, patience time.Duration) {
 		if code, text := w.fetch(w.proxy.Dial, "/v1/permissions/checkbulk", testcluster.Key, "{}"+strings.Repeat(" ", 262_142)); code != http.StatusOK || time.Since(began) > time.Second {
 			w.Errorf("beside callers with the key %q, after %v: %d %s", authorization, time.Since(began), code, text)
 		}
+	})
+}
+
+func TestEachOfManyCallersWithAWrongKeyIsToldSo(t *testing.T) {
+	overEachHTTP(t, func(w *world, post post) {
+		var callers sync.WaitGroup
+		for range 100 {
+			callers.Go(func() {
+				reply, err := post("/v1/schema/read", "{}", "Authorization", "Bearer wrong")
+				if err != nil || reply.Body.Close() != nil || reply.StatusCode != http.StatusForbidden {
+					w.Error(reply, err)
+				}
+			})
+		}
+		callers.Wait()
 	})
 }

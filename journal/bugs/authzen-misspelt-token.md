@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** The standard has unknown fields ignored, and only `context.pemba_token` was known.
 
-**Fix.** `pembaToken` is heeded too. Any other field that holds a token gets the request refused, and a token is known by its value, so no spelling is missed. So does a `consistency` object. An item of a batch now honours the batch's token as well as its own, which used to displace a newer one.
+**Fix.** `pembaToken` is heeded too. Any other field that holds a token gets the request refused, and a token is known by its value, so no spelling is missed. So does `fullyConsistent`, wherever it stands. An item of a batch now honours the batch's token as well as its own, which used to displace a newer one.
 
 **Rejected.** Refusing names that begin with `pemba`. That misses `zedToken` and `token`, and would refuse a caveat's own `pemba_region`.
 

@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** After a GOAWAY, standard calls avoid that node until its new link has been greeted. A response over HTTP has a window of 64 KiB, which is about 800 kB/s from a region that is 80 ms away.
 
 **Test.** `TestNoKeyGoesToAStrangerThatTakesOverANodesAddress` fails without the fix, for both protocols.
+
+**What the fix broke.** A second tester found three faults of the shared connection, each since mended: [large headers](proxy-large-header-ends-others.md), [timeouts](http-timeout-is-unknown.md), and 503 in place of 403 for many callers with a wrong key. Those now get a connection each (`TestEachOfManyCallersWithAWrongKeyIsToldSo`).

@@ -54,7 +54,7 @@ func (g *Group) mayFollow(l *link) bool {
 	}
 	// A rival with no link may only be slower to greet. One that refuses the key has not said which cluster it is.
 	for _, other := range n.router.nodes {
-		if isRival(other) && (other.lastFailure == nil || (keyRefused(other.lastFailure) && !sameCluster)) {
+		if isRival(other) && (other.lastFailure == nil || (keyRefused(other.lastFailure) && !sameCluster && g.hasAdmitted(other.addr))) {
 			may = false
 		}
 	}

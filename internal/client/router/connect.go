@@ -39,6 +39,9 @@ const (
 	startTime = time.Second
 )
 
+// WindowBytes is the most that gRPC holds of a stream's replies which have not been read.
+const WindowBytes = 1 << 20
+
 // greeting is what a node says of itself as a link begins.
 type greeting struct {
 	cluster, history, secret string
@@ -187,7 +190,7 @@ func (g *Group) dial(addr string, received *atomic.Int64, more ...grpc.DialOptio
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(countingTransport{transport, received}),
-		grpc.WithStaticStreamWindowSize(1 << 20), // A window that adapts costs a ping for every batch.
+		grpc.WithStaticStreamWindowSize(WindowBytes), // A window that adapts costs a ping for every batch.
 		grpc.WithStaticConnWindowSize(16 << 20),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)), // The node bounds its replies.
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: deadTime, Timeout: deadTime}),

@@ -27,8 +27,6 @@ type node struct {
 	cancel   context.CancelFunc
 	// lastFailure is why the last try to connect failed, if it did. The group's mutex guards it.
 	lastFailure error
-	// web carries HTTP while the node refuses the key, and so gives no link.
-	web *webConn
 
 	link atomic.Pointer[link] // the newest, which may have ended
 	// distance is the shortest time.Duration that a round trip has taken, or zero before the first.

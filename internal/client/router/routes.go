@@ -176,7 +176,7 @@ func (r *Router) nodeAt(addr string) *node {
 	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	n := &node{router: r, addr: addr, endpoint: slices.Contains(r.group.config.Endpoints, addr), cancel: cancel}
-	r.nodes[addr], n.web = n, newWebConn(ctx, n)
+	r.nodes[addr] = n
 	r.running.Go(func() { n.run(ctx) })
 	return n
 }

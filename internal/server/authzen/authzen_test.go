@@ -194,6 +194,7 @@ func TestATokenIsHeededOrRefusedWhereverItStands(t *testing.T) {
 				{"options": body{"tokens": []string{token}}},
 				{"consistency": body{"atLeastAsFresh": body{"token": token}}},
 				{"consistency": body{"fullyConsistent": true}},
+				{"context": body{"fully_consistent": true}},
 				{"evaluations": []body{{"pemba_token": token}}},
 			} {
 				request := ask("doc:plan", "view", "user:ana", nil)

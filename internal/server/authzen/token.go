@@ -45,30 +45,29 @@ func refuseUnheeded(request *structpb.Struct) error {
 			heeded[text] = true
 		}
 	}
-	name, found := findToken("", whole, heeded)
-	if len(request.GetFields()["consistency"].GetStructValue().GetFields()) > 0 {
-		name, found = "consistency", true
-	}
-	if found {
+	if name, found := findUnheeded("", whole, heeded); found {
 		return status.Errorf(codes.InvalidArgument, "the field %.64q would not make the answer fresh; send a token as context.%s", name, tokenKey)
 	}
 	return nil
 }
 
-// findToken returns the name of a field that holds a token other than the heeded ones.
-func findToken(name string, value *structpb.Value, heeded map[string]bool) (string, bool) {
+// findUnheeded returns the name of a field that holds a token other than the heeded ones, or asks for full consistency.
+func findUnheeded(name string, value *structpb.Value, heeded map[string]bool) (string, bool) {
+	if value.GetBoolValue() && (name == "fullyConsistent" || name == "fully_consistent") {
+		return name, true
+	}
 	for text := range strings.SplitSeq(value.GetStringValue(), token.Separator) {
 		if name != "id" && token.IsPlausible(text) && !heeded[text] {
 			return name, true
 		}
 	}
 	for _, item := range value.GetListValue().GetValues() {
-		if in, found := findToken(name, item, heeded); found {
+		if in, found := findUnheeded(name, item, heeded); found {
 			return in, true
 		}
 	}
 	for name, field := range value.GetStructValue().GetFields() {
-		if in, found := findToken(name, field, heeded); found {
+		if in, found := findUnheeded(name, field, heeded); found {
 			return in, true
 		}
 	}

@@ -7,6 +7,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strconv"
@@ -115,6 +116,7 @@ func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Mar
 		err = x.refusal
 		x.discardBody()
 	}
+	err = withStatus(err)
 	if fault.ReasonOf(status.Convert(err)) == change.KeyReusedReason {
 		err = &runtime.HTTPStatusError{HTTPStatus: http.StatusUnprocessableEntity, Err: err}
 	}
@@ -122,6 +124,14 @@ func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Mar
 		w.Header().Set("Retry-After", strconv.Itoa((millis+999)/1000))
 	}
 	runtime.DefaultHTTPErrorHandler(ctx, mux, codec, w, r, err)
+}
+
+// withStatus gives a missed deadline its code, as a gRPC server would.
+func withStatus(err error) error {
+	if _, hasStatus := status.FromError(err); hasStatus || !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return status.FromContextError(err).Err()
 }
 
 // passedHeaders hands these to the handler as they came. A header matcher would drop a value

@@ -179,7 +179,7 @@ func (c clientEnd) RecvMsg(into any) error {
 		if len(c.replies) > 0 {
 			return c.take(<-c.replies, into)
 		}
-		return context.Cause(c.ctx)
+		return withStatus(context.Cause(c.ctx))
 	}
 }
 

@@ -1,0 +1,15 @@
+# `Grpc-Timeout` over HTTP gave `UNKNOWN`
+
+State: fixed.
+
+**Found by** two independent testers (models), working on the proxy.
+
+**How it showed.** A call over HTTP that ran out of time had the code `UNKNOWN`. Once the proxy spoke [HTTP/2](key-sent-without-proof.md) to the nodes, a malformed timeout was ignored through it.
+
+**Cause.** The gateway calls handlers directly, and returned a context's own error. The HTTP/2 port took the header for gRPC's, and did not pass it on.
+
+**Fix.** The port passes it on, and the gateway gives `DEADLINE_EXCEEDED`.
+
+**Cost.** None.
+
+**Test.** `TestACallThatRunsOutOfTimeSaysSo` fails without the fix.
