@@ -47,6 +47,7 @@ func (f *importFlags) importOpenFGA(cmd *cobra.Command, paths []string, dryRun b
 		return err
 	}
 	return f.run(cmd, len(store.Tuples), func(im *archive.Importer) (archive.Totals, error) {
+		im.Backslashes = archive.Literal
 		return im.Import(cmd.Context(), archive.File{Name: paths[0], Reader: store.Rows()})
 	})
 }

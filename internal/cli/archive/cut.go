@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"regexp"
 )
@@ -37,11 +38,25 @@ func (in *input) Read(into []byte) (int, error) {
 // A sound end of gzip proves nothing, since gzip finishes its file even if the program that fed it has failed.
 func (in *input) mayBeCutIn(line []byte) bool {
 	switch {
-	case bytes.HasSuffix(line, []byte("}")) && json.Valid(line): // An id may end so too.
+	case isWholeJSON(line):
 		return false
 	case in.piped:
 		return true
 	default:
 		return in.sizeBytes >= blockBytes && !closedRow.Match(line) && !psqlFooter.Match(line)
 	}
+}
+
+// isWholeJSON looks at more than the end, since an id may end in a brace too.
+func isWholeJSON(text []byte) bool {
+	return bytes.ContainsAny(text[max(len(text)-1, 0):], "}]") && json.Valid(text)
+}
+
+// CheckEnd refuses the text of a file in another form, if that has a size at which it may have been cut inside its last line.
+func CheckEnd(text []byte, sizeBytes int) error {
+	line := text[bytes.LastIndexAny(text, "\r\n")+1:]
+	if sizeBytes < blockBytes || len(line) == 0 || isWholeJSON(line) || isWholeJSON(text) {
+		return nil
+	}
+	return fmt.Errorf("line %d: %w", bytes.Count(text, []byte("\n"))+1, errCut)
 }

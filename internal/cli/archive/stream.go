@@ -196,16 +196,7 @@ func (r *run) parse(row row) (tuple.Tuple, error) {
 	if err == nil {
 		err = r.schema.CheckUpdate(tuple.Update{Tuple: t})
 	}
-	if err == nil && len(t.Context) > tuple.MaxContextBytes {
-		err = fmt.Errorf("the caveat's context is %d bytes, but the maximum is %d", len(t.Context), tuple.MaxContextBytes)
-	}
-	if err == nil && t.Context != "" && r.backup == "" { // A restore may bring any nesting that was once stored.
-		var arguments *structpb.Struct
-		if arguments, err = tuple.DecodeContext(t.Context); err == nil {
-			err = wire.CheckNesting("the caveat context", arguments)
-		}
-	}
-	if err = cmp.Or(err, wire.CheckExpiry(t)); err != nil {
+	if err = cmp.Or(err, checkLimits(t, r.backup != "")); err != nil {
 		return t, row.wrap(plain(err))
 	}
 	return t, nil
@@ -244,4 +235,20 @@ func explain(err error, rows iter.Seq[row]) error {
 	default:
 		return named[1].repeats(named[0])
 	}
+}
+
+// CheckLimits refuses a relationship that no import takes, whatever the schema.
+func CheckLimits(t tuple.Tuple) error { return plain(checkLimits(t, false)) }
+
+func checkLimits(t tuple.Tuple, restoring bool) (err error) {
+	if len(t.Context) > tuple.MaxContextBytes {
+		err = fmt.Errorf("the caveat's context is %d bytes, but the maximum is %d", len(t.Context), tuple.MaxContextBytes)
+	}
+	if err == nil && t.Context != "" && !restoring { // A restore may bring any nesting that was once stored.
+		var arguments *structpb.Struct
+		if arguments, err = tuple.DecodeContext(t.Context); err == nil {
+			err = wire.CheckNesting("the caveat context", arguments)
+		}
+	}
+	return cmp.Or(err, wire.CheckExpiry(t))
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"quillhouse.example/pemba/internal/cli/archive"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/scenario"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -61,6 +62,9 @@ func Convert(path string) (*Store, error) {
 		if err != nil {
 			return nil, fmt.Errorf("test %q: %w", test.Name, err)
 		}
+		if r.Schema.ExtendedIDs { // The application sends such ids, even if it stores none.
+			s.Schema = r.Schema.Text
+		}
 		r.run(test)
 		s.Assertions, failures = s.Assertions+r.assertions, append(failures, r.failures...)
 	}
@@ -111,7 +115,7 @@ func (t *translation) tuple(from fgaTuple) (row tuple.Tuple, err error) {
 	if err == nil {
 		row.Context, err = tuple.ParseContext(context)
 	}
-	return row, cmp.Or(err, row.Validate())
+	return row, cmp.Or(err, row.Validate(), archive.CheckLimits(row))
 }
 
 // evaluator compiles the schema, and refuses relationships that do not fit it or that OpenFGA would answer otherwise.

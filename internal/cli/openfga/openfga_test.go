@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/cli/archive"
 	"quillhouse.example/pemba/internal/cli/openfga"
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -61,6 +62,7 @@ func TestAStoreIsTranslatedOrRefusedByName(t *testing.T) {
 		{"name: in-term, ", "", "it has a context, but no condition"},
 		{"condition_name", "condition", `tuples.csv: the column "condition" is unknown`},
 		{"user:bob", "user:bøb", `the tuple doc:news.md#blocked@user:bøb: invalid subject id`},
+		{"seats: 2", "seats: " + strings.Repeat("x", 26_000), "but the maximum is"},
 		{"seats: 2", "seats: 9007199254740993", "would be rounded"},
 		{"blocked: [user]", "blocked: [team#member]", "subjects of type `user` are not allowed on relation `doc#blocked`"},
 		{"at: [ws]", "at: [ws, ws#canRead]", "doc#at is used after `from`"},
@@ -104,6 +106,51 @@ func TestAModelMayBeInModulesOrJSON(t *testing.T) {
 			t.Errorf("%s gave %s", name, got)
 		}
 	}
+}
+
+func TestAFileThatIsCutInsideALineIsRefused(t *testing.T) {
+	const model = "model\n  schema 1.1\ntype user\ntype doc\n  relations\n    define banned: [user]\n    define viewer: [user]"
+	for _, test := range []struct{ store, name, start, rest string }{
+		{"", "s.fga.yaml", "model_file: m.fga\ntuples:\n- user: user:eve\n  relation: viewer\n  object: doc:12", "345\n"},
+		{"tuple_file: t.csv", "t.csv", "user_type,user_id,relation,object_type,object_id\nuser,eve,viewer,doc,12", "345\n"},
+		{"tuple_file: t.json", "t.json", "[{\"user\": \"user:eve\",\n\"relation\": \"viewer\", \"object\": \"doc:12", `345"}]`},
+		{"", "m.fga", model, " but not banned\n"},
+	} {
+		dir := t.TempDir()
+		put := func(name, text string) { must.Do(os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600)) }
+		put("s.fga.yaml", "model_file: m.fga\n"+test.store)
+		put("m.fga", model)
+		for rest, want := range map[string]string{"": "the input ends inside this line", test.rest: " rows, 0 assertions"} {
+			put(test.name, strings.Repeat("\n", 4096)+test.start+rest)
+			if got := outcomeOf(filepath.Join(dir, "s.fga.yaml")); !strings.Contains(got, want) {
+				t.Errorf("%q gave %s", test.start+rest, got)
+			}
+		}
+	}
+}
+
+func storeOf(t *testing.T, name, text string) string {
+	path := filepath.Join(t.TempDir(), name)
+	must.Do(os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func TestTheSchemaTakesTheIDsThatOnlyTestsHave(t *testing.T) {
+	store := must.Get(openfga.Convert(storeOf(t, drive, `model: "model\n  schema 1.1\ntype user\ntype doc\n  relations\n    define viewer: [user]"
+tests: [{tuples: [{user: "user:ana@acme.com", relation: viewer, object: "doc:a"}]}, {name: plain}]`)))
+	if !strings.HasPrefix(store.Schema, "use extended_ids") {
+		t.Errorf("the schema is %s", store.Schema)
+	}
+}
+
+func TestAParameterMayBeNamedAsAKeyword(t *testing.T) {
+	knownbug.Expect(t, "fga-keyword-parameter", "found the keyword", func(t *testing.T) {
+		_, err := openfga.Convert(storeOf(t, "m.fga", "model\n  schema 1.1\ntype user\ntype doc\n  relations\n    define viewer: [user with may]\n"+
+			"condition may(permission: bool) {\n  permission\n}\n"))
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func FuzzConvert(f *testing.F) {

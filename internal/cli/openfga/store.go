@@ -5,6 +5,7 @@ package openfga
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -20,6 +21,8 @@ import (
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"quillhouse.example/pemba/internal/cli/archive"
 )
 
 const modulesFile = "fga.mod"
@@ -55,10 +58,14 @@ func (t fgaTuple) String() string { return t.Object + "#" + t.Relation + "@" + t
 
 func readText(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)
-	if err == nil {
-		data, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err != nil {
+		return nil, err
 	}
-	return data, err
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	if err = cmp.Or(err, archive.CheckEnd(text, len(data))); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Base(path), err)
+	}
+	return text, nil
 }
 
 // decodeAll refuses an unknown key, since a misspelt condition would leave a tuple without one.

@@ -166,7 +166,7 @@ func diagnose(r *Report) []string {
 			problems = append(problems, fmt.Sprintf("%s: %s.", list(names), all[i].meaning))
 		}
 	}
-	return append(problems, diagnoseComplaints(r)...)
+	return append(problems, slices.Concat(diagnoseComplaints(r), diagnoseBackup(r))...)
 }
 
 // diagnoseSilentRegions says whose clients to move. A node that has lost the log can serve nobody, so it never calls for more.

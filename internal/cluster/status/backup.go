@@ -1,0 +1,17 @@
+package status
+
+import (
+	"slices"
+	"time"
+)
+
+// lateBackupAge is the age at which the alert PembaBackupBehind fires for a backup that has stopped.
+const lateBackupAge = 3 * time.Minute
+
+func diagnoseBackup(r *Report) []string {
+	if ages := r.backupAges(); len(ages) == 0 || slices.Min(ages) < lateBackupAge {
+		return nil
+	}
+	return []string{"The continuous backup is over 3 minutes behind, so a restore would lose every later write. See whether `pemba backup --follow` runs, and what it logs. " +
+		"If you have ended it for good, restart the nodes that it called."}
+}
