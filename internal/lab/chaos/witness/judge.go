@@ -38,7 +38,10 @@ func (w *Witness) Judge(ctx context.Context, bench *history.Record) (*Result, er
 	if err != nil {
 		return nil, err
 	}
-	log := w.agreedLog(ctx, end.Revision)
+	log, whole := w.agreedLog(ctx, end.Revision)
+	if !whole {
+		return &w.result, errors.Join(ctx.Err(), w.judgeByStart(log, writes))
+	}
 	w.judgeContents(ctx, log, end)
 	told := newAcks(writes)
 	w.judgeLog(log, writes, told)
@@ -46,12 +49,26 @@ func (w *Witness) Judge(ctx context.Context, bench *history.Record) (*Result, er
 	return &w.result, errors.Join(ctx.Err(), w.judgeReadings(log, told), w.judgeRegisters(log))
 }
 
-// agreedLog returns the first watcher's log, having compared it with the second's.
-func (w *Witness) agreedLog(ctx context.Context, through tuple.Revision) []logged {
+// judgeByStart is for a run that has failed, since the watchers have only the start of the log. It judges what that
+// covers. Every later write would look lost, and most later answers wrong.
+func (w *Witness) judgeByStart(log []logged, writes []write) error {
+	var last tuple.Revision
+	if len(log) > 0 {
+		last = log[len(log)-1].revision
+	}
+	told := newAcks(writes)
+	w.judgeLog(log, slices.DeleteFunc(writes, func(out write) bool { return out.Revision > last }), told)
+	w.judgeLeases(told)
+	w.readings = slices.DeleteFunc(w.readings, func(r reading) bool { return r.revision > last })
+	return w.judgeReadings(log, told)
+}
+
+// agreedLog returns the longer of the watchers' logs, having compared them, and whether either reaches the revision.
+func (w *Witness) agreedLog(ctx context.Context, through tuple.Revision) (_ []logged, whole bool) {
 	var logs [len(w.watchers)][]logged
 	for i, watcher := range w.watchers {
 		entries, err := watcher.through(ctx, through)
-		if err != nil {
+		if whole = whole || err == nil; err != nil {
 			w.result.fail(WrongWatch, "%v", err)
 		}
 		for _, e := range entries {
@@ -69,7 +86,7 @@ func (w *Witness) agreedLog(ctx context.Context, through tuple.Revision) []logge
 	if !slices.EqualFunc(logs[0], logs[1], func(a, b logged) bool { return a.revision == b.revision && slices.Equal(a.updates, b.updates) }) {
 		w.result.fail(WrongWatch, "two watchers saw different logs, of %d and %d writes", len(logs[0]), len(logs[1]))
 	}
-	return logs[0]
+	return slices.MaxFunc(logs[:], func(a, b []logged) int { return len(a) - len(b) }), whole
 }
 
 func signature(updates []tuple.Update) string {

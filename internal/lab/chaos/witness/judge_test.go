@@ -88,3 +88,18 @@ func TestEachBrokenPromiseIsFound(t *testing.T) {
 		})
 	}
 }
+
+func TestALogThatIsCutShortJudgesOnlyWhatItCovers(t *testing.T) {
+	r := soundRecord(t)
+	if err := r.judgeReadings(r.log[:1], newAcks(r.writes)); err != nil || r.result.Violations[verify.WrongAnswer] == 0 {
+		t.Fatalf("the cut changes no answer: %v", err)
+	}
+	for _, spoilt := range []bool{false, true} {
+		if r = soundRecord(t); spoilt {
+			r.readings[0].got = nil
+		}
+		if err := r.judgeByStart(r.log[:1], r.writes); err != nil || len(r.result.Violations) > 0 != spoilt {
+			t.Errorf("with a wrong answer before the cut (%v), it found %v: %v", spoilt, r.result.Examples, err)
+		}
+	}
+}

@@ -1,0 +1,18 @@
+# A witness that had lost the log called right answers wrong
+
+State: the false reports are fixed. `TestChaosOnSegments` can still fail under the race detector on starved cores.
+
+**Found by** that test.
+
+**How it showed.** Once its watchers had fallen behind the trimmed log, the run also reported lost writes and wrong answers.
+
+**Cause.** The judge noted the lost Watch, and went on with the start of the log as if it were all. Every later write was then missing, and every later answer was compared with an old graph.
+A sound record gives those same reports when its log is cut.
+
+**Fix.** Such a run still fails, for its Watch. But only the writes and answers that the log covers are judged, so a wrong answer that it reports is real.
+
+**What this does not show.** The answers after the cut were never judged, in those runs or now.
+
+**Why watchers may fall behind.** A watcher moves to another node every 5 to 7 s, the log keeps 20 s, and [a Watch that resumes inside an import begins it again](work-that-may-never-end.md). So a node that needs over 7 s to send one import would never be passed. That is from reading the code.
+
+**Test.** `TestALogThatIsCutShortJudgesOnlyWhatItCovers`.
