@@ -77,13 +77,14 @@ type Replica struct {
 	newHead signal
 	router  router
 
-	observers observers
-	schemas   schemaCache
-	disk      *disk
-	history   history
-	suspects  suspects
-	scanHedge hedgeDelay
-	links     links
+	observers   observers
+	schemas     schemaCache
+	pastSchemas pastSchemas
+	disk        *disk
+	history     history
+	suspects    suspects
+	scanHedge   hedgeDelay
+	links       links
 	// fullObjects has a key for each tuple.Object to which a write was last refused. See size.go.
 	fullObjects sync.Map
 }
@@ -96,7 +97,7 @@ func Open(config Config) (*Replica, error) {
 		log:    config.Log,
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
-	r.history.heardPins = map[tuple.Revision]time.Time{}
+	r.history.heardPins, r.pastSchemas.inUse = map[tuple.Revision]time.Time{}, map[tuple.Revision]pastSchema{}
 	r.head.Store(&Snapshot{Plan: noPlan})
 	r.router.current.Store(newRoutes(config.Self, nil, 0))
 	var err error

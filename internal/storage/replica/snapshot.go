@@ -123,10 +123,7 @@ func (r *Replica) Kept(ctx context.Context, revision tuple.Revision) (*Snapshot,
 	snapshot := &Snapshot{Revision: revision, Schema: head.Schema, SchemaRevision: head.SchemaRevision, Plan: head.Plan, Format: head.Format, Origin: head.Origin}
 	snapshot.Time, err = r.store.TimeAt(revision)
 	if err == nil && revision < head.SchemaRevision {
-		var text string
-		if snapshot.SchemaRevision, text, err = r.store.SchemaAt(revision); err == nil {
-			err = r.schemas.set(snapshot, snapshot.SchemaRevision, text)
-		}
+		err = r.setPastSchema(ctx, snapshot)
 	}
 	if err == nil && revision < r.Routes().Revision {
 		var then change.Checkpoint

@@ -113,6 +113,19 @@ func (s *Store) SchemaAt(at tuple.Revision) (tuple.Revision, string, error) {
 	return revision, string(text), err
 }
 
+// SchemaRevisionAt is SchemaAt without a copy of the text.
+func (s *Store) SchemaRevisionAt(at tuple.Revision) (revision tuple.Revision, _ error) {
+	err := s.iterate(within(schemas.key(0), schemas.key(uint64(at)+1)), func(it *pebble.Iterator) {
+		if it.Last() {
+			revision = tuple.Revision(numberOf(it.Key()))
+		}
+	})
+	if err == nil {
+		_, err = s.TimeAt(at)
+	}
+	return revision, err
+}
+
 // PlacementAt returns the placement in force at a revision, and the revision that set it: zero if none has.
 func (s *Store) PlacementAt(at tuple.Revision) (tuple.Revision, []byte, error) {
 	return s.inForce(placements, at)
