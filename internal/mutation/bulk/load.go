@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -78,6 +79,7 @@ func (*LostError) Error() string { return "some parts of the import must be stag
 func (im *Importer) Commit(ctx context.Context, load Load) (revision tuple.Revision, repeated bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	load.Parts = atMostTwice(load.Parts)
 	c := committer{Importer: im, load: load, life: partLife, failures: map[string]int{}}
 	err := im.persist(ctx, func() (err error) {
 		revision, err = c.attempt(ctx)
@@ -94,6 +96,18 @@ func (im *Importer) Commit(ctx context.Context, load Load) (revision tuple.Revis
 		_ = im.Keep(ctx, nil, []store.ImportID{load.Pile}) // Or else it expires.
 	}
 	return revision, c.committedAt != 0, nil
+}
+
+// atMostTwice keeps the last two mentions of each part. More would change no outcome, and each costs a reader.
+func atMostTwice(parts []store.ImportID) (kept []store.ImportID) {
+	mentions := map[store.ImportID]int{}
+	for _, id := range slices.Backward(parts) {
+		if mentions[id]++; mentions[id] <= 2 {
+			kept = append(kept, id)
+		}
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 // committer is one call of Commit, or the commit of one stream.

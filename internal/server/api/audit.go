@@ -64,7 +64,7 @@ type auditCall struct {
 }
 
 func (c *auditCall) open() (err error) {
-	if c.request, err = loading.Receive[trail.Request](c.stream.RecvMsg); err != nil {
+	if c.request, err = receiveJSON[trail.Request](c.stream.Context(), c.stream.RecvMsg); err != nil {
 		return err
 	}
 	r, s := &c.request, &c.selection

@@ -11,7 +11,6 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
-	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/server/auth"
 )
@@ -19,7 +18,7 @@ import (
 // sendChanges answers trail.FollowMethod.
 func (s *Server) sendChanges(stream grpc.ServerStream) error {
 	ctx := stream.Context()
-	request, err := loading.Receive[trail.Follow](stream.RecvMsg)
+	request, err := receiveJSON[trail.Follow](stream.Context(), stream.RecvMsg)
 	if err != nil {
 		return err
 	}

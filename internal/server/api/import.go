@@ -13,10 +13,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/bulk"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/server/front"
@@ -111,7 +113,7 @@ func loadingMethod[Request, Reply any](name string, handle func(*Server, context
 	return grpc.MethodDesc{
 		MethodName: path.Base(name),
 		Handler: func(impl any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
-			request, err := loading.Receive[Request](decode)
+			request, err := receiveJSON[Request](ctx, decode)
 			if err != nil {
 				return nil, err
 			}
@@ -122,6 +124,16 @@ func loadingMethod[Request, Reply any](name string, handle func(*Server, context
 			return loading.Encode(reply)
 		},
 	}
+}
+
+// receiveJSON is loading.Receive, and first pays for the values of the text. The port sees it only as bytes.
+func receiveJSON[T any](ctx context.Context, recv func(any) error) (T, error) {
+	return loading.Receive[T](func(message any) error {
+		if err := recv(message); err != nil {
+			return err
+		}
+		return budget.Payer(ctx)(budget.Excess(budget.JSONValueBytes(message.(*wrapperspb.BytesValue).GetValue())))
+	})
 }
 
 func (s *Server) stagePart(stream grpc.ServerStream, next func() ([]tuple.Tuple, error)) error {
@@ -183,6 +195,9 @@ func (s *Server) keepParts(ctx context.Context, request loading.Keep) (struct{},
 
 func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loading.Outcome, error) {
 	var batch v1.ImportBulkRelationshipsRequest
+	if err := budget.Payer(ctx)(budget.Excess(budget.ValueBytes(request.Small, batch.ProtoReflect().Descriptor()))); err != nil {
+		return loading.Outcome{}, err
+	}
 	err := proto.Unmarshal(request.Small, &batch)
 	rows := len(batch.GetRelationships())
 	if err != nil || request.Load == (loading.ID{}) || (rows > 0) == (len(request.Parts) > 0) || rows > loading.SmallRelationships {

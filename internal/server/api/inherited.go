@@ -16,7 +16,6 @@ import (
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
-	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -28,7 +27,7 @@ const renamingTime = 48 * time.Hour
 // sendKeys answers trail.KeysMethod.
 func (s *Server) sendKeys(stream grpc.ServerStream) error {
 	ctx := stream.Context()
-	request, err := loading.Receive[trail.Keys](stream.RecvMsg)
+	request, err := receiveJSON[trail.Keys](stream.Context(), stream.RecvMsg)
 	if err != nil {
 		return err
 	}
