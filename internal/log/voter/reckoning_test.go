@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -191,5 +192,66 @@ func TestAMinorityOfWrongClocksNeverMovesAKeptTimeFromTheTruth(t *testing.T) {
 		if now, _ := r.correct(kept, heard, majority); now < min(kept, truth) || now > max(kept, truth) {
 			t.Fatalf("%d of %d clocks, %v, moved a time that was off by %d to one off by %d", len(heard), len(all), heard, kept-truth, now-truth)
 		}
+	}
+}
+
+func TestAProposalFromBeforeALongOutageIsTooOld(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		h := g.hosts[0]
+		time.Sleep(3 * time.Second)
+		held := touch(h, "held")
+		g.kill(g.hosts...)
+		time.Sleep(80 * time.Second)
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		time.Sleep(time.Second)
+		g.write(h, "later")
+		if _, err := h.Propose(g.within(5*time.Second), held); !errors.Is(err, change.ErrTooOld) {
+			g.Errorf("got %v", err)
+		}
+	})
+}
+
+// Rounds may outlast life.DemotionTime, and any voters may be down in them.
+func TestAnyMinorityOfWrongClocksGivesTheTrueTimeOrADispute(t *testing.T) {
+	for seed := range uint64(8) {
+		random, voters, vouched := rand.New(rand.NewPCG(seed, 0)), 3+2*int(seed%2), 0
+		skews := []time.Duration{time.Hour, -time.Hour, 10 * time.Second, -10 * time.Second, 3 * time.Second, -3 * time.Second, 0}
+		withGroup(t, voters, func(g *group) {
+			g.raiseFormat(format.Newest)
+			wrong := random.Perm(voters)[:voters/2]
+			for round := range 8 {
+				for _, i := range wrong {
+					g.hosts[i].skew.Store(int64(skews[random.IntN(len(skews))]))
+				}
+				for _, h := range g.hosts {
+					if random.IntN(3) == 0 && round > 0 {
+						g.kill(h)
+					}
+					if h.Voter == nil && random.IntN(2) == 0 {
+						time.Sleep(time.Duration(random.IntN(10)) * time.Second)
+						g.start(h)
+					}
+				}
+				time.Sleep(time.Duration(random.IntN(40)) * time.Second)
+				for _, h := range g.hosts {
+					if h.Voter == nil {
+						continue
+					}
+					asked := time.Now()
+					head, err := h.ConfirmRecent(g.within(2 * time.Second))
+					at, vouches := h.Checkpoint().Time.UTC(), err == nil && !head.Offset.TooLarge()
+					if time.Until(at) > jumpTime || (vouches && asked.Sub(at) > maxReadLag+jumpTime) {
+						g.Fatalf("seed %d: the log's time is %v from the true one", seed, time.Until(at))
+					}
+					if vouches {
+						vouched++
+					}
+				}
+			}
+			if vouched == 0 {
+				g.Errorf("seed %d: the voters never vouched for their time", seed)
+			}
+		})
 	}
 }

@@ -66,6 +66,9 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 		s.state.Uptime += elapsed
 	}
 	s.state.Horizon = max(s.state.Horizon, s.machine.window.horizon(s.now))
+	if s.state.Revision > 0 && elapsedTime(s.state.Time, s.now) > windowAge { // The log has stood still, so even its head is too old.
+		s.state.Horizon = s.state.Revision + 1
+	}
 	s.resolver.forget(s.state.Horizon)
 	if s.olderThrough <= s.machine.Revision {
 		s.olderIDs, s.newerIDs, s.olderThrough = s.newerIDs, idIndex{}, s.state.Revision
@@ -84,6 +87,9 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 
 // Finish returns the batch, encoded.
 func (s *Sequencer) Finish() []byte {
+	if s.state.Horizon > s.state.Revision {
+		s.Tick()
+	}
 	s.batch.Time, s.batch.Horizon, s.batch.Trimmed, s.batch.Uptime = s.state.Time, s.state.Horizon, s.state.Trimmed, s.state.Uptime
 	s.batch.Format = s.state.Format()
 	s.packing = s.batch.pack(s.packing)

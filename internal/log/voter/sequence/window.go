@@ -37,7 +37,7 @@ type generation struct {
 func (w *window) turn(at *change.Checkpoint) bool {
 	if len(*w) > 0 {
 		g := (*w)[len(*w)-1]
-		if g.size < generationSize && elapsed(g.began, at.Time) < generationAge {
+		if g.size < generationSize && elapsedTime(g.began, at.Time) < generationAge {
 			return false
 		}
 	}
@@ -73,7 +73,7 @@ func (w window) horizon(now tuple.Time) (through tuple.Revision) {
 		size += g.size
 	}
 	for _, g := range w[:len(w)-1] {
-		age := elapsed(g.ended, now)
+		age := elapsedTime(g.ended, now)
 		worthItsRoom := size <= usualSize || age < busyAge
 		if age < windowAge && worthItsRoom && size <= maxSize {
 			break
@@ -95,4 +95,4 @@ func (w window) committedAt(p *change.Proposal) (tuple.Revision, bool) {
 	return 0, false
 }
 
-func elapsed(from, to tuple.Time) time.Duration { return time.Duration(to-from) * time.Microsecond }
+func elapsedTime(from, to tuple.Time) time.Duration { return time.Duration(to-from) * time.Microsecond }
