@@ -144,6 +144,9 @@ func (c *conn) serve() {
 		c.sayGoodbye(http2.ErrCode(code))
 	}
 	c.fail()
+	for c.replies.Len() > 0 { // These have no goroutine that would release them.
+		c.replies.Front().Value.(*Call).release()
+	}
 	c.mu.Unlock()
 	c.cancel()
 	c.socket.abort()
