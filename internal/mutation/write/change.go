@@ -37,9 +37,12 @@ func (w *Writer) Change(ctx context.Context, c *Change) (tuple.Revision, error) 
 	if err := distinct(c.Updates); err != nil {
 		return 0, err
 	}
-	cleared := make([]matches, len(c.Clears))
+	cleared, kept := make([]matches, len(c.Clears)), map[tuple.Key]bool{}
+	for i := range c.Updates {
+		kept[c.Updates[i].Key] = true
+	}
 	for i, f := range c.Clears {
-		cleared[i] = matches{filter: f, held: budget.Part{Grant: budget.FromContext(ctx)}}
+		cleared[i] = matches{filter: f, limit: MaxDeleteCount, kept: kept, held: budget.Part{Grant: budget.FromContext(ctx)}}
 	}
 	receipt, err := w.commit(ctx, c.IdempotencyKey, c.describe, func(a *attempt) error {
 		defer w.graph.Pin(a.snap.Revision)()
@@ -79,26 +82,24 @@ func (w *Writer) admit(a *attempt, c *Change) error {
 
 // clear adds to an attempt the deletion of each match that it does not update.
 func (w *Writer) clear(ctx context.Context, a *attempt, cleared []matches) error {
-	updates, named := slices.Clip(a.proposal.Updates), map[tuple.Key]bool{}
-	for i := range updates {
-		named[updates[i].Key] = true
-	}
-	count, sizeBytes := 0, 0
+	updates, removed, sizeBytes := slices.Clip(a.proposal.Updates), map[tuple.Key]bool{}, 0
+	since := &recap{Writer: w, to: a.snap, filters: a.proposal.Cleared}
 	for i := range cleared {
 		m := &cleared[i]
-		m.limit = MaxDeleteCount - count
-		if err := m.find(ctx, w, a.snap); err != nil {
+		if err := m.find(ctx, since); err != nil {
 			return err
 		}
-		if count, sizeBytes = count+len(m.found), sizeBytes+m.sizeBytes; m.more || sizeBytes > MaxDeleteBytes {
+		for _, t := range m.found {
+			if !removed[t.Key] {
+				removed[t.Key], updates = true, append(updates, tuple.Update{Tuple: tuple.Tuple{Key: t.Key}, Delete: true})
+				sizeBytes += t.SizeBytes()
+			}
+		}
+		if m.more || len(removed) > MaxDeleteCount || sizeBytes > MaxDeleteBytes {
+			count := min(len(removed), MaxDeleteCount)
 			return withFilter(fault.New(codes.InvalidArgument, "TOO_MANY_RELATIONSHIPS_FOR_TRANSACTIONAL_DELETE",
 				"nothing was changed: with the matches of %s, it would remove more than %d relationships; remove those first, by partial deletions",
 				m.filter, count), "filter_", m.filter).With("limit", strconv.Itoa(count))
-		}
-		for _, t := range m.found {
-			if !named[t.Key] {
-				named[t.Key], updates = true, append(updates, tuple.Update{Tuple: tuple.Tuple{Key: t.Key}, Delete: true})
-			}
 		}
 	}
 	a.proposal.Updates = updates

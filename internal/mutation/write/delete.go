@@ -76,7 +76,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 		if err := w.require(ctx, a, d.Preconditions); err != nil {
 			return err
 		}
-		if err := m.find(ctx, w, a.snap); err != nil {
+		if err := m.find(ctx, &recap{Writer: w, to: a.snap, filters: []tuple.Filter{d.Filter}}); err != nil {
 			return err
 		}
 		switch {
@@ -143,6 +143,8 @@ type matches struct {
 	filter tuple.Filter
 	limit  int
 	held   budget.Part
+	// kept holds the relationships that are not to be removed, and so are no matches.
+	kept map[tuple.Key]bool
 	// after is where to look first.
 	after replica.Cursor
 
@@ -156,8 +158,9 @@ type matches struct {
 }
 
 // find brings the matches to a snapshot: from the log if an earlier attempt found them all, else by a scan.
-func (m *matches) find(ctx context.Context, w *Writer, snap *replica.Snapshot) error {
-	if m.follow(ctx, w, snap) && !m.more {
+func (m *matches) find(ctx context.Context, r *recap) error {
+	w, snap := r.Writer, r.to
+	if m.follow(ctx, r) && !m.more {
 		m.allAt = snap
 		return nil
 	}
@@ -199,27 +202,48 @@ func (m *matches) scan(ctx context.Context, w *Writer, snap *replica.Snapshot, a
 	})
 }
 
-// follow applies the records since allAt, and reports whether it could.
-func (m *matches) follow(ctx context.Context, w *Writer, snap *replica.Snapshot) bool {
-	changed := map[tuple.Key]tuple.Update{}
-	note := func(u tuple.Update) bool {
-		if m.filter.Matches(u.Key) {
-			changed[u.Key] = u
-		}
-		return len(changed) <= MaxDeleteCount
+// recap reads the log between two attempts once, for all of a request's filters.
+type recap struct {
+	*Writer
+	filters  []tuple.Filter
+	from, to *replica.Snapshot
+	// changed holds the last update of each relationship that a filter matches, or is nil if the log cannot say.
+	changed map[tuple.Key]tuple.Update
+}
+
+func (r *recap) since(ctx context.Context, from *replica.Snapshot) map[tuple.Key]tuple.Update {
+	if from == r.from {
+		return r.changed
 	}
-	if !w.replay(ctx, m.allAt, snap, []tuple.Filter{m.filter}, note) {
+	r.from, r.changed = from, map[tuple.Key]tuple.Update{}
+	wanted := tuple.NewFilterSet(r.filters)
+	note := func(u tuple.Update) bool {
+		if wanted.Matches(&u.Key) {
+			r.changed[u.Key] = u
+		}
+		return len(r.changed) <= MaxDeleteCount
+	}
+	if !r.replay(ctx, from, r.to, r.filters, note) {
+		r.changed = nil
+	}
+	return r.changed
+}
+
+// follow applies the records since allAt, and reports whether it could.
+func (m *matches) follow(ctx context.Context, r *recap) bool {
+	changed := r.since(ctx, m.allAt)
+	if changed == nil {
 		return false
 	}
 	now := slices.DeleteFunc(m.found, func(t tuple.Tuple) bool { _, ok := changed[t.Key]; return ok })
 	for _, u := range changed {
-		if !u.Delete {
+		if !u.Delete && m.filter.Matches(u.Key) {
 			now = append(now, u.Tuple)
 		}
 	}
 	m.reset()
 	for _, t := range now {
-		if !t.ExpiredAt(snap.Time) && m.add(t) != nil {
+		if !t.ExpiredAt(r.to.Time) && m.add(t) != nil {
 			break
 		}
 	}
@@ -227,6 +251,9 @@ func (m *matches) follow(ctx context.Context, w *Writer, snap *replica.Snapshot)
 }
 
 func (m *matches) add(t tuple.Tuple) error {
+	if m.kept[t.Key] {
+		return nil
+	}
 	m.sizeBytes += t.SizeBytes()
 	if len(m.found) == m.limit || m.sizeBytes > MaxDeleteBytes {
 		m.more, m.next = true, detached(t)
