@@ -76,9 +76,11 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 			if err := decode(request); err != nil {
 				return err
 			}
-			oweForItems(key, class, request)
 			traceIfAsked(ctx, key, request)
 			_, err := caller.ask(request)
+			if err == nil {
+				oweForItems(key, class, request)
+			}
 			return err
 		}, interceptor)
 		if err = caller.mayHear(err); err != nil {

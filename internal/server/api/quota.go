@@ -31,9 +31,9 @@ func beginInQuota(key *auth.Key, method string, class pace.Class) (end func(), e
 	return end, err
 }
 
-// oweForItems counts a call's other checks or updates, each of which is a request.
+// oweForItems counts a call's other checks or updates, each of which is a request. A call with too many is refused before any work.
 func oweForItems(key *auth.Key, class pace.Class, request any) {
-	items := 0
+	items, tooMany := 0, false
 	switch r := request.(type) {
 	case *v1.CheckBulkPermissionsRequest:
 		items = len(r.GetItems())
@@ -43,12 +43,14 @@ func oweForItems(key *auth.Key, class pace.Class, request any) {
 		items = len(r.GetIds())
 	case *changing.ChangeRequest:
 		items = updatesIn(r) + len(r.GetReplace()) + len(r.GetDeleteObjects()) + len(r.GetRequiredPermissions())
+		tooMany = checkChangeSize(r) != nil
 	case interface {
 		GetUpdates() []*v1.RelationshipUpdate
 	}:
 		items = len(r.GetUpdates())
+		tooMany = items > maxUpdates
 	}
-	if items > 1 {
+	if items > 1 && items <= maxBulkChecks && !tooMany {
 		key.Account.Owe(key.Quota, items-1)
 		key.Account.Count(class, items-1)
 	}

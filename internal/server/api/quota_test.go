@@ -185,3 +185,13 @@ func TestMetricsNameEachKeyAndFitTheDashboard(t *testing.T) {
 		}
 	})
 }
+
+func TestACallThatIsRefusedForItsSizeSpendsOneRequest(t *testing.T) {
+	withQuotas(t, func(t *testing.T, _ *testcluster.Process, as func(string) *testcluster.Client) {
+		c := as("old")
+		wantError(t, checkMany(t, c, 10_001), codes.InvalidArgument, "TOO_MANY_CHECKS_IN_REQUEST", "")
+		if err := checkOnce(t, c, nil); err != nil {
+			t.Error(err)
+		}
+	})
+}
