@@ -1,6 +1,6 @@
 # One slow clock stopped the log's time while another voter was down
 
-State: fixed. It had no number.
+State: fixed, but for one part that is open: status does not report one wrong clock among several. `TestStatusNamesOneWrongClockAmongSeveral` is expected to fail.
 
 Found by an independent tester (a model), working on the core.
 
@@ -11,6 +11,6 @@ Found by an independent tester (a model), working on the core.
 **Fix.** Between the two middle clocks of an even number, the log's time runs on by the leader's monotonic clock. A new leader continues from the batches that it has applied.
 At first it took the last of those for current, and so lost the length of an outage.
 
-**Cost.** None. What is left: if two such voters are both started anew and overridden, they cannot tell which clock is right. The log's time then runs on from where it stopped, until a third voter returns. Status does not report one wrong clock among several.
+**Cost.** None. If two such voters are both started anew, they [dispute the time](../log-time.md).
 
 **Test.** `TestOneWrongClockOfTheTwoThatAreLeftNeitherStopsNorMovesTheTime` failed before the fix. The tester's script passes, by its own report.

@@ -1,0 +1,53 @@
+package api_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/changing"
+)
+
+func TestALastingPermissionIsEnoughForAChangeBesideGrantsThatKeepExpiring(t *testing.T) {
+	knownbug.Expect(t, "required-starved-by-expiry", "the owner's change gave", func(t *testing.T) {
+		simulate(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+			c.MustWriteSchema(documents + "\ndefinition job { relation runner: user }\ndefinition folder { relation editor: user | job#runner with expiration }")
+			const owns = "folder:f#editor@user:ana"
+			rows := []string{owns}
+			for i := range 300 {
+				expiry := time.Now().Add(time.Duration(i) * 20 * time.Millisecond).UTC().Format(time.RFC3339Nano)
+				rows = append(rows, fmt.Sprintf("job:j%d#runner@user:ana", i), fmt.Sprintf("folder:f#editor@job:j%d#runner[expiration:%s]", i, expiry))
+			}
+			c.MustWrite(testcluster.Touch(rows...))
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			defer cancel()
+			r := relationship(owns)
+			_, err := changing.NewChangeServiceClient(c.Conn).Change(ctx, &changing.ChangeRequest{
+				Updates:             touchRequest(anaViews).GetUpdates(),
+				RequiredPermissions: []*v1.CheckBulkPermissionsRequestItem{{Resource: r.Resource, Permission: r.Relation, Subject: r.Subject}},
+			})
+			if err != nil {
+				t.Errorf("the owner's change gave %v", err)
+			}
+		})
+	})
+}
+
+func TestStatusNamesOneWrongClockAmongSeveral(t *testing.T) {
+	knownbug.Expect(t, "slow-clock-stops-expiry", "status says nothing of the clock", func(t *testing.T) {
+		simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
+			cluster.Voters[1].Skew.Store(int64(-time.Hour))
+			time.Sleep(5 * time.Second)
+			if !slices.ContainsFunc(cluster.Nodes[0].Node.Status.Report(t.Context()).Problems, func(p string) bool { return strings.Contains(p, "clock") }) {
+				t.Error("status says nothing of the clock")
+			}
+		})
+	})
+}
