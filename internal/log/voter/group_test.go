@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -204,7 +205,11 @@ func touch(h *host, id string) change.Proposal {
 
 func (g *group) write(h *host, id string) tuple.Revision {
 	g.Helper()
-	receipt, err := h.Propose(g.within(10*time.Second), touch(h, id))
+	ctx, age := g.within(10*time.Second), time.Since(h.Checkpoint().Time.UTC())
+	receipt, err := h.Propose(ctx, touch(h, id))
+	if errors.Is(err, change.ErrTooOld) && age > time.Minute { // The head was from before an outage. A node would try again too.
+		receipt, err = h.Propose(ctx, touch(h, id))
+	}
 	g.must(err)
 	return receipt.Revision
 }
