@@ -24,5 +24,5 @@ A swap does not wait, or no dead voter could be replaced. A voter that was remov
 
 **Tests.** `TestDiskOfALoneVoterDoesNotLeadAGrownLog` and `TestVoterThatHoldsALostWriteStops` failed before the fix. `TestLoneVoterServesAtOnceAndSurvivesPowerLoss` now starts its voter as `pemba serve` does.
 `TestOldDisksWithOldConfigsFindNoVoterThatMissedTheGrowth` and `TestANewcomerVotesOnlyOnceEveryVoterHasStoredItsName` failed before the second fix. Three older tests grow a log while a voter is down, and now do so past the rule, as earlier releases could.
-`TestAWholeMembershipThatIsPutBackAndCutOffLeadsUntilItReachesTheLog` holds the assumed case to what the promises say of it.
+`TestAWholeMembershipThatIsPutBackAndCutOffLeadsUntilItReachesTheLog` holds the assumed case to what the promises say of it, and `TestAWholeMembershipThatIsPutBackAcknowledgesNothing` is expected to fail.
 With this fix taken out, the simulation's `TestVoterSeeds` finds the loss in its first four seeds. The script now passes.

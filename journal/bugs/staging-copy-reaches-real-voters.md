@@ -31,3 +31,4 @@ A node had a route of the same kind. One that was added by `pemba join` keeps th
 
 **Tests.** These fail without the second fix: `TestASwapInACopyOfTheClusterStopsNoRealVoter`, `TestACopyNeverCallsAnAddressFromItsLog`, `TestAMovedMajorityWaitsForTheCommandOnce`, `TestACopyOfAJoinedNodeDoesNotFallBackOnTheRealVoters`, and the simulation's `TestCopySeeds`.
 `TestANodeDoesNotWriteToACopyOfItsLog` was written for the first, and `TestAVoterThatWaitsToRecoverNamesNoMembers` fails without that one.
+`TestACopyThatIsGivenTheRealAddressesStopsNoRealVoter` shows the assumed case, and is expected to fail.

@@ -222,8 +222,11 @@ func diagnoseLog(r *Report) []string {
 		problems = append(problems, fmt.Sprintf("%s: Not voting, as %s.", list(g.names), g.reason))
 	}
 	var summary string
-	switch {
-	case q.electing() || (q.works() && r.Leader == ""):
+	switch electing := q.electing() || (q.works() && r.Leader == ""); {
+	case electing && q.standsStill():
+		summary = "The log has no leader, and has committed nothing for over 5 s, so writes fail and every node refuses checks. " +
+			"If that lasts, start any voter that is down, and look for slow links or disks among the others."
+	case electing:
 		summary = "The log has no leader. Writes wait for the election, which takes a second or two. Checks go on meanwhile."
 	case !q.works():
 		summary = fmt.Sprintf("%d voters of %d work, and the log needs %d. Unless %s is the one cut off, "+

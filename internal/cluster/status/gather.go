@@ -184,7 +184,7 @@ func (g *Gatherer) log(ctx context.Context, timeout time.Duration) Log {
 		current = g.stillFollowed(members)
 	}
 	g.mu.Lock()
-	if ahead := log.ahead; ahead != nil && ahead.Revision > g.seen { // In an outage, a voter knows more than a config file.
+	if ahead := log.ahead; ahead != nil && ahead.Revision >= max(g.seen, 1) { // In an outage, a voter knows more than a config file.
 		if g.seen = ahead.Revision; current == nil {
 			current = membersOf(ahead)
 		}
@@ -323,7 +323,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	v.copying, v.lacksKeys, v.impairment, v.changingVotes = s.Serving && !v.Serving, s.CopyingKeys, s.Impairment, s.ChangingVotes
 	v.Revision, v.Trimmed, v.progress = uint64(s.Revision), uint64(s.Trimmed), progress{s.Revision, s.Time, heardAt}
 	v.Program, v.logIsSmall = Program{s.Version, s.Format}, s.LogIsSmall
-	v.changeObstacle = s.ChangeObstacle
+	v.changeObstacle, v.stillFor = s.ChangeObstacle, s.StillFor
 	v.starting, v.testimony = s.Uptime > 0 && s.Uptime < voter.StartingTime, s.Testimony
 	v.wrongTime, v.awaiting = s.Offset.Problem(), s.Awaiting
 	v.displaced, v.doubtsAddress = s.Displaced, s.DoubtsAddress

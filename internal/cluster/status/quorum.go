@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
@@ -71,6 +72,14 @@ func (q quorum) electing() bool {
 	return !q.works() && q.canElect(q.names(func(v *Voter) bool { return v.votes() || v.leaderless }))
 }
 
+// standsStill reports whether nothing has been committed for so long that no node can answer a check.
+func (q quorum) standsStill() bool {
+	const lease = 5 * time.Second
+	return slices.ContainsFunc(q, func(v *Voter) bool {
+		return v.stillFor > lease && !slices.ContainsFunc(q, func(other *Voter) bool { return other.Revision > v.Revision })
+	})
+}
+
 // remedy says what a log that lacks a majority is waiting for.
 func (q quorum) remedy() string {
 	silent := q.names(func(v *Voter) bool { return !v.Reachable })
@@ -87,7 +96,7 @@ func (q quorum) remedy() string {
 		return fmt.Sprintf("That does not end by itself, since a voter is at an unexpected address: do as %s says.", list(doubting))
 	case len(q)-len(silent) == q.majority()-1 && q.demoted() != "":
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s. %s is demoted, and cannot stand in. "+
-			"In place of a voter that is lost, start one with its name and an empty disk.", list(silent), q.demoted())
+			"In place of a voter that is lost, start one with its name and an empty disk. Empty no disk that still works: it may have the only copy of some writes.", list(silent), q.demoted())
 	case len(q)-len(silent) < q.majority():
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s.", list(silent))
 	case len(able) >= q.majority() && slices.ContainsFunc(q.names(q.couldLead), func(name string) bool { return slices.Contains(able, name) }):

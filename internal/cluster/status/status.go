@@ -115,6 +115,8 @@ type Voter struct {
 	impaired   []voter.Peer
 	// copying says that it votes, and is not Serving only because it has a copy to finish.
 	copying bool
+	// stillFor is how long its log has stood still.
+	stillFor time.Duration
 	// lacksKeys says that it needs another voter to look up idempotency keys.
 	lacksKeys bool
 	// changingVotes says that it knows of a vote that is being given or taken.

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,6 +21,8 @@ type applied struct {
 	appliedIndex, appliedTerm uint64
 	// batchTerm is the term of the last batch. A leader's first batch brings the log's time up to date.
 	batchTerm uint64
+	// batchAppliedAt is the uptime at which it was applied.
+	batchAppliedAt time.Duration
 	// unapplied holds the changes of members in the log on disk, from about the last that was applied.
 	unapplied []membership
 	// markedIndex is the last entry for which a mark has been written.
@@ -98,7 +101,7 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	if err := c.keys.Add(batch, uptime, &c.machine.State); err != nil {
 		return err
 	}
-	c.batchTerm = e.GetTerm()
+	c.batchTerm, c.batchAppliedAt = e.GetTerm(), c.uptime()
 	sitting := c.leader != raft.None && c.batchTerm == c.term
 	if c.raft != nil {
 		c.tell(life.Applied{Term: c.batchTerm, Break: batch.Break})

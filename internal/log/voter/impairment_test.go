@@ -246,3 +246,16 @@ func TestAVoteWaitsForItsSync(t *testing.T) {
 		g.awaitServing(others...)
 	})
 }
+
+func TestASwapEndsBesideAFullVoterThatTheLogNeededAlready(t *testing.T) {
+	for _, voters := range []int{2, 4} {
+		withFrailGroup(t, voters, func(g frailGroup) {
+			g.disks[g.hosts[1]].filled.Store(true)
+			g.kill(g.hosts[min(3, voters):]...)
+			time.Sleep(8 * time.Second)
+			for _, old := range slices.Clone(g.hosts[:2]) {
+				g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &g.startSuccessor(old).member, Remove: old.member.Name}))
+			}
+		})
+	}
+}

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"testing"
+	"time"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
 )
@@ -14,6 +15,34 @@ func TestBareMajorityResumesAfterARestart(t *testing.T) {
 			g.kill(g.hosts[0])
 			g.start(g.hosts[0])
 			g.awaitServing(g.hosts[0])
+		})
+	})
+}
+
+func TestAWholeMembershipThatIsPutBackAcknowledgesNothing(t *testing.T) {
+	knownbug.Expect(t, "grown-old-disk", "acknowledged a write", func(t *testing.T) {
+		withGroup(t, 1, func(g *group) {
+			first, _ := g.putBackLoneDisk()
+			g.cut(g.hosts[:1], g.hosts[1:])
+			g.members = g.members[:1]
+			g.start(first)
+			time.Sleep(5 * time.Second)
+			g.mustNotWrite(first)
+		})
+	})
+}
+
+func TestACopyThatIsGivenTheRealAddressesStopsNoRealVoter(t *testing.T) {
+	knownbug.Expect(t, "staging-copy-reaches-real-voters", "has taken its place", func(t *testing.T) {
+		withGroup(t, 3, func(g *group) {
+			original := g.hosts[0]
+			heal := g.cut(g.hosts[:1], g.hosts[1:])
+			time.Sleep(5 * time.Second)
+			g.start(g.copyHosts(original)...)
+			time.Sleep(5 * time.Second)
+			heal()
+			time.Sleep(10 * time.Second)
+			g.must(original.Err())
 		})
 	})
 }

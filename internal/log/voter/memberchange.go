@@ -51,7 +51,15 @@ func (c *core) checkMajorityWithout(leaver memberState) error {
 	if rest.Voters() == 0 {
 		return fault.New(codes.FailedPrecondition, "", "voter %s is the only one", leaver.Name)
 	}
-	_, before := c.weakestNeeded(c.members)
+	// A swap ends with one of its two voters, so the majority that both make is no measure.
+	otherwise := c.members
+	switch old, successor, _ := c.members.Swap(); leaver.Name {
+	case old.Name:
+		otherwise = otherwise.Without(successor.Name)
+	case successor.Name:
+		otherwise = otherwise.Without(old.Name)
+	}
+	_, before := c.weakestNeeded(otherwise)
 	name, after := c.weakestNeeded(rest)
 	if after <= min(before, Slow) {
 		return nil

@@ -67,6 +67,8 @@ type Status struct {
 	LogIsSmall bool `cbor:",omitempty"`
 	// BatchTerm is the term of the last batch that it has applied.
 	BatchTerm uint64
+	// StillFor is how long it has applied none.
+	StillFor time.Duration `cbor:",omitempty"`
 	// Time is the log's time for Revision.
 	Time tuple.Time
 	// Offset is known only to the leader.
@@ -145,7 +147,7 @@ func (c *core) publishStatus() {
 	if c.stalled() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)
 	}
-	s.Serving = s.Problem == ""
+	s.Serving, s.StillFor = s.Problem == "", c.uptime()-c.batchAppliedAt
 	s.StuckCopy, s.Declared = c.stuckCopy(), c.syncedDeclaration()
 	if c.leader == c.id {
 		_, s.Offset, _ = c.logTime()
