@@ -15,4 +15,6 @@ A sound record gives those same reports when its log is cut.
 
 **Why watchers may fall behind.** A watcher moves to another node every 5 to 7 s, the log keeps 20 s, and [a Watch that resumes inside an import begins it again](work-that-may-never-end.md). So a node that needs over 7 s to send one import would never be passed. That is from reading the code.
 
+**A run after the fix**, with the race detector on four cores of a busy machine, reached its limit of 20 minutes before any judging. Refills still ended, in 12 to 25 s, but the witness's own lookups took 6 to 8 s at the end. No race was reported.
+
 **Test.** `TestALogThatIsCutShortJudgesOnlyWhatItCovers`.
