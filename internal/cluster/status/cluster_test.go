@@ -274,7 +274,7 @@ func TestVersionsShowAndSoDoesWhoHoldsTheFormatBack(t *testing.T) {
 			}
 		}
 		cluster.RaiseFormat()
-		report(t, cluster.Nodes[0], "!format", "0.0.0-test")
+		report(t, cluster.Nodes[0], "The cluster has format", "!keeps format", "!turn to format", "0.0.0-test")
 		oldNode.Outdated.Store(true)
 		report(t, cluster.Nodes[0], oldNode.Name+": Running a version that is too old")
 	})

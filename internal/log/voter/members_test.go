@@ -71,7 +71,6 @@ func TestAVoterThatDoesNotKnowOfItsVoteCommitsNothing(t *testing.T) {
 		time.Sleep(6 * time.Second)
 		leader, others := g.split()
 		far, fresh := others[0], g.startNewcomer()
-		emptied := g.addTwin(leader)
 		g.network.Delay(far.machine(), leader.machine(), 400*time.Millisecond)
 		g.inCore(leader, func(c *core) { _ = c.changeMembers(MemberChange{Add: &fresh.member}) })
 		g.eventually("the far voter holds the promotion", func() (holds bool) {
@@ -84,10 +83,12 @@ func TestAVoterThatDoesNotKnowOfItsVoteCommitsNothing(t *testing.T) {
 		time.AfterFunc(300*time.Millisecond, func() { g.network.Cut(leader.machine(), fresh.machine()) })
 		revision := g.mayWrite(leader, "kept", time.Second)
 		g.kill(leader)
-		time.Sleep(3 * time.Second)
-		g.start(emptied)
-		g.eventually("only its address is in doubt", func() bool { return emptied.Status().DoubtsAddress })
-		g.overrideAmong(emptied, far, fresh)
+		time.Sleep(2 * time.Minute) // Its connections end, so that nothing which the cuts have held back arrives.
+		g.network.Heal(leader.machine(), far.machine())
+		g.network.Heal(leader.machine(), fresh.machine())
+		g.network.Delay(far.machine(), leader.machine(), 0)
+		wipe(leader)
+		g.start(leader)
 		g.mustResumeWith(far, revision, "kept")
 	})
 }
