@@ -11,8 +11,17 @@ import (
 // padding may lay out a file. Any other space is a part of its value.
 const padding = " \t"
 
-// fraction matches what spreadsheets and pandas write for an integer that they hold as a fraction: 1E+14, 1e+16 or 12345.0.
-var fraction = regexp.MustCompile(`^-?(\d+\.0+|\d(\.\d+)?[Ee][+-]\d{2,3})$`)
+// fraction matches what spreadsheets and pandas write for an integer that they hold as a fraction: 1E+14, 1e+16, 1.2E7 or 12345.0.
+var fraction = regexp.MustCompile(`^-?(\d+\.0+|\d(\.\d+)?[Ee][+-]\d{2,3}|\d\.\d+[Ee]\d+)$`)
+
+// CheckTableIDs refuses the ids of a row from another kind of table, if either seems to have been rewritten as a fraction.
+func CheckTableIDs(resource, subject string) error {
+	if _, err := idIn(resource, resourceID, false); err != nil {
+		return err
+	}
+	_, err := idIn(subject, subjectID, false)
+	return err
+}
 
 // idIn returns the id in a cell. Spaces around it are padding only if its row's names have some too. Otherwise they stay, and are refused:
 // a database may have both "admins" and "admins ".

@@ -48,7 +48,7 @@ func TestNoOtherColumnWithoutANameIsDropped(t *testing.T) {
 
 func TestATableHasNoIDThatWasRewrittenAsAFraction(t *testing.T) {
 	for id, rewritten := range map[string]bool{
-		"1E+14": true, "1e+16": true, "1e+05": true, "1.235E+18": true, "-1.2E+11": true, "1E-09": true, "12345.0": true, "-5.0": true, "12345.00": true,
+		"1E+14": true, "1e+16": true, "1e+05": true, "1.2345678E7": true, "1.235E+18": true, "-1.2E+11": true, "1E-09": true, "12345.0": true, "-5.0": true, "12345.00": true,
 		"12345": false, "007": false, "12e3": false, "1e-7": false, "1.5": false, "v1.0": false, "10.0.0.0": false, "+4915112345678": false,
 	} {
 		for _, cells := range []string{"doc," + id + ",viewer,user,ana", `doc,a,viewer,user,"` + id + `"`} {

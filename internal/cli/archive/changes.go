@@ -148,6 +148,8 @@ type changesWriter struct {
 	wholeBytes, sizeBytes int64
 	// unsure is set while the file may go on past sizeBytes, with frames that an earlier run never noted as durable.
 	unsure bool
+	// lastHeld is then the token of the last whole change that the file has.
+	lastHeld string
 }
 
 func newChangesWriter(dir string) *changesWriter {
@@ -175,7 +177,13 @@ func (w *changesWriter) open(path string, reached progress) error {
 	case end.last.Revision() < reached.revision():
 		return fmt.Errorf("%w; keep the directory, and follow into a new one", reached.shortfall(end.last, end.flaw))
 	}
-	w.unsure = err != nil || end.flaw != nil
+	if w.unsure = err != nil || end.flaw != nil; w.unsure {
+		rest, err := changesFile{path: path, startBytes: end.wholeBytes}.read(func(*trail.Chunk) error { return nil })
+		if err != nil {
+			return err
+		}
+		w.lastHeld = cmp.Or(rest.last, end.last).Token
+	}
 	if w.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0); err != nil {
 		return err
 	}

@@ -58,6 +58,28 @@ func TestFramesWhoseSyncMayHaveFailedAreFetchedAgain(t *testing.T) {
 	})
 }
 
+func TestFramesPastTheNoteAreKeptIfTheClusterHasLostThem(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		noted := f.list().reached
+		time.Sleep(2 * time.Second)
+		voter, p := f.cluster.Voters[0], f.cluster.Nodes[0]
+		voterDisk, nodeDisk := voter.CopyDisk(), p.CopyDisk()
+		f.client.MustWrite(testcluster.Delete(viewers(1)...))
+		f.settle()
+		must.Do(noted.save(f.dir))
+		f.cluster.CrashAll()
+		voter.Disk, p.Disk = voterDisk, nodeDisk
+		voter.Start()
+		p.Start()
+		f.follow()
+		time.Sleep(time.Minute)
+		if err := f.stop(); err == nil || !strings.Contains(err.Error(), "writes that were lost") {
+			f.Errorf("the follower ended with %v", err)
+		}
+		f.restored(Until{}).want(viewers(20)[1:])
+	})
+}
+
 func TestDamageBeforeTheBaseCostsNoLaterChange(t *testing.T) {
 	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
 		f.client.MustWrite(testcluster.Touch(viewers(30)...))

@@ -264,6 +264,13 @@ func (f *Follower) follow(ctx context.Context, w *changesWriter) error {
 
 // poll saves the changes that a node has, as far as they are whole.
 func (f *Follower) poll(ctx context.Context, node grpc.ClientConnInterface, silence time.Duration, w *changesWriter) error {
+	if w.unsure { // Those frames are about to be dropped, and may be the only copy of writes that the cluster has lost.
+		bounded, cancel := context.WithTimeout(ctx, silence)
+		_, err := loading.Client{Conn: node}.Backup(bounded, loading.Backup{After: w.lastHeld})
+		if cancel(); err != nil && status.Code(err) != codes.OutOfRange { // A restored cluster refuses the next call too.
+			return err
+		}
+	}
 	full := w.sizeBytes >= changesFileBytes || w.last.Time.UTC().Sub(w.first.Time.UTC()) > f.Keep/4
 	if full && !w.unsure {
 		if err := w.begin(w.last); err != nil {

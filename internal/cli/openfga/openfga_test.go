@@ -135,6 +135,14 @@ func storeOf(t *testing.T, name, text string) string {
 	return path
 }
 
+func TestATableOfTuplesHasNoIDThatWasRewritten(t *testing.T) {
+	store := storeOf(t, drive, `{tuple_file: t.csv, model: "model\n  schema 1.1\ntype user\ntype doc\n  relations\n    define banned: [user]"}`)
+	must.Do(os.WriteFile(filepath.Join(filepath.Dir(store), "t.csv"), []byte("user_type,user_id,relation,object_type,object_id\nuser,1E+14,banned,doc,a\n"), 0o600))
+	if got := outcomeOf(store); !strings.Contains(got, "rewritten this number") {
+		t.Error(got)
+	}
+}
+
 func TestTheSchemaTakesTheIDsThatOnlyTestsHave(t *testing.T) {
 	store := must.Get(openfga.Convert(storeOf(t, drive, `model: "model\n  schema 1.1\ntype user\ntype doc\n  relations\n    define viewer: [user]"
 tests: [{tuples: [{user: "user:ana@acme.com", relation: viewer, object: "doc:a"}]}, {name: plain}]`)))

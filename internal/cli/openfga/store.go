@@ -190,6 +190,9 @@ func readTable(text []byte) (tuples []fgaTuple, _ error) {
 			*columns[name] = rows[i][j]
 			delete(columns, name)
 		}
+		if err := archive.CheckTableIDs(objectID, userID); err != nil {
+			return nil, fmt.Errorf("row %d: %w", i+1, err)
+		}
 		t.User, t.Object = strings.TrimSuffix(userType+":"+userID+"#"+userRelation, "#"), objectType+":"+objectID
 		decoder := json.NewDecoder(strings.NewReader(context))
 		decoder.UseNumber()
