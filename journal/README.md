@@ -26,6 +26,9 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Slow is down: the nodes' half](slow-nodes.md)
 - [How freshness is proved](freshness.md)
 - [Trimming the log and old versions](trimming.md)
+- [Replacing a voter while an even number vote](even-votes.md)
+- [One rule for who counts](who-counts.md)
+- [The log's time](log-time.md)
 
 ## Writes
 
@@ -73,6 +76,8 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [A halo that a node of a 30-billion cell can hold](halo.md)
 - [Deep groups without a skeleton](deep-groups.md)
 - [Preparing a large schema](large-schemas.md)
+- [A number means something only in its generation](generations.md)
+- [One way from a call to a snapshot](proved-snapshots.md)
 
 ## Lookups and explanations
 
@@ -115,6 +120,8 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [A restore that is one commit, and tokens that outlive it](restore.md)
 - [A backup that follows the log](continuous-backup.md)
 - [The audit trail, and undo](audit.md)
+- [One rule for copies of what the log lacks](copies.md)
+- [Every base and snapshot holds the idempotency keys](keys-in-backups.md)
 
 ## Serving and overload
 

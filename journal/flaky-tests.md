@@ -41,3 +41,8 @@ The client had rightly turned to the third node, which had yet to apply the revo
 It now first checks that both sound nodes have the revocation.
 
 The proxy's `TestHeadersDeadlinesAndStreamsArePassedOn` made the same mistake, and failed 7 of 192 runs, or 12 of 256 at 7574183c. Its read now has the write's token.
+
+## The race detector and simulated time
+
+`TestEachOfManyCallersWithAWrongKeyIsToldSo` crashed inside the race detector in 2 of 8 runs on 32 cores, and in none on one. In Go 1.26, a bubble's timers share one context of the detector.
+A timer that is already due runs on the thread that sets or reads it, so two threads can use that context at once (`unlockAndRun` in runtime/time.go). `tools/testqueue` gives each simulated test one processor, so `.ci/run` cannot meet this.

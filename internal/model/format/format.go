@@ -53,6 +53,11 @@ const (
 	Level4
 	// Level5 is that of the sixth. It adds:
 	//   - a version of the log's entries at which a voter of the fifth release stops.
+	//   - commits and elections without the two voters of a half-done swap, while both are down.
+	//   - the limit of a partial deletion, in its proposal and its record.
+	//   - the call by which a node pages through a voter's idempotency keys, for backups.
+	//   - the names of the clients whose keys a restore has brought, in the origin of Schema records.
+	//   - the assumed relationships of a check that is handed over.
 	Level5
 
 	// Newest is the highest level that this program reads.
