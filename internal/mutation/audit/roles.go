@@ -20,8 +20,8 @@ type role struct {
 func (r role) key() tuple.Key { return r.Key }
 
 // findRoles notes the roles of each row that may be put back. Those that the selected writes named are judged as replacements.
-func (u *Undo) findRoles(ctx context.Context, s *schema.Schema) error {
-	var page []role
+func (u *Undo) findRoles(ctx context.Context) error {
+	var page []*row
 	var at tuple.Revision
 	read := func() error {
 		if len(page) == 0 {
@@ -31,7 +31,11 @@ func (u *Undo) findRoles(ctx context.Context, s *schema.Schema) error {
 		if err != nil {
 			return err
 		}
-		err = eachState(ctx, u, then, page, func(found role, state replica.Found) {
+		var roles []role
+		for _, r := range page {
+			roles = append(roles, u.possibleRoles(r, then.Schema)...) // A later schema may have retired them.
+		}
+		err = eachState(ctx, u, then, roles, func(found role, state replica.Found) {
 			if found.expires = state.Payload.Expires; found.expires > found.of.namedAt {
 				found.of.roles = append(found.of.roles, found)
 				u.sizeBytes += rowBytes
@@ -53,7 +57,7 @@ func (u *Undo) findRoles(ctx context.Context, s *schema.Schema) error {
 				return err
 			}
 		}
-		at, page = then, append(page, u.possibleRoles(r, s)...)
+		at, page = then, append(page, r)
 	}
 	return read()
 }

@@ -153,7 +153,7 @@ func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection
 	if err := u.findReplacements(ctx, after); err != nil {
 		return nil, err
 	}
-	if err := u.findRoles(ctx, head.Schema); err != nil {
+	if err := u.findRoles(ctx); err != nil {
 		return nil, err
 	}
 	// An object's grants and bans then come back together, even in parts.

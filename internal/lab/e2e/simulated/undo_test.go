@@ -447,3 +447,19 @@ func TestAnUndoBringsBackNoGrantOnceAnEarlierRoleHasExpired(t *testing.T) {
 		}
 	})
 }
+
+func TestAnExpiredRoleCountsInAnUndoThoughTheSchemaHasRetiredIt(t *testing.T) {
+	const schema = "use expiration\ndefinition user {}\ndefinition doc {\nrelation viewer: user\n%s\npermission view = viewer\n}"
+	for name, retired := range map[string]string{"dropped": "", "made plain": "relation editor: user"} {
+		t.Run(name, func(t *testing.T) {
+			withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+				c.MustWriteSchema(fmt.Sprintf(schema, "relation editor: user with expiration"))
+				c.MustWrite(testcluster.Touch(sharedPlan, "doc:plan#editor@user:ana[expiration:"+time.Now().Add(time.Minute).UTC().Format(time.RFC3339)+"]"))
+				tidied := only(c.MustWrite(testcluster.Delete(sharedPlan)).GetToken())
+				time.Sleep(2 * time.Minute)
+				c.MustWriteSchema(fmt.Sprintf(schema, retired))
+				expectRefusal(t, c, tidied, sharedPlan)
+			})
+		})
+	}
+}
