@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
@@ -310,3 +311,32 @@ type adminKey struct {
 
 func (adminKey) KeyName() string    { return "admin" }
 func (k adminKey) Permitted() error { return *k.withdrawn }
+
+func TestARequestFromAfterARestoreIsNoOtherClientsRetry(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		old, as := startWithClients(t, testSchema, "hr")
+		as("hr").grantAndRevokeEve()
+		restored, as := startWithClients(t, "", "hr", "security")
+		restored.mustRestore(old.backup())
+		for _, client := range []string{"hr", "security"} {
+			restored.client.MustWrite(testcluster.Touch(eve))
+			restored.client.MustWriteSchema(testSchema + "\ndefinition of_" + client + " {}")
+			if _, err := as(client).client.Write(restored.keyed("offboard"), testcluster.Delete(eve)); err != nil || restored.client.MustAllow(wire.Latest(), eve) {
+				t.Errorf("the revocation by %s was not applied: %v", client, err)
+			}
+		}
+	})
+}
+
+func TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade(t *testing.T) {
+	knownbug.Expect(t, "renamed-retry-below-format-5", "undid its revocation", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, cluster *testcluster.Cluster) {
+			old, as := startWithClients(t, testSchema, "app")
+			as("app").grantAndRevokeEve()
+			restored := through(t, cluster.Nodes[0], "").mustRestore(old.backup())
+			if _, err := restored.grantEve(); restored.client.MustAllow(wire.Latest(), eve) {
+				t.Errorf("the retry of a grant undid its revocation (%v)", err)
+			}
+		})
+	})
+}

@@ -34,7 +34,8 @@ func (w *Writer) Inherited(ctx context.Context, key IdempotencyKey, present chan
 	for i, former := range key.Former {
 		inquiries.Go(func() error {
 			named := change.Idempotency{Key: IdempotencyKey{Client: former.Name}.hash(key.Key), Digest: present.Digest}
-			switch _, err := w.propose(ctx, change.Inquiry(named, w.graph.Head().Revision)); {
+			switch receipt, err := w.propose(ctx, change.Inquiry(named, w.graph.Head().Revision)); {
+			case err == nil && key.AfterRestore(ctx, receipt.Revision): // That was a client of this cluster.
 			case err == nil:
 				found[i] = named
 			case errors.Is(err, change.ErrTooOld):

@@ -76,6 +76,15 @@ func (s *Server) formerNames(head *replica.Snapshot, client string) (names []wri
 	return names
 }
 
+// isAfterRestore is false for a revision that is older than both the schema and the history, of which nothing is known.
+func (s *Server) isAfterRestore(ctx context.Context, revision tuple.Revision) bool {
+	if revision > s.Replica.Head().SchemaRevision { // A restore ends with a schema.
+		return true
+	}
+	_, err := s.proved.Exactly(ctx, revision)
+	return err == nil
+}
+
 // checkAfterRestore refuses the revision of an inherited key, which a retry's token names. The restored rows follow it.
 func (s *Server) checkAfterRestore(ctx context.Context, revision tuple.Revision) error {
 	if s.Replica.Head().Lineage == "" {

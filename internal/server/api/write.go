@@ -175,6 +175,9 @@ func (s *Server) idempotencyKey(head *replica.Snapshot, values []string, client 
 		return write.IdempotencyKey{}, nil
 	}
 	key := write.IdempotencyKey{Key: values[0], Client: client.Name, Former: s.formerNames(head, client.Name)}
+	if len(key.Former) > 0 {
+		key.AfterRestore = s.isAfterRestore
+	}
 	if strings.HasPrefix(key.Key, `"`) {
 		item, err := httpsfv.UnmarshalItem(values[:1])
 		if err != nil {
