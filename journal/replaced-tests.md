@@ -92,3 +92,20 @@ The other changes follow a new name or signature, or add cases.
 
 Another model read two later changes, and found both as strict. The body of `TestEmptyVotersFoundNoClusterBesideADemotedOne` moved unchanged into a helper.
 `TestAHaloTakesInTheUpperLevelsThatLongSearchesLack` now gives its asker a third of the top groups, where chance sometimes gave it none.
+
+## Changes that came with the fixes of de224f49's faults
+
+Independent testers (models) read most of these. The last column is their verdict.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestSavedSkeletonSeeds`, `TestAFileThatIsInAnyDoubtIsThrownAway` | A skeleton of an earlier schema must now be restored, where it had to be thrown away | As strict |
+| `TestRandomCasesMatchTheReferenceAcrossRestarts` | Such a skeleton may read from the owners until it is saved again | As strict on answers, and weaker on cost |
+| The sample "spreadsheet" in `archive` | Its padded id has a padded type beside it, since a space beside an id alone is now refused | Weaker, on purpose |
+| `TestOneClockOfTwoThatIsAheadDoesNotMoveTheTime` | It expects a dispute, and allows the time 5 s | Stricter in one way, and looser in the other |
+| `TestAVoterThatDoesNotKnowOfItsVoteCommitsNothing` | Its emptied voter starts at its own address | A first form, with an override, was weaker. This one replaced it, and has had no second reader |
+| `TestNoCutOfTheFileMakesANewKey`, `TestTheHeaderOfAssumedRelationships` | They expect the new refusals | Stricter |
+| `TestAddingAVoterSaysIfThereWasNoneToReplace` | It asserted the fault. `TestOnlyTheRepeatOfASwapSucceedsWithoutAVoterToReplace` replaces it | None was called weaker |
+| The witness of `pemba chaos` | If both watchers have lost the log, the run still fails, but only what the log covers is judged | Not read |
+| `group.write` in the voters' tests | It tries once more if its head was over a minute old | Not read |
+| `TestAStreamThatIsCutBetweenLinesIsAShorterStream`, `TestAStoredDeadArrowExcludesNobodyUntilItIsCorrected` | They asserted faults, and are expected failures again | Not read |

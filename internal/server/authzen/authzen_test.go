@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/server/gateway"
@@ -218,5 +219,15 @@ func TestALargeIntegerKeepsItsDigitsAndFailsNoOtherItem(t *testing.T) {
 		}
 		batch["evaluations"] = []body{at(large), at("9007199254740992"), at(-large)}
 		c.expect("evaluations", batch, "[true false false]")
+	})
+}
+
+func TestABatchWithSeveralTokensIsOneCallForAQuota(t *testing.T) {
+	knownbug.Expect(t, "authzen-batch-never-fits-rate", "over its quota", func(t *testing.T) {
+		simulate(t, 0, func(_ *testing.T, client *testcluster.Client, c caller) {
+			batch := ask("doc:plan", "view", "user:ana", body{"pemba_token": share(client)})
+			batch["evaluations"] = slices.Repeat([]body{{}, {"context": body{"pemba_token": share(client)}}}, 300)
+			c.with("metered").expect("evaluations", batch, "[true true")
+		})
 	})
 }

@@ -14,6 +14,7 @@ import (
 )
 
 func TestACheckThatNeedsADeadOwnerIsRefusedBeforeItsDeadline(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
 	knownbug.Expect(t, "dead-owner-times-out", "the check ended only after", func(t *testing.T) {
 		inMesh(t, testcluster.Options{Nodes: 4}, func(m *meshed) {
 			proxy, dead := m.StartProxy("proxy", m.asker, "").Client(testcluster.Key), m.Nodes[3]

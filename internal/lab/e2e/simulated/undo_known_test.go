@@ -12,6 +12,7 @@ import (
 )
 
 func TestAnIdenticalDeletionIsNoRoundOfAnAbandonedOne(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
 	knownbug.Expect(t, "undo-takes-repeat-for-round", "the offboarded user is back", func(t *testing.T) {
 		withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
 			rows := []string{sharedPlan, "doc:menu#viewer@user:ana"}
@@ -27,6 +28,7 @@ func TestAnIdenticalDeletionIsNoRoundOfAnAbandonedOne(t *testing.T) {
 }
 
 func TestAnUndoOfHalfATransferLeavesOneEditor(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
 	knownbug.Expect(t, "undo-of-half-a-transfer", "both are editors", func(t *testing.T) {
 		withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
 			const ana, bob = "doc:plan#editor@user:ana", "doc:plan#editor@user:bob"
