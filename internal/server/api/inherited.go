@@ -77,8 +77,8 @@ func (s *Server) formerNames(head *replica.Snapshot, client string) (names []wri
 }
 
 // isAfterRestore is false for a revision that is older than both the schema and the history, of which nothing is known.
-func (s *Server) isAfterRestore(ctx context.Context, revision tuple.Revision) bool {
-	if revision > s.Replica.Head().SchemaRevision { // A restore ends with a schema.
+func (s *Server) isAfterRestore(ctx context.Context, head *replica.Snapshot, revision tuple.Revision) bool {
+	if revision > head.SchemaRevision && !head.Restoring { // A restore ends with a schema.
 		return true
 	}
 	_, err := s.proved.Exactly(ctx, revision)

@@ -176,7 +176,7 @@ func (s *Server) idempotencyKey(head *replica.Snapshot, values []string, client 
 	}
 	key := write.IdempotencyKey{Key: values[0], Client: client.Name, Former: s.formerNames(head, client.Name)}
 	if len(key.Former) > 0 {
-		key.AfterRestore = s.isAfterRestore
+		key.AfterRestore = func(ctx context.Context, revision tuple.Revision) bool { return s.isAfterRestore(ctx, head, revision) }
 	}
 	if strings.HasPrefix(key.Key, `"`) {
 		item, err := httpsfv.UnmarshalItem(values[:1])
