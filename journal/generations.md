@@ -60,5 +60,5 @@ The searches' thresholds are constants in their inner loops, and were not lowere
 A batch that panicked was answered by passes, so a test could pass over any number of panics. In a build that checks invariants, `invariants.Recovered` now makes them fatal: in a batch, a pass, an API handler and an HTTP handler on HTTP/2.
 We expected that to uncover something. The tests of the queries, the API, the simulated clusters and the simulation's seeds met no panic.
 
-`fault.Contain` gives the same boundary to the workers of lookups, covers and grants, and to three calls from peers: a handed-over check, a home's search and a halo's lists. It logs, and nothing counts such panics yet.
+`fault.Contain` gives the same boundary to the workers of lookups, covers and grants, and to three calls from peers: a handed-over check, a home's search and a halo's lists. It logs, and `pemba_panics_total` counts.
 It is not on every call from a peer, because a voter or a store that panics halfway through a change must stop.

@@ -13,6 +13,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -82,7 +83,12 @@ func Start(t testing.TB, o Options) *Cluster {
 	c := &Cluster{Network: mesh.NewMemory(), t: t, options: o, held: held}
 	level := cmp.Or[slog.Leveler](o.LogLevel, slog.LevelError)
 	c.logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: level}))
-	t.Cleanup(c.Stop)
+	bugs := fault.Bugs()
+	t.Cleanup(func() {
+		if c.Stop(); fault.Bugs() > bugs {
+			t.Error("a call panicked, in this test or one beside it")
+		}
+	})
 
 	for _, region := range netem.Regions()[:cmp.Or(o.Regions, 1)] {
 		name := region + "-log"

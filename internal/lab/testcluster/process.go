@@ -153,6 +153,7 @@ func (p *Process) Stop() {
 	switch {
 	case p.Node != nil:
 		err = p.Node.Close()
+		p.cluster.expectNoLeaks(p.Name, p.Node)
 	case p.Voter != nil:
 		err = p.Voter.Close()
 	}

@@ -39,8 +39,9 @@ func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precon
 	group, reading := errgroup.WithContext(ctx)
 	group.SetLimit(concurrentPreconditions)
 	for i, p := range preconditions {
-		group.Go(func() error {
-			err := w.each(reading, a.snap, p.Filter, 1, func(t tuple.Tuple) error {
+		group.Go(func() (err error) {
+			defer fault.Contain(&err)
+			err = w.each(reading, a.snap, p.Filter, 1, func(t tuple.Tuple) error {
 				witnesses[i] = &t
 				return errStop
 			})

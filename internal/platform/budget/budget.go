@@ -14,6 +14,7 @@ package budget
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -129,6 +130,22 @@ func (b *Budget) Usage() Usage {
 		}
 	}
 	return u
+}
+
+// Holders returns what each account holds, by its name and kind, if that is anything.
+func (b *Budget) Holders() map[string]int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	held := map[string]int{"open connections": b.connectedBytes}
+	for _, a := range b.accounts {
+		sizeBytes := a.heldBytes + a.lobbyBytes
+		if g := b.overdrawn[a.kind]; g != nil && g.account == a {
+			sizeBytes += g.heldBytes
+		}
+		held[a.client+": "+a.kind.String()] = sizeBytes
+	}
+	maps.DeleteFunc(held, func(_ string, sizeBytes int) bool { return sizeBytes == 0 })
+	return held
 }
 
 // need says how much choice a call has about some memory.

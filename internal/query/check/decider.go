@@ -1,9 +1,7 @@
 package check
 
 import (
-	"runtime/debug"
-
-	"quillhouse.example/pemba/internal/model/invariants"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
@@ -71,8 +69,7 @@ func (d *decider) decide(view resident.View, graph skeleton.View) {
 	e := d.engine
 	defer func() {
 		if cause := recover(); cause != nil {
-			invariants.Recovered(cause)
-			e.Logger.Error("a batch of checks hit a bug", "panic", cause, "stack", string(debug.Stack()))
+			_ = fault.Bug(cause)
 			d.evaluator = skeleton.Evaluator{}
 			for i := range d.checks {
 				d.checks[i].Reset()

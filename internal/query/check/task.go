@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/query/subproblem"
@@ -174,15 +172,11 @@ func (t *task) pass(effort eval.Effort, u *turn) bool {
 	return true
 }
 
-// evaluate runs a pass, or resumes the one that was kept. It turns a panic into an error, because a client would otherwise retry the check on each
-// node until it had stopped them all.
+// evaluate runs a pass, or resumes the one that was kept. A panic fails only this check.
 func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			invariants.Recovered(cause)
-			t.engine.Logger.Error("a check hit a bug", "panic", cause, "stack", string(debug.Stack()))
-			*p = pass{}
-			out = eval.Outcome{Err: fault.New(codes.Internal, "", "the check hit a bug in Pemba; the node's log has the details")}
+			*p, out = pass{}, eval.Outcome{Err: fault.Bug(cause)}
 		}
 	}()
 	v := &t.view

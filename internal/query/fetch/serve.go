@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -200,10 +201,15 @@ func (out *responder) giveResult(a *asking, view *resident.View) bool {
 }
 
 // solve answers a request that has been resolved, if it is a subproblem that can be solved from a given list and those in memory.
-func (f *Fetcher) solve(a *asking, view *resident.View, given resident.Reading, scratch *subproblem.Scratch) (response, bool) {
+func (f *Fetcher) solve(a *asking, view *resident.View, given resident.Reading, scratch *subproblem.Scratch) (_ response, ok bool) {
 	if a.form != subproblemForm {
 		return response{}, false
 	}
+	defer func() {
+		if cause := recover(); cause != nil { // The peer is then given the list, and goes on by itself.
+			_, *scratch, ok = fault.Bug(cause), subproblem.Scratch{}, false
+		}
+	}()
 	r, ok := f.Solver.Solve(subproblem.Set{ID: a.object, Relation: view.Plan.Relations[a.index]}, view, given, scratch)
 	if !ok {
 		return response{}, false

@@ -116,6 +116,13 @@ func (e *Engine) unpark(key walkKey, position uint64) *ascent {
 	return best.walk
 }
 
+// DropWalks forgets the walks that were kept for later pages.
+func (e *Engine) DropWalks() {
+	for e.parking.removeOldest() {
+		continue
+	}
+}
+
 func (m *parking) removeOldest() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -17,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
@@ -166,13 +164,10 @@ func (s *Server) authorize(ctx context.Context, method string) (*auth.Key, error
 
 func authorizationOf(ctx context.Context) string { return headersOf(ctx)("authorization") }
 
-// finish gives a handler's error its code. It turns a panic into an error, because a client would
-// otherwise retry the request on each node until it had stopped them all.
+// finish gives a handler's error its code, and turns a panic into one.
 func (s *Server) finish(method string, err *error) {
 	if cause := recover(); cause != nil {
-		invariants.Recovered(cause)
-		s.Logger.Error("a request hit a bug", "method", method, "panic", cause, "stack", string(debug.Stack()))
-		*err = fault.New(codes.Internal, "", "the request hit a bug in Pemba; the node's log has the details")
+		*err = fault.Bug(cause, "method", method)
 	}
 	if *err != nil {
 		*err = statusOf(*err).Err()

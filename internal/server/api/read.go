@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -160,6 +161,7 @@ func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, slots i
 		fetched := tuples
 		var next errgroup.Group
 		next.Go(func() (err error) {
+			defer fault.Contain(&err)
 			tuples, after, err = fetch(after, min(limit-seen, scanGrowth*seen, maxScanRows, scanBytes/pages.meanBytes))
 			return err
 		})

@@ -121,7 +121,10 @@ func New(cfg Config) *Server {
 
 // Drain makes health report NOT_SERVING and ends the streams that would never end by themselves, so that
 // a graceful stop can finish. Other calls are still answered.
-func (s *Server) Drain() { s.drain() }
+func (s *Server) Drain() {
+	s.drain()
+	s.lookups.DropWalks()
+}
 
 // Register adds every service to a server. Only health answers without a key.
 func (s *Server) Register(registrar grpc.ServiceRegistrar) {

@@ -29,11 +29,12 @@ func writeLongCheck(c *testcluster.Client) {
 }
 
 // leaveForChecks has other keys each take half of what is left of the budget. Eight leave 512 KiB.
-func leaveForChecks(cluster *testcluster.Cluster, halvings int) {
-	overdraft := cluster.Nodes[0].Node.Budget.Open("other", budget.Checks)
-	must.Do(overdraft.Take(1 << 30))
+func leaveForChecks(t *testing.T, cluster *testcluster.Cluster, halvings int) {
+	withoutOverdraft(t, cluster.Nodes[0], budget.Checks)
 	for _, key := range numbered("key%d", halvings) {
-		for grant := cluster.Nodes[0].Node.Budget.Open(key, budget.Checks); grant.Spare(16<<10) == nil; {
+		grant := cluster.Nodes[0].Node.Budget.Open(key, budget.Checks)
+		t.Cleanup(grant.Close)
+		for grant.Spare(16<<10) == nil {
 			continue
 		}
 	}
@@ -47,7 +48,7 @@ func TestALongCheckIsChargedForItsWorkingMemory(t *testing.T) {
 				t.Fatal("the check was denied")
 			}
 		}
-		leaveForChecks(cluster, 8)
+		leaveForChecks(t, cluster, 8)
 		_, err := c.CheckPermission(t.Context(), checkRequest(wire.Latest(), anaMayView))
 		wantError(t, err, codes.Unavailable, "", "overloaded")
 	})
@@ -56,7 +57,7 @@ func TestALongCheckIsChargedForItsWorkingMemory(t *testing.T) {
 func TestTheChecksOfOneCallDoNotCrowdEachOtherOut(t *testing.T) {
 	simulate(t, testcluster.Options{Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		writeLongCheck(c)
-		leaveForChecks(cluster, 5)
+		leaveForChecks(t, cluster, 5)
 		check := checkRequest(wire.Latest(), anaMayView)
 		item := &v1.CheckBulkPermissionsRequestItem{Resource: check.Resource, Permission: check.Permission, Subject: check.Subject}
 		reply := must.Get(c.CheckBulkPermissions(t.Context(), &v1.CheckBulkPermissionsRequest{
@@ -91,7 +92,7 @@ func TestALongSearchOfTheSkeletonIsCharged(t *testing.T) {
 				t.Fatal("the check was denied")
 			}
 		}
-		leaveForChecks(cluster, 8)
+		leaveForChecks(t, cluster, 8)
 		_, err := c.CheckPermission(t.Context(), checkRequest(wire.Latest(), anaMayView))
 		wantError(t, err, codes.Unavailable, "", "overloaded")
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/query/arena"
@@ -56,6 +57,7 @@ func (c collector) collectNode(out samples) {
 	out.add(prometheus.GaugeValue, "node_info", "The node's identity.", 1,
 		prometheus.Labels{"name": routes.Self.Name, "region": routes.Self.Region, "version": c.Version})
 	out.gauge("serving", "1 while the node can answer checks.", oneIf(c.Serving()))
+	out.add(prometheus.CounterValue, "panics_total", "Times that a call hit a bug in Pemba.", float64(fault.Bugs()), nil)
 	out.gauge("key_file_errors", "Bad lines in the key file, plus one if it cannot be read.", float64(c.Keys.FileErrors().Count))
 	if age, known := c.Meter.BackupAge(); known {
 		out.gauge("backup_age_seconds", "How far behind a continuous backup is, if it has not called another node since this one.", age.Seconds())

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"quillhouse.example/pemba/internal/model/invariants"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
 )
 
@@ -52,7 +52,16 @@ func Bearer(authorization string) string {
 }
 
 // handleWeb tells the HTTP handler of TLS by the URL's scheme, since net/http never sees the handshake.
+// A handler that panics abandons its response.
 func (s *Server) handleWeb(w http.ResponseWriter, r *http.Request) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+				_ = fault.Bug(cause)
+			}
+			panic(http.ErrAbortHandler)
+		}
+	}()
 	if s.config.TLS != nil {
 		r.URL.Scheme = "https"
 	}
@@ -65,7 +74,7 @@ func (s *stream) serveWeb(r *http.Request) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) { // That is how net/http's handlers abandon a response.
-				invariants.Recovered(cause)
+				panic(cause)
 			}
 			w.abort()
 		}

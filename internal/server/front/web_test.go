@@ -1,6 +1,7 @@
 package front
 
 import (
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -8,6 +9,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/invariants"
 )
 
 // echoPage answers with the request's body, or abandons its response half way.
@@ -47,6 +51,18 @@ func TestBothVersionsOfHTTPShareThePort(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAHandlersPanicIsCountedAndAbandonsItsResponse(t *testing.T) {
+	s := &Server{config: Config{HTTP: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("a bug") })}}
+	before := fault.Bugs()
+	defer func() {
+		cause, _ := recover().(error)
+		if isFatal := !errors.Is(cause, http.ErrAbortHandler); isFatal != invariants.Enabled || fault.Bugs() != before+1 {
+			t.Errorf("it was fatal: %v, and %d panics were counted", isFatal, fault.Bugs()-before)
+		}
+	}()
+	s.handleWeb(nil, new(http.Request))
 }
 
 func TestAHangUpIsSeenBehindAnEmptyLine(t *testing.T) {
