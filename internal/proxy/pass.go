@@ -7,16 +7,14 @@ import (
 	"slices"
 	"strings"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/protocol/checkstream"
-	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/front"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // message stands for any message: it keeps every field as an unknown one, and writes them out unchanged.
@@ -29,9 +27,7 @@ var (
 )
 
 // onlyReads is false for a method that this program does not know.
-func onlyReads(method string) bool {
-	return auth.Needs(method)&(auth.Check|auth.Lookup|auth.Read|auth.Export|auth.Watch|auth.ReadSchema) != 0
-}
+func onlyReads(method string) bool { return methods.Of(method).Effect == methods.OnlyReads }
 
 // passing returns a service with the same methods, whose handlers pass each call on.
 func (p *Proxy) passing(service *grpc.ServiceDesc) *grpc.ServiceDesc {
@@ -96,7 +92,7 @@ func (p *Proxy) passUnary(ctx context.Context, method string, decode func(any) e
 	}
 	defer k.release()
 	var header, trailer metadata.MD
-	err = k.Relay(onward, method, onlyReads(method), &request, &reply, grpc.Header(&header), grpc.Trailer(&trailer))
+	err = k.Relay(onward, method, &request, &reply, grpc.Header(&header), grpc.Trailer(&trailer))
 	// These fail only once the caller has gone.
 	_, _ = grpc.SetHeader(ctx, fromNode(header)), grpc.SetTrailer(ctx, fromNode(trailer))
 	return &reply, err
@@ -105,7 +101,7 @@ func (p *Proxy) passUnary(ctx context.Context, method string, decode func(any) e
 func (p *Proxy) passStream(caller grpc.ServerStream, method string, shape *grpc.StreamDesc) error {
 	ctx, cancel := context.WithCancelCause(caller.Context())
 	defer cancel(nil)
-	if endless := method == v1.WatchService_Watch_FullMethodName || method == checkstream.Method; endless {
+	if methods.Of(method).Has(methods.Endless) {
 		defer context.AfterFunc(p.stopping, func() { cancel(fault.Unavailable("the proxy is stopping")) })()
 	}
 	onward, k, err := p.onward(ctx)

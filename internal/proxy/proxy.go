@@ -25,6 +25,7 @@ import (
 	"quillhouse.example/pemba/internal/server/api"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/gateway"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 const (
@@ -91,7 +92,7 @@ func New(c Config) (*Proxy, error) {
 		p.routing = group.Open("Bearer " + c.Nodes.RoutingKey)
 	}
 	p.port = front.New(front.Config{
-		Identify: func(string) (string, bool) { return callers, true }, Describe: api.Classify, MethodOf: gateway.MethodOf, Budget: p.memory,
+		Identify: func(string) (string, bool) { return callers, true }, Describe: methods.Describe, MethodOf: gateway.MethodOf, Budget: p.memory,
 		NewBatch: func() front.Batch { return new(router.Batch) }, MaxMessageBytes: api.MaxMessageBytes,
 		Refused: p.counts.refused, Other: p.passOther, HTTP: p.newWeb(), TLS: c.TLS, Reserve: c.Reserve, Forwards: true,
 	})

@@ -20,10 +20,10 @@ import (
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/server/api"
 	"quillhouse.example/pemba/internal/server/console"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/gateway"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 const (
@@ -87,8 +87,7 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 		return err
 	}
 	method := gateway.MethodOf(r.URL.Path)
-	kind, _ := api.Classify(method)
-	grant := p.memory.Open(account, kind)
+	grant := p.memory.Open(account, methods.Of(method).Memory)
 	defer grant.Close()
 	if err := prepareBody(r, method, grant); err != nil {
 		return err
@@ -146,7 +145,7 @@ func (b *patientBody) end() {
 
 // prepareBody keeps a small request that only reads, so that it can be sent again. Any other is passed on as it arrives.
 func prepareBody(r *http.Request, method string, grant *budget.Grant) error {
-	if kind, _ := api.Classify(method); kind == budget.Imports && r.ContentLength > 0 {
+	if methods.Of(method).Memory == budget.Imports && r.ContentLength > 0 {
 		r.ContentLength = -1 // Otherwise the node would take the last byte for the end.
 	}
 	sized := r.ContentLength >= 0

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // A node of an earlier version answers as if a call had brought no relationships. Such an answer is never passed on.
@@ -27,7 +28,7 @@ func Assumes(ctx context.Context) bool {
 }
 
 func confirmUnary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	if !wire.TakesAssumed(method) || !Assumes(ctx) {
+	if !methods.Of(method).Has(methods.Assumes) || !Assumes(ctx) {
 		return invoke(ctx, method, request, reply, conn, options...)
 	}
 	var header metadata.MD
@@ -40,7 +41,7 @@ func confirmUnary(ctx context.Context, method string, request, reply any, conn *
 
 func confirmStream(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 	s, err := open(ctx, desc, conn, method, options...)
-	if err == nil && wire.TakesAssumed(method) && Assumes(ctx) {
+	if err == nil && methods.Of(method).Has(methods.Assumes) && Assumes(ctx) {
 		return &assumingStream{ClientStream: s}, nil
 	}
 	return s, err
@@ -66,7 +67,7 @@ func (s *assumingStream) RecvMsg(m any) error {
 
 // ConfirmAssumed closes and refuses an answer over HTTP whose node has ignored the request's relationships.
 func ConfirmAssumed(method string, request *http.Request, response *http.Response) error {
-	assumes := wire.TakesAssumed(method) && len(request.Header.Values(wire.AssumeHeader))+len(request.Header.Values(metadataPrefix+wire.AssumeHeader)) > 0
+	assumes := methods.Of(method).Has(methods.Assumes) && len(request.Header.Values(wire.AssumeHeader))+len(request.Header.Values(metadataPrefix+wire.AssumeHeader)) > 0
 	isNewPath := !strings.HasPrefix(request.URL.Path, "/v1/") // An earlier version serves no other.
 	if !assumes || isNewPath || response.StatusCode != http.StatusOK || response.Header.Get(metadataPrefix+wire.AssumedHeader) != "" {
 		return nil

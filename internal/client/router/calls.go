@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"math/rand/v2"
-	"path"
 	"slices"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // callTimeout bounds one try of a standard call. It is longer than a node waits for the log.
@@ -27,12 +27,6 @@ const (
 	firstUploadGrace = 8 * time.Second
 )
 
-// repeatable lists the standard unary calls that only read.
-var repeatable = []string{
-	"CheckPermission", "CheckBulkPermissions", "ExpandPermissionTree", "Filter", "Count", "Grants",
-	"ReadSchema", "ReflectSchema", "DiffSchema", "ComputablePermissions", "DependentRelations",
-}
-
 // Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
 // refused or its node goes down. So is a write, under an idempotency key.
 func (r *Router) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
@@ -41,16 +35,17 @@ func (r *Router) Invoke(ctx context.Context, method string, request, reply any, 
 		defer cancel()
 		return l.conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), l.key)...)
 	}
-	if slices.Contains(keyed, path.Base(method)) {
+	effect := methods.Of(method).Effect
+	if effect == methods.ChangesOnce {
 		return r.write(ctx, request, send)
 	}
-	return r.call(ctx, request, slices.Contains(repeatable, path.Base(method)), send)
+	return r.call(ctx, request, effect == methods.OnlyReads, send)
 }
 
 // Relay is Invoke for a caller that has its own deadline and its own retries. It repeats a call that does more
 // than read only if that has certainly changed nothing.
-func (r *Router) Relay(ctx context.Context, method string, onlyReads bool, request, reply any, options ...grpc.CallOption) error {
-	return r.call(ctx, request, onlyReads, func(ctx context.Context, l *link) error {
+func (r *Router) Relay(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	return r.call(ctx, request, methods.Of(method).Effect == methods.OnlyReads, func(ctx context.Context, l *link) error {
 		return l.conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), l.key)...)
 	})
 }

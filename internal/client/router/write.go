@@ -29,9 +29,6 @@ const (
 	writeGrace = 2 * time.Second
 )
 
-// keyed lists the standard calls that take an idempotency key.
-var keyed = []string{"WriteRelationships", "DeleteRelationships", "WriteSchema", "Change"}
-
 // write tries a write under one key until it has a token or a refusal, or the time for that is up.
 //
 // A refusal speaks only for its own try: an earlier one may still be on its way, and be saved afterwards.

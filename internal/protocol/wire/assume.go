@@ -3,7 +3,6 @@ package wire
 import (
 	"errors"
 	"fmt"
-	"path"
 	"strings"
 
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -18,16 +17,6 @@ const (
 	// MaxAssumed is the most relationships that one call may assume.
 	MaxAssumed = 1000
 )
-
-// TakesAssumed reports whether a gRPC method may have AssumeHeader.
-func TakesAssumed(method string) bool {
-	switch path.Base(method) {
-	case "CheckPermission", "CheckBulkPermissions", "BulkCheckPermission", "LookupResources", "LookupSubjects", "ExpandPermissionTree",
-		"Cover", "Filter", "Count", "Grants":
-		return true
-	}
-	return false
-}
 
 // ParseAssumed reads the values of AssumeHeader. One that is empty lists nothing.
 func ParseAssumed(values []string) (keys []tuple.Key, _ error) {

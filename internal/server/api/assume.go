@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/query/assumed"
 	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/methods"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -36,7 +37,7 @@ func (s *Server) withAssumed(ctx context.Context, method string) (context.Contex
 	if len(values) == 0 {
 		return ctx, nil
 	}
-	if !wire.TakesAssumed(method) {
+	if !methods.Of(method).Has(methods.Assumes) {
 		return nil, invalidf("this call does not take the header Pemba-Assume; send that only with checks, lookups and lists")
 	}
 	keys, err := wire.ParseAssumed(values)

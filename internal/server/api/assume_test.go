@@ -23,6 +23,7 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/api"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 const assumingKeys = "sso read-write,assume sso\ndocs check,lookup,assume:docs/* docs\n"
@@ -102,12 +103,12 @@ func TestAssumedRelationshipsAreRefusedAndNeverIgnored(t *testing.T) {
 		sso := connectAs(t, p, "sso")
 		wantError(t, errorOf(sso.Write(assuming(t, boInEng), testcluster.Touch(boInEng))), codes.InvalidArgument, "", "does not take")
 		for _, service := range api.Services() {
-			methods := slices.Clone(service.Streams)
+			streams := slices.Clone(service.Streams)
 			for _, m := range service.Methods {
-				methods = append(methods, grpc.StreamDesc{StreamName: m.MethodName})
+				streams = append(streams, grpc.StreamDesc{StreamName: m.MethodName})
 			}
-			for _, m := range methods {
-				if name := fmt.Sprintf("/%s/%s", service.ServiceName, m.StreamName); !wire.TakesAssumed(name) {
+			for _, m := range streams {
+				if name := fmt.Sprintf("/%s/%s", service.ServiceName, m.StreamName); !methods.Of(name).Has(methods.Assumes) {
 					wantError(t, sso.Conn.Invoke(assuming(t, boInEng), name, new(emptypb.Empty), new(emptypb.Empty)), codes.InvalidArgument, "", "does not take")
 				}
 			}

@@ -13,9 +13,8 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // maxImportedTypes is how many types a stream is remembered to have imported. Past it, it needs a key for all.
@@ -114,8 +113,7 @@ func (c *caller) mayHear(outcome error) error {
 	if refusal == nil {
 		return outcome
 	}
-	kind, _ := Classify(c.method)
-	if kind != budget.Writes && kind != budget.Imports && c.method != trail.UndoMethod {
+	if methods.Of(c.method).Effect == methods.OnlyReads {
 		return refusal
 	}
 	if outcome != nil && slices.Contains(tellingCodes, statusOf(outcome).Code()) {

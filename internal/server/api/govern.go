@@ -3,23 +3,20 @@ package api
 import (
 	"context"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
-	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/server/front"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // classOf returns the governor's class for the calls of a method that are not answered inline.
 func classOf(method string) pace.Class {
-	switch method {
-	case v1.PermissionsService_CheckBulkPermissions_FullMethodName, v1.ExperimentalService_BulkCheckPermission_FullMethodName,
-		listing.ListService_Filter_FullMethodName:
+	m := methods.Of(method)
+	if m.Has(methods.Bulk) {
 		return pace.LongChecks
 	}
-	switch kind, _ := Classify(method); kind {
+	switch m.Memory {
 	case budget.Connections, budget.Checks:
 		return pace.Checks
 	case budget.Writes:

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"go.opentelemetry.io/otel/attribute"
 	tracecodes "go.opentelemetry.io/otel/codes"
 	"go.opentelemetry.io/otel/propagation"
@@ -17,11 +16,9 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/protocol/checkstream"
-	"quillhouse.example/pemba/internal/protocol/loading"
-	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/front"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // A node that is overloaded has many slow checks, and logging them all would add to its load.
@@ -117,17 +114,11 @@ func (s *Server) report(ctx context.Context, c checked) {
 
 // reportCall logs any other call that was slow, unless it is meant to wait.
 func (s *Server) reportCall(ctx context.Context, method string, code codes.Code, took time.Duration) {
-	if !s.isSlow(took / slowCallFactor) {
+	if !s.isSlow(took/slowCallFactor) || methods.Of(method).Has(methods.LogsChecks|methods.Waits) {
 		return
 	}
-	switch method {
-	case v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName,
-		v1.ExperimentalService_BulkCheckPermission_FullMethodName:
-	case checkstream.Method, v1.WatchService_Watch_FullMethodName, trail.FollowMethod, trail.KeysMethod, loading.JoinMethod:
-	default:
-		if client, _ := s.Identify(authorizationOf(ctx)); s.slow.allow() {
-			s.logSlow(ctx, headersOf(ctx), "a slow call", "method", path.Base(method), "code", code.String(), "took", took.String(), "key", client)
-		}
+	if client, _ := s.Identify(authorizationOf(ctx)); s.slow.allow() {
+		s.logSlow(ctx, headersOf(ctx), "a slow call", "method", path.Base(method), "code", code.String(), "took", took.String(), "key", client)
 	}
 }
 

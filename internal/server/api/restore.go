@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -16,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/server/methods"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -24,8 +24,7 @@ import (
 func (s *Server) unlessRestoring(ctx context.Context, method string) error {
 	head := s.Replica.Head()
 	whole := head.HasSchema() && !head.Restoring
-	exempt := strings.HasPrefix(method, "/"+loading.Service+"/") || strings.HasPrefix(method, "/grpc.")
-	if whole || exempt {
+	if whole || methods.Of(method).Has(methods.InRestore) {
 		return nil
 	}
 	_, err := s.proved.Latest(ctx)

@@ -37,6 +37,7 @@ import (
 	"quillhouse.example/pemba/internal/server/api/proved"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/gateway"
+	"quillhouse.example/pemba/internal/server/methods"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -155,8 +156,7 @@ func (s *Server) HTTP() http.Handler {
 		},
 		Open: func(header, method string) *budget.Grant {
 			client, _ := s.Identify(header)
-			kind, _ := Classify(method)
-			return s.Budget.Open(client, kind)
+			return s.Budget.Open(client, methods.Of(method).Memory)
 		},
 		ValidateChecks:  s.validateChecks,
 		MaxMessageBytes: MaxMessageBytes,

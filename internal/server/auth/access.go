@@ -1,21 +1,14 @@
 package auth
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
-	oldreflection "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
-
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pace"
-	"quillhouse.example/pemba/internal/protocol/changing"
-	"quillhouse.example/pemba/internal/protocol/checkstream"
-	"quillhouse.example/pemba/internal/protocol/listing"
-	"quillhouse.example/pemba/internal/protocol/loading"
-	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // Calls is a set of kinds of call.
@@ -65,46 +58,13 @@ func (c Calls) String() string {
 	return "read-write"
 }
 
-// Needs returns what a key must have to call a gRPC method. One that is not listed is closed to limited keys.
+// Needs returns what a key must have to call a gRPC method. Any key may call the empty one.
 func Needs(method string) Calls {
-	switch method {
-	case "", reflection.ServerReflection_ServerReflectionInfo_FullMethodName, oldreflection.ServerReflection_ServerReflectionInfo_FullMethodName:
+	needs := methods.Of(method).Needs
+	if method == "" || needs == methods.AnyKey {
 		return 0
-	case checkstream.Method:
-		return 0 // The Go client finds its nodes through it, whatever else it calls. Each check on it needs Check.
-	case v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName,
-		v1.ExperimentalService_BulkCheckPermission_FullMethodName, listing.ListService_Filter_FullMethodName:
-		return Check
-	case v1.PermissionsService_LookupResources_FullMethodName, v1.PermissionsService_LookupSubjects_FullMethodName,
-		listing.ListService_Cover_FullMethodName, listing.ListService_Count_FullMethodName:
-		return Lookup
-	case v1.PermissionsService_ReadRelationships_FullMethodName, v1.PermissionsService_ExpandPermissionTree_FullMethodName,
-		v1.ExperimentalService_ExperimentalCountRelationships_FullMethodName, listing.ListService_Grants_FullMethodName:
-		return Read
-	case v1.PermissionsService_ExportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkExportRelationships_FullMethodName, trail.KeysMethod:
-		return Export
-	case v1.WatchService_Watch_FullMethodName:
-		return Watch
-	case trail.ListMethod, trail.UndoMethod, trail.FollowMethod:
-		return Audit
-	case v1.SchemaService_ReadSchema_FullMethodName, loading.BackupMethod,
-		v1.SchemaService_ReflectSchema_FullMethodName, v1.ExperimentalService_ExperimentalReflectSchema_FullMethodName,
-		v1.SchemaService_DiffSchema_FullMethodName, v1.ExperimentalService_ExperimentalDiffSchema_FullMethodName,
-		v1.SchemaService_ComputablePermissions_FullMethodName, v1.ExperimentalService_ExperimentalComputablePermissions_FullMethodName,
-		v1.SchemaService_DependentRelations_FullMethodName, v1.ExperimentalService_ExperimentalDependentRelations_FullMethodName:
-		return ReadSchema
-	case v1.PermissionsService_WriteRelationships_FullMethodName, changing.ChangeService_Change_FullMethodName:
-		return Write
-	case v1.PermissionsService_DeleteRelationships_FullMethodName:
-		return Delete
-	case v1.PermissionsService_ImportBulkRelationships_FullMethodName, v1.ExperimentalService_BulkImportRelationships_FullMethodName,
-		loading.StageMethod, loading.StageRowsMethod, loading.JoinMethod, loading.KeepMethod, loading.CommitMethod:
-		return Import
-	case v1.SchemaService_WriteSchema_FullMethodName:
-		return WriteSchema
-	default:
-		return Administer
 	}
+	return cmp.Or(callNames[string(needs)], Administer)
 }
 
 // access is what a key may do.

@@ -33,6 +33,8 @@ type exchange struct {
 	body    io.Reader
 	cfg     *Config
 	ctx     context.Context
+	// method is the full name of the call, once that is known.
+	method string
 
 	// grant is nil for a health check. refusal is set if the request did not fit it.
 	grant   *budget.Grant

@@ -104,6 +104,7 @@ func AddDescriptions(mux *http.ServeMux) {
 func routed(ctx context.Context, r *http.Request) metadata.MD {
 	if method, _ := runtime.RPCMethod(ctx); r.URL.Path != healthPath {
 		x := exchangeOf(ctx)
+		x.method = method
 		x.open(x.cfg.Open(r.Header.Get("Authorization"), method), r)
 	}
 	return nil

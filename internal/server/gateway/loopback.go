@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // loopback is both a gRPC server and a connection to it.
@@ -70,7 +70,7 @@ func (l *loopback) NewStream(ctx context.Context, _ *grpc.StreamDesc, method str
 	if err := exchangeOf(ctx).grant.Await(ctx, queueLength(method)*queuedBytes); err != nil {
 		return nil, err
 	}
-	if method != v1.WatchService_Watch_FullMethodName { // A watch has no end that could be mistaken.
+	if !methods.Of(method).Has(methods.Endless) { // A watch has no end that could be mistaken.
 		exchangeOf(ctx).withheldBytes = len(lineEnd)
 	}
 	return startStream(ctx, method, handler), nil

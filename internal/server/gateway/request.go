@@ -20,8 +20,8 @@ import (
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/listing"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // No part of a request is ignored. Most fields narrow what a call does, so one that is dropped
@@ -55,7 +55,7 @@ func (d *decoder) Decode(message any) error {
 	first := d.values.InputOffset() == 0
 	var text json.RawMessage
 	switch err := d.values.Decode(&text); {
-	case errors.Is(err, io.EOF) && first && isChange(message):
+	case errors.Is(err, io.EOF) && first && methods.Of(d.exchange.method).Effect != methods.OnlyReads:
 		return errNoBody
 	case err != nil:
 		return err
@@ -121,15 +121,6 @@ func unmarshalJSON(text []byte, message proto.Message) error {
 		return err
 	}
 	return transfer(message, newer)
-}
-
-func isChange(message any) bool {
-	switch message.(type) {
-	case *v1.WriteRelationshipsRequest, *changing.ChangeRequest, *v1.DeleteRelationshipsRequest, *v1.WriteSchemaRequest,
-		*v1.ImportBulkRelationshipsRequest, *v1.BulkImportRelationshipsRequest:
-		return true
-	}
-	return false
 }
 
 // refuseUnknownEnums looks at a request's own fields, where protojson takes any number. Deeper ones are operations, which handlers check.

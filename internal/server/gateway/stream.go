@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"io"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // queuedBytes is a queued reply that is too small to be charged by itself, with its share of the output buffer.
@@ -19,8 +19,8 @@ const queuedBytes = 1 << 10
 
 // queueLength is how many replies a method's handler may run ahead of the JSON encoder.
 func queueLength(method string) int {
-	if strings.Contains(method, "Export") || strings.Contains(method, "Watch") {
-		return 1 // Each may be a few megabytes.
+	if methods.Of(method).Has(methods.LargeReplies) {
+		return 1
 	}
 	return 256
 }
