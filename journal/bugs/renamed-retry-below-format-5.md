@@ -1,6 +1,6 @@
 # After a restore into a half-upgraded cluster, a renamed client's retry undoes a revocation
 
-State: open. No fix has been tried.
+State: fixed.
 
 **Found by** an independent tester (a model), working on the fix of [keys-forgotten-early](keys-forgotten-early.md).
 
@@ -8,6 +8,10 @@ State: open. No fix has been tried.
 
 **Cause.** The names of a backup's clients need format 5, and `BeginRestore` drops them below that.
 
-**A possible fix.** Refuse such a restore until the upgrade has ended, if the names differ.
+**Fix.** Below format 5 the cluster refuses a restore that brings keys, if its own clients' names are not exactly the backup's. The refusal is `UNAVAILABLE`, and names both remedies. It changes nothing, so the same command works once the upgrade has ended.
 
-**Test.** `TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade` is expected to fail.
+**Considered.** Refusing every restore with keys below format 5 is simpler, but would refuse the safe ones that the fifth release takes. A key that is renamed after such a restore loses its retries, as it does in any cluster.
+
+**Cost.** A restore into a new cluster that still has a process of the fifth release may have to wait for it.
+
+**Test.** `TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade` fails without the fix.

@@ -1,6 +1,6 @@
 # After a restore, a new client's revocation was acknowledged and not applied
 
-State: fixed, but for one narrow case.
+State: fixed.
 
 **Found by** an independent tester (a model), working on the fix of [keys-forgotten-early](keys-forgotten-early.md), which had caused it.
 
@@ -8,8 +8,9 @@ State: fixed, but for one narrow case.
 
 **Cause.** A match under a former name was taken for a retry, whenever it had been saved.
 
-**Fix.** A match that is known to be later than the restore is ignored. One case is left, for two days after a restore: a match that is older than both the newest schema and the `history` cannot be placed, and still counts. Keeping the restore's revision in the origin would end that.
+**Fix.** A match that is later than the restore is ignored. The first fix placed a match by the newest schema, or by reading its snapshot, so one that was older than both still counted.
+Now the origin keeps the revision that ended the restore. The log writes that record, and need not learn anything new: until the next schema it is the schema's own revision, and the node that writes the next one carries it on.
 
-**Cost.** One read of an old snapshot for such a match.
+**Cost.** One more number in the origin, which belongs to format 5.
 
-**Test.** `TestARequestFromAfterARestoreIsNoOtherClientsRetry` fails without the fix. The case that is left has no test.
+**Tests.** `TestARequestFromAfterARestoreIsNoOtherClientsRetry` fails without the first fix, and `TestARequestFromAfterARestoreIsNoRetryOnceItHasLeftTheHistory` without the second.

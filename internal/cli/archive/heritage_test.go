@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
@@ -169,12 +168,19 @@ func TestTheOldestKeysAreLeftOutWithAWarning(t *testing.T) {
 
 // startWithClients starts a cluster whose further keys have their names as their secrets. It returns a way to call it with each.
 func startWithClients(t *testing.T, schema string, names ...string) (fixture, func(name string) fixture) {
+	return startWithClientsAnd(t, func(*node.Config) {}, schema, names...)
+}
+
+func startWithClientsAnd(t *testing.T, configure func(*node.Config), schema string, names ...string) (fixture, func(name string) fixture) {
 	path, lines := filepath.Join(t.TempDir(), "keys"), ""
 	for _, name := range names {
 		lines += fmt.Sprintln(name, "read-write", name)
 	}
 	must.Do(os.WriteFile(path, []byte(lines), 0o600))
-	p := testcluster.Start(t, testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, path)) }}).Nodes[0]
+	p := testcluster.Start(t, testcluster.Options{Configure: func(c *node.Config) {
+		c.Keys = must.Get(auth.NewKeyring(testcluster.Key, path))
+		configure(c)
+	}}).Nodes[0]
 	f := through(t, p, schema)
 	return f, func(name string) fixture {
 		return fixture{t, f.Importer, testcluster.Connect(t, "passthrough:///"+p.Name, name, grpc.WithContextDialer(p.Dial))}
@@ -328,15 +334,39 @@ func TestARequestFromAfterARestoreIsNoOtherClientsRetry(t *testing.T) {
 	})
 }
 
-func TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade(t *testing.T) {
-	knownbug.Expect(t, "renamed-retry-below-format-5", "undid its revocation", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, cluster *testcluster.Cluster) {
-			old, as := startWithClients(t, testSchema, "app")
-			as("app").grantAndRevokeEve()
-			restored := through(t, cluster.Nodes[0], "").mustRestore(old.backup())
-			if _, err := restored.grantEve(); restored.client.MustAllow(wire.Latest(), eve) {
-				t.Errorf("the retry of a grant undid its revocation (%v)", err)
+func TestARequestFromAfterARestoreIsNoRetryOnceItHasLeftTheHistory(t *testing.T) {
+	const history = time.Minute
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		old, as := startWithClients(t, testSchema, "hr")
+		as("hr").grantAndRevokeEve()
+		restored, as := startWithClientsAnd(t, func(c *node.Config) { c.History = history }, "", "hr", "security")
+		restored.mustRestore(old.backup())
+		for _, client := range []string{"hr", "security"} {
+			restored.client.MustWrite(testcluster.Touch(eve))
+			if _, err := as(client).client.Write(restored.keyed("offboard"), testcluster.Delete(eve)); err != nil || restored.client.MustAllow(wire.Latest(), eve) {
+				t.Errorf("the revocation by %s was not applied: %v", client, err)
 			}
-		})
+			restored.client.MustWriteSchema(testSchema + "\ndefinition of_" + client + " {}")
+			restored.client.MustWriteSchema(testSchema)
+			time.Sleep(3 * history)
+		}
+		if _, err := as("security").grantEve(); status.Code(err) != codes.FailedPrecondition {
+			t.Errorf("a request from before the restore gave %v under a new name", err)
+		}
+	})
+}
+
+func TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, cluster *testcluster.Cluster) {
+		old, as := startWithClients(t, testSchema, "app")
+		as("app").grantAndRevokeEve()
+		restored, backup := through(t, cluster.Nodes[0], ""), old.backup()
+		if _, err := restored.restore(backup); err == nil || !strings.Contains(err.Error(), "finish upgrading") {
+			t.Fatalf("during the upgrade, the restore gave %v", err)
+		}
+		cluster.RaiseFormat()
+		if _, err := restored.mustRestore(backup).grantEve(); restored.client.MustAllow(wire.Latest(), eve) {
+			t.Errorf("the retry of a grant undid its revocation (%v)", err)
+		}
 	})
 }

@@ -30,6 +30,8 @@ type Origin struct {
 type Heir struct {
 	Clients Clients
 	Since   tuple.Time
+	// EndedAt is the revision of the Schema record that ended the restore. It is zero up to that record, which does not know its own.
+	EndedAt tuple.Revision
 }
 
 // ErrHeir refuses to replace a restore that may have given the log its keys. The log would answer the repeat of a write
@@ -56,7 +58,7 @@ func (c Clients) Has(name string) bool { return slices.Contains(strings.Fields(s
 const (
 	restoredMark  = "\x00"
 	restoringMark = "\x01"
-	heirPattern   = " %d %x"
+	heirPattern   = " %d %d %x"
 )
 
 // Schema returns the body that sets a schema, and the origin.
@@ -68,7 +70,7 @@ func (o Origin) Schema(text string) Body {
 		}
 		lineage, _ := o.Lineage.MarshalText() // It never fails.
 		if o.Heir.Clients != "" {
-			lineage = fmt.Appendf(lineage, heirPattern, o.Heir.Since, o.Heir.Clients)
+			lineage = fmt.Appendf(lineage, heirPattern, o.Heir.Since, o.Heir.EndedAt, o.Heir.Clients)
 		}
 		text = mark + string(lineage) + "\n" + text
 	}
@@ -84,7 +86,7 @@ func SplitSchema(stored string) (o Origin, text string, _ error) {
 	lineage, _, isHeir := strings.Cut(line, " ")
 	err := o.Lineage.UnmarshalText([]byte(lineage))
 	if err == nil && isHeir {
-		_, err = fmt.Sscanf(line[len(lineage):], heirPattern, &o.Heir.Since, &o.Heir.Clients)
+		_, err = fmt.Sscanf(line[len(lineage):], heirPattern, &o.Heir.Since, &o.Heir.EndedAt, &o.Heir.Clients)
 	}
 	return o, text, err
 }

@@ -15,10 +15,10 @@ import (
 
 // BeginRestore gives a cluster that has never had a schema that of a backup, and has it refuse every other call until the Load of
 // that backup is committed. It may take the place of another unfinished restore, unless that brings idempotency keys.
-// Clients is set if this one does. It reports whether this one has finished.
+// Clients is set if this one does, and renamed if this cluster's have other names. It reports whether this one has finished.
 //
 // The schema is there from the start, unseen, so that the rows are checked against it and stored in its layout.
-func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage, clients change.Clients) (finished bool, _ error) {
+func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage, clients change.Clients, renamed bool) (finished bool, _ error) {
 	restored, err := schema.LoadPaying(schemaText, budget.Payer(ctx))
 	if err == nil {
 		err = restored.CheckParts(schema.MaxRestoredParts)
@@ -31,6 +31,9 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 		switch {
 		case err != nil:
 			return err
+		case renamed && snap.Format < format.Level5 && (snap.Restoring || snap.SchemaRevision == 0):
+			return fault.Unavailable("the client keys here do not have the names that the backup has (%s), so a retry could be applied again; "+
+				"finish upgrading every voter and node first, or give the keys that may write exactly those names", clients)
 		case snap.Restoring && snap.Lineage == backup && snap.Schema.Text == schemaText:
 			if clients == "" || snap.Heir.Clients != "" || snap.Format < format.Level5 {
 				return nil

@@ -35,7 +35,7 @@ func (w *Writer) Inherited(ctx context.Context, key IdempotencyKey, present chan
 		inquiries.Go(func() error {
 			named := change.Idempotency{Key: IdempotencyKey{Client: former.Name}.hash(key.Key), Digest: present.Digest}
 			switch receipt, err := w.propose(ctx, change.Inquiry(named, w.graph.Head().Revision)); {
-			case err == nil && key.AfterRestore(ctx, receipt.Revision): // That was a client of this cluster.
+			case err == nil && receipt.Revision > key.RestoredAt: // That was a client of this cluster.
 			case err == nil:
 				found[i] = named
 			case errors.Is(err, change.ErrTooOld):

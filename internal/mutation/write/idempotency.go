@@ -20,8 +20,8 @@ type IdempotencyKey struct {
 	Quoted string
 	// Former has the names that the client may have had before a recent restore.
 	Former []FormerName
-	// AfterRestore is needed with Former. It reports whether a revision is known to be later than the restore.
-	AfterRestore func(context.Context, tuple.Revision) bool
+	// RestoredAt is needed with Former. It is the revision that ended the restore.
+	RestoredAt tuple.Revision
 }
 
 func (k IdempotencyKey) hash(key string) change.IdempotencyKey {

@@ -66,7 +66,7 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 			variant := &change.Variant{Caveat: strand.Form.Caveat, Expiring: strand.Form.Expiration}
 			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: strand.Filter, Variant: variant})
 		}
-		a.proposal.Body = a.snap.Origin.Schema(text)
+		a.proposal.Body = a.snap.NextSchema(text)
 		if a.snap.Format >= format.Level4 {
 			a.proposal.Text = change.WithRetained(a.proposal.Text, a.snap.Plan.ToRetain(next, w.graph.IsLarge))
 		}

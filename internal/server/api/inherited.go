@@ -53,6 +53,7 @@ func (s *Server) sendKeys(stream grpc.ServerStream) error {
 }
 
 // formerClients returns the clients whose requests from before a restore may still be retried.
+// Any head since the restore will do, since no later record changes whose keys were inherited.
 func formerClients(head *replica.Snapshot) change.Clients {
 	if head.Heir.Clients == "" || head.Time.UTC().Sub(head.Heir.Since.UTC()) > renamingTime {
 		return ""
@@ -61,12 +62,7 @@ func formerClients(head *replica.Snapshot) change.Clients {
 }
 
 // formerNames returns those that a client may have had before a restore. Two names that both clusters have are two clients.
-// Any head since the restore will do, since no later record changes whose keys were inherited.
-func (s *Server) formerNames(head *replica.Snapshot, client string) (names []write.FormerName) {
-	former := formerClients(head)
-	if former == "" {
-		return nil
-	}
+func (s *Server) formerNames(former change.Clients, client string) (names []write.FormerName) {
 	isNew := !former.Has(client)
 	for name := range former.All() {
 		if isGone := !s.Keys.HasWriter(name); name != client && (isNew || isGone) {
@@ -76,13 +72,9 @@ func (s *Server) formerNames(head *replica.Snapshot, client string) (names []wri
 	return names
 }
 
-// isAfterRestore is false for a revision that is older than both the schema and the history, of which nothing is known.
-func (s *Server) isAfterRestore(ctx context.Context, head *replica.Snapshot, revision tuple.Revision) bool {
-	if revision > head.SchemaRevision && !head.Restoring { // A restore ends with a schema.
-		return true
-	}
-	_, err := s.proved.Exactly(ctx, revision)
-	return err == nil
+// areRenamed reports whether the retry of a request by one of a backup's clients could come under another name.
+func (s *Server) areRenamed(former change.Clients) bool {
+	return slices.ContainsFunc(s.Keys.Writers(), func(client string) bool { return len(s.formerNames(former, client)) > 0 })
 }
 
 // checkAfterRestore refuses the revision of an inherited key, which a retry's token names. The restored rows follow it.

@@ -81,7 +81,8 @@ func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore)
 	if err := s.checkRestorable(ctx, request.Backup); err != nil {
 		return loading.Begun{}, err
 	}
-	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup, change.ClientsOf(string(request.Clients)))
+	clients := change.ClientsOf(string(request.Clients))
+	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup, clients, s.areRenamed(clients))
 	if err == nil { // A restore that this one has replaced may have got further meanwhile.
 		err = s.checkRestorable(ctx, request.Backup)
 	}

@@ -174,10 +174,7 @@ func (s *Server) idempotencyKey(head *replica.Snapshot, values []string, client 
 	if len(values) == 0 {
 		return write.IdempotencyKey{}, nil
 	}
-	key := write.IdempotencyKey{Key: values[0], Client: client.Name, Former: s.formerNames(head, client.Name)}
-	if len(key.Former) > 0 {
-		key.AfterRestore = func(ctx context.Context, revision tuple.Revision) bool { return s.isAfterRestore(ctx, head, revision) }
-	}
+	key := write.IdempotencyKey{Key: values[0], Client: client.Name, Former: s.formerNames(formerClients(head), client.Name), RestoredAt: head.RestoredAt()}
 	if strings.HasPrefix(key.Key, `"`) {
 		item, err := httpsfv.UnmarshalItem(values[:1])
 		if err != nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,16 @@ func (s *Snapshot) Usable() error {
 		return fault.Unavailable("this cluster is being restored from a backup; if `pemba restore` has stopped, run it again with --resume")
 	}
 	return nil
+}
+
+// RestoredAt returns the revision that ended the restore of a Usable snapshot that has an Heir. Every inherited key is older.
+func (s *Snapshot) RestoredAt() tuple.Revision { return cmp.Or(s.Heir.EndedAt, s.SchemaRevision) }
+
+// NextSchema returns the body that replaces the schema of a Usable snapshot, and keeps its origin.
+func (s *Snapshot) NextSchema(text string) change.Body {
+	origin := s.Origin
+	origin.Heir.EndedAt = s.RestoredAt()
+	return origin.Schema(text)
 }
 
 // Head returns the newest snapshot that this node has applied: revision 0 until it has reached the log.
