@@ -1,6 +1,6 @@
 # Behind a proxy, a JSON stream whose node died looked whole
 
-State: open, and `TestAStreamThatIsCutBetweenLinesIsNoShorterStream` is expected to fail. It had been closed as: fixed as far as a reader can tell. The rest is [part of the format](../../docs/api.md#http).
+State: fixed for a reader that looks for [the mark](../../docs/api.md#http). For one that does not, no fix is possible, and `TestAReaderThatIgnoresTheMarkNoticesACutBetweenLines` is expected to fail.
 
 **Found by** an independent tester (a model), working on the clients.
 
@@ -10,9 +10,22 @@ State: open, and `TestAStreamThatIsCutBetweenLinesIsNoShorterStream` is expected
 
 **Fix.** The last two bytes of a line are sent only with what follows, so a stream that ends between two writes ends in a line that is not JSON. A proxy that drops a part of a write can still cut between lines.
 
-**What has no fix.** Two rows that are cut after the first line are, byte for byte, the whole answer from a cluster that has only the first row, and the proxy ends both alike. The status and headers are sent before the node dies, and a length among them would need the whole stream in memory first.
-So only a mark at the end tells them apart, and only to a client that looks for it. SpiceDB's clients look for none, and a closing line would break them.
+So the last line of a stream that succeeded now has `"last":true` beside its result, in the place of those two withheld bytes. An empty stream has the header `Pemba-Empty`, which can be sent because nothing else has been.
+No beginning of a response is then a whole response. Readers that take each line's `result` see what they did before.
 
-**Cost.** The latest line of a lookup or a read is complete only when the next one, or the end, comes.
+| Other option | Why not |
+|---|---|
+| A closing line | SpiceDB's clients would take it for a result |
+| A trailer | Most HTTP libraries hide trailers, and proxies drop them |
+| A length, or a count of rows, in the header | It needs the whole stream in memory first |
+| White space as the mark | It would suit even a reader that refuses unknown fields, but those that split lines strip it |
 
-**Test.** `TestAStreamIsWholeJSONOnlyOnceItHasEnded` fails without the fix. `TestAStreamThatIsCutBetweenLinesIsNoShorterStream` shows the rest. The script passed its 15 kills.
+## Why no fix is possible
+
+This is about a reader that takes each line's `result` until the response ends, and looks at nothing else. In one history the cluster has only the row A. In another it has A and B, the node dies, and a proxy passes on the first line and ends the response cleanly.
+The reader must accept a first line that holds A before it has seen a second, or it could not read the second history when nothing fails. It then meets the same clean end in both. Whatever the node adds to tell them apart, this reader ignores.
+Only withholding the whole answer would help, and an export can be larger than a node's memory.
+
+**Cost.** The latest line of a lookup or a read is complete only when the next one, or the end, comes. A reader that refuses unknown fields beside `result` must allow `last`.
+
+**Tests.** `TestAStreamIsWholeJSONOnlyOnceItHasEnded` fails without the first fix, and `TestAStreamThatIsCutBetweenLinesIsNoShorterStream`, which cuts at every byte, without the mark. The script passed its 15 kills.

@@ -31,6 +31,7 @@ func registerAuthZEN(mux *runtime.ServeMux, codec *marshaler, service authzen.Se
 		}
 		_ = mux.HandlePath(http.MethodPost, e.Path, func(w http.ResponseWriter, r *http.Request, _ map[string]string) { // The path is valid.
 			body, err := answer(r)
+			exchangeOf(r.Context()).withheldBytes = 0 // The response is one object, whatever it was made from.
 			if err != nil {
 				runtime.HTTPError(r.Context(), mux, codec, w, r, err)
 				return

@@ -11,6 +11,8 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -19,7 +21,8 @@ import (
 // pausingReads sends a row each time that it is told to.
 type pausingReads struct {
 	v1.UnimplementedPermissionsServiceServer
-	rows chan struct{}
+	rows    chan struct{}
+	failure error
 }
 
 func (p pausingReads) ReadRelationships(_ *v1.ReadRelationshipsRequest, stream grpc.ServerStreamingServer[v1.ReadRelationshipsResponse]) error {
@@ -28,7 +31,7 @@ func (p pausingReads) ReadRelationships(_ *v1.ReadRelationshipsRequest, stream g
 			return err
 		}
 	}
-	return nil
+	return p.failure
 }
 
 func wholeLines(body string) (count int, whole bool) {
@@ -60,25 +63,49 @@ func TestAStreamIsWholeJSONOnlyOnceItHasEnded(t *testing.T) {
 	})
 }
 
-// SpiceDB's clients take every line for a result, so no line may mark the end.
-func TestAStreamThatIsCutBetweenLinesIsNoShorterStream(t *testing.T) {
-	knownbug.Expect(t, "cut-stream-looks-whole", "begins with a whole stream", cutBetweenLines)
+func streamOf(t *testing.T, rows int, failure error) *httptest.ResponseRecorder {
+	reads, response := pausingReads{rows: make(chan struct{}, rows), failure: failure}, httptest.NewRecorder()
+	for range rows {
+		reads.rows <- struct{}{}
+	}
+	close(reads.rows)
+	reads.serve(t, response)
+	return response
 }
 
-func cutBetweenLines(t *testing.T) {
-	streamOf := func(rows int) string {
-		reads, response := pausingReads{rows: make(chan struct{}, rows)}, httptest.NewRecorder()
-		for range rows {
-			reads.rows <- struct{}{}
+func TestAStreamThatIsCutBetweenLinesIsNoShorterStream(t *testing.T) {
+	looksWhole := func(header http.Header, body string) bool {
+		var line struct{ Last bool }
+		if lines := strings.Split(strings.TrimSpace(body), "\n"); json.Unmarshal([]byte(lines[len(lines)-1]), &line) == nil {
+			return line.Last
 		}
-		close(reads.rows)
-		reads.serve(t, response)
-		return response.Body.String()
+		return header.Get("Pemba-Empty") == "true"
 	}
-	one, two := streamOf(1), streamOf(2)
-	if strings.HasPrefix(two, one) {
-		t.Errorf("%q begins with a whole stream", two)
+	for _, rows := range []int{0, 1, 2, 5} {
+		response := streamOf(t, rows, nil)
+		header, body := response.Result().Header, response.Body.String()
+		if count, _ := wholeLines(body); count != rows || strings.Count(body, `{"result":`) != rows || !looksWhole(header, body) {
+			t.Errorf("%d rows came as %q, with %v", rows, body, header)
+		}
+		for end := range len(body) - len("\n") {
+			if looksWhole(header, body[:end]) {
+				t.Errorf("%q of %q looks whole", body[:end], body)
+			}
+		}
+		if failed := streamOf(t, rows, status.Error(codes.Unavailable, "gone")); looksWhole(failed.Result().Header, failed.Body.String()) {
+			t.Errorf("a failure after %d rows looks whole: %q", rows, failed.Body)
+		}
 	}
+}
+
+// Such a reader takes every line for a result, as SpiceDB's clients do.
+func TestAReaderThatIgnoresTheMarkNoticesACutBetweenLines(t *testing.T) {
+	knownbug.Expect(t, "cut-stream-looks-whole", "is whole JSON", func(t *testing.T) {
+		first, _, _ := strings.Cut(streamOf(t, 2, nil).Body.String(), "\n")
+		if _, whole := wholeLines(first); whole {
+			t.Errorf("the first of two lines is whole JSON: %q", first)
+		}
+	})
 }
 
 func (p pausingReads) serve(t *testing.T, response http.ResponseWriter) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,13 @@ const writeBytes = 64 << 10
 // lineEnd ends each message of a stream. Some proxies end a response cleanly when its node dies. So this is withheld
 // until more follows, and a stream that is cut between two writes ends in a line that is not JSON.
 const lineEnd = "}\n"
+
+// A proxy may drop part of a write too, and so cut between lines. Only a stream that succeeded has lastLineEnd on its
+// last line, or emptyHeader if it has no line. A closing line would be taken for a result by SpiceDB's clients.
+const (
+	lastLineEnd = `,"last":true` + lineEnd
+	emptyHeader = "Pemba-Empty"
+)
 
 // exchange stands between grpc-gateway and one request's body and response. It bounds what the client
 // may send and how long it may stall. It also holds back the flush that follows each streamed message
@@ -51,6 +59,8 @@ type exchange struct {
 	unwritten    []byte
 	// withheldBytes of a stream are sent only with what follows them, or at its end.
 	withheldBytes int
+	// succeeded is set once the last call has streamed all its replies.
+	succeeded bool
 }
 
 type exchangeKey struct{}
@@ -173,6 +183,13 @@ func (x *exchange) drain() error {
 
 // finish writes the rest of the response.
 func (x *exchange) finish() {
+	if x.succeeded && x.withheldBytes > 0 {
+		if open, hasLine := bytes.CutSuffix(x.unwritten, []byte(lineEnd)); hasLine {
+			x.unwritten = append(open, lastLineEnd...)
+		} else {
+			x.Header().Set(emptyHeader, "true")
+		}
+	}
 	x.withheldBytes = 0
 	_ = x.drain() // Nobody is left to tell.
 }

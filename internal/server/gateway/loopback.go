@@ -62,7 +62,7 @@ func (l *loopback) Invoke(ctx context.Context, method string, req, reply any, op
 	return transfer(reply, resp)
 }
 
-func (l *loopback) NewStream(ctx context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+func (l *loopback) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
 	handler := l.streams[method]
 	if handler == nil {
 		return nil, status.Errorf(codes.Unimplemented, "unknown method %s", method)
@@ -70,7 +70,7 @@ func (l *loopback) NewStream(ctx context.Context, _ *grpc.StreamDesc, method str
 	if err := exchangeOf(ctx).grant.Await(ctx, queueLength(method)*queuedBytes); err != nil {
 		return nil, err
 	}
-	if !methods.Of(method).Has(methods.Endless) { // A watch has no end that could be mistaken.
+	if desc.ServerStreams && !methods.Of(method).Has(methods.Endless) { // A watch has no end that could be mistaken.
 		exchangeOf(ctx).withheldBytes = len(lineEnd)
 	}
 	return startStream(ctx, method, handler), nil

@@ -179,6 +179,7 @@ func (c clientEnd) RecvMsg(into any) error {
 		if len(c.replies) > 0 {
 			return c.take(<-c.replies, into)
 		}
+		c.exchange.succeeded = context.Cause(c.ctx) == io.EOF //nolint:errorlint // Only the bare value stands for success.
 		return withStatus(context.Cause(c.ctx))
 	}
 }
