@@ -3,6 +3,7 @@ package api_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -93,7 +94,11 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 				}
 				for _, at := range allowed {
 					rest, err := page(at, all[0])
-					if isLookup && at.GetAtExactSnapshot() == nil {
+					if at.GetFullyConsistent() && strings.HasSuffix(name, "export") {
+						wantError(t, err, failed, "INVALID_CURSOR", "start again")
+						continue
+					}
+					if at.GetFullyConsistent() || (isLookup && at.GetAtExactSnapshot() == nil) {
 						if err != nil || len(rest) != 0 {
 							t.Errorf("%s began with %v: %v gave %d results that are revoked, %v", name, k.first, at, len(rest), err)
 						}

@@ -67,7 +67,7 @@ func (s *Server) openResources(ctx context.Context, m resourcesMessage) (q looku
 	if q.Context, err = contextOf(m.GetContext()); err != nil {
 		return q, nil, err
 	}
-	if v, err = s.open(ctx, m.GetConsistency(), nil); err != nil {
+	if v, err = s.open(ctx, m.GetConsistency()); err != nil {
 		return q, nil, err
 	}
 	if err = checkResourcesQuery(ctx, v.Schema, q); err != nil {
