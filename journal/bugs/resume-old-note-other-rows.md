@@ -1,6 +1,6 @@
 # `import --resume` committed a run of 0d57b4c again, if its rows had moved
 
-State: fixed, but for the case under "What is left".
+State: fixed.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 
@@ -37,11 +37,20 @@ Parts that a resumed run stages are marked, or a refused run would vouch for its
 
 **Parts in common.** That still let another job's note pass if the parts that it had staged were among the resumed job's. A tester showed it with two piped jobs and `--overwrite`.
 A note now has a checksum of its run's files. With `--overwrite`, rows that it has not sent must come from those very files, so a pipe or a mended file needs `--id`, or a new run.
-Without `--overwrite`, changed rows are refused if an earlier run here has committed one of their parts, which a file beside the notes lists. Refusing after any earlier commit was tried, and stopped a nightly job from ever being mended.
 The cost is that a run with no name reads its files once more. `TestPartsInCommonDoNotMakeANoteThisJobs` shows both refusals.
 
-**What is left.** Without `--overwrite`, a job can still commit twice if every row that it repeats has been deleted since, its rows have changed, it ran on another machine or shares no part with its first run, and another job's note has one of its parts.
-Nothing tells that from a mended file, which the manual promises to resume, and only a name does. `TestAJobFromElsewhereWhoseRowsAreAllGoneIsNotTakenForAMendedOne` is expected to fail.
+**A mended file.** Without `--overwrite`, changed rows were at first refused only if an earlier run here had committed one of their parts. A job could still commit twice if all the rows that it repeated had been deleted, its input had changed,
+it had run elsewhere or shared no part with its first run, and another job's note had one of its parts. Nothing in the files or the note tells that from a mended file.
+But the cluster can show that a job has never committed: if each of its loads is one that this machine has seen finish, under other file names or a name. Only then are changed rows resumed.
+
+| Option | Result |
+|---|---|
+| Refuse all changed rows | Sound, but it refuses the first load of every cluster, which is the usual case, for nothing |
+| Refuse after any earlier commit with these file names | It was tried once and dropped, since a nightly job could then never be mended without sending everything again |
+| That, and any load from elsewhere too, but let the next new run keep the staged parts | Chosen. A new run is the user's word that the rows are wanted, and parts are known by their content, so to reuse them is always safe |
+
+The error at a bad row asks the cluster, and advises `--resume` only if that will be taken. The cost is that a program which passes the flag whatever the error says may be refused, and that a failed run takes up to 5 s longer to end if no node answers.
+`TestAJobFromElsewhereWhoseRowsAreAllGoneIsNotTakenForAMendedOne` fails without this, and `TestAMendedRunThatFollowsItsAdviceSendsOnlyWhatIsMissing` covers the advice.
 
 **Tests.** `TestAReleasedRunWithoutItsNoteIsNotCommittedAgainInAnotherOrder` and `TestARunWithNoNoteAndNoIDIsNotResumed` fail without the refusal.
 `TestANameIsCommittedOnceWhateverItsRowsAndNotes` and `TestRacingRunsOfOneNameNeverBothCommit` cover names. The second fails if the validators are given the id with its hash of rows.

@@ -80,6 +80,8 @@ type UnfinishedError struct {
 	Restore bool
 	// NeedsSameFiles is set if a resumed run would take neither mended files nor a pipe.
 	NeedsSameFiles bool
+	// Bequeathed is set if a run that is not resumed would use the staged parts.
+	Bequeathed bool
 }
 
 func (e *UnfinishedError) Error() string {
@@ -89,6 +91,8 @@ func (e *UnfinishedError) Error() string {
 		advice = "Until a restore has finished, the cluster refuses every other call. Run again with --resume"
 	case e.InDoubt:
 		advice = "The import may have been committed. Run again with --resume, which commits it only if it was not"
+	case e.Bequeathed:
+		advice = "Nothing was imported. Run the command again within a day, as a new run: it sends only what is not yet staged"
 	case e.NeedsSameFiles:
 		advice = "Nothing was imported. Run again, and add --resume only if the input is the same files, unchanged. A run that has an --id can be resumed with any"
 	}
@@ -110,8 +114,11 @@ type run struct {
 	files  []File
 	schema *schema.Schema
 	// began is the token at which the schema was read. A restore has none.
-	began  string
-	ledger *ledger
+	began   string
+	cluster []byte
+	ledger  *ledger
+	// committed is what the cluster has recorded the run's load as, if this machine knows that.
+	committed loading.ID
 	// input is as in its ledger.
 	input string
 	// backup is set if the run is a restore.
@@ -139,7 +146,8 @@ func (im *Importer) Import(ctx context.Context, files ...File) (Totals, error) {
 
 // finish takes a run that knows its schema as far as it can. Cluster is any name that only this cluster has.
 func (r *run) finish(ctx context.Context, cluster []byte) (Totals, error) {
-	if err := r.openLedger(ctx, cluster); err != nil {
+	r.cluster = cluster
+	if err := r.openLedger(ctx); err != nil {
 		return Totals{}, err
 	}
 	keeping, stop := context.WithCancel(ctx)
@@ -157,11 +165,11 @@ func (r *run) finish(ctx context.Context, cluster []byte) (Totals, error) {
 		r.keep(ctx, loading.Keep{Abandoned: parts})
 		err = errors.Join(err, r.ledger.noteLost(parts))
 	}
-	if err == nil && !r.isNamed() {
-		err = r.ledger.markSent()
-	}
 	if err == nil {
 		err = r.report(totals)
+	}
+	if err == nil {
+		r.noteFinished()
 	}
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("the import was stopped: %w", context.Cause(ctx))
@@ -171,7 +179,7 @@ func (r *run) finish(ctx context.Context, cluster []byte) (Totals, error) {
 		return totals, errors.Join(err, r.ledger.remove())
 	case errors.Is(err, errCannotResume):
 	case r.backup != "" || r.ledger.inDoubt || len(r.ledger.parts()) > 0:
-		err = &UnfinishedError{Cause: err, InDoubt: r.ledger.inDoubt, Restore: r.backup != "", NeedsSameFiles: !r.isNamed() && r.Overwrite}
+		err = r.unfinished(ctx, err)
 	}
 	return Totals{}, errors.Join(err, r.ledger.close()) // Even with no parts, it shows that the run has not committed.
 }
@@ -245,9 +253,9 @@ func (r *run) readSchema(ctx context.Context) (cluster []byte, err error) {
 	return token.Issuer(r.began) // A node that names none has no epochs.
 }
 
-// openLedger takes up the ledger of an earlier run, or replaces it and abandons that run's parts.
-func (r *run) openLedger(ctx context.Context, cluster []byte) error {
-	path, err := r.ledgerPath(cluster)
+// openLedger takes up the ledger of an earlier run, or replaces it and abandons the parts that it has not bequeathed.
+func (r *run) openLedger(ctx context.Context) error {
+	path, err := r.ledgerPath(r.cluster)
 	if err != nil {
 		return err
 	}
@@ -264,8 +272,7 @@ func (r *run) openLedger(ctx context.Context, cluster []byte) error {
 	if needed {
 		err = r.ledger.takeUp()
 	} else if !r.Resume {
-		abandoned = r.ledger.parts()
-		err = r.ledger.restart(r.began, r.input)
+		abandoned, err = r.ledger.restart(r.began, r.input)
 	}
 	if err != nil {
 		return errors.Join(err, r.ledger.close())

@@ -1,14 +1,11 @@
 package archive
 
 import (
-	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -47,34 +44,7 @@ func (l *ledger) setDoubtAside() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join((&ledger{file: file}).noteDoubt(l.load, true), file.Close(), syncDir(filepath.Dir(l.path)), l.markSent())
-}
-
-// sentPath names a file that stays for good. It lists the chunks that runs with the ledger's file names may have committed.
-func (l *ledger) sentPath() string {
-	return filepath.Join(filepath.Dir(l.path), "sent-"+filepath.Base(l.path))
-}
-
-// markSent lists the chunks of a run that has ended.
-func (l *ledger) markSent() error {
-	if len(l.staged) == 0 {
-		return nil
-	}
-	file, err := os.OpenFile(l.sentPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = fmt.Fprintln(file, strings.Join(slices.Collect(maps.Keys(l.staged)), " "))
-	return errors.Join(err, file.Sync(), file.Close(), syncDir(filepath.Dir(l.path)))
-}
-
-// mayHaveSent reports whether any of some chunks may be listed.
-func (l *ledger) mayHaveSent(digests []string) bool {
-	listed, err := os.ReadFile(l.sentPath())
-	if err != nil {
-		return !errors.Is(err, os.ErrNotExist)
-	}
-	return slices.ContainsFunc(digests, func(digest string) bool { return bytes.Contains(listed, []byte(digest)) })
+	return errors.Join((&ledger{file: file}).noteDoubt(l.load, true), file.Close(), syncDir(filepath.Dir(l.path)))
 }
 
 // hasDoubtBeside reports whether another ledger that may be for the same file names is in doubt. It fails if one is in use.

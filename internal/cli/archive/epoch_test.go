@@ -2,6 +2,7 @@ package archive
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -85,7 +86,13 @@ func TestTheNoteOfAReleasedProgramIsFoundInAnyEpoch(t *testing.T) {
 			f.ageNotes()
 			next := viewersOf(fmt.Sprint("next", laterEpochs), 200)
 			f.failAfter(next)
-			f.mustLoad(next)
+			if _, err := f.load(next); !errors.Is(err, errMayHaveCommitted) { // That guard comes after the one for doubts.
+				f.Errorf("once the doubt was a day old, a mended run gave %v", err)
+			}
+			f.Resume = false
+			if totals := f.mustLoad(next); totals.Resumed == 0 {
+				f.Errorf("%+v", totals)
+			}
 		}
 	})
 }

@@ -46,6 +46,8 @@ type ledger struct {
 	stale bool
 	// takenUp is set for a resumed run with no name, which may be another job than the one that began the ledger.
 	takenUp bool
+	// bequeathed is set if the run cannot be resumed once it is mended, so that the next new one gets its parts.
+	bequeathed bool
 
 	mu sync.Mutex // guards the fields below
 	// original has the digests of the chunks that the ledger's first run staged, even if their parts have been lost.
@@ -59,16 +61,17 @@ type ledger struct {
 
 // entry is a line of a ledger, in JSON. It changes what it sets.
 type entry struct {
-	Nonce   string       `json:"nonce,omitempty"`
-	Since   string       `json:"since,omitempty"`
-	Input   string       `json:"input,omitempty"`
-	Pile    loading.ID   `json:"pile,omitzero"`
-	InDoubt *bool        `json:"in_doubt,omitempty"`
-	Load    loading.ID   `json:"load,omitzero"`
-	Digest  string       `json:"digest,omitempty"`
-	Part    loading.ID   `json:"part,omitzero"`
-	Lost    []loading.ID `json:"lost,omitempty"`
-	TakenUp bool         `json:"taken_up,omitempty"`
+	Nonce      string       `json:"nonce,omitempty"`
+	Since      string       `json:"since,omitempty"`
+	Input      string       `json:"input,omitempty"`
+	Pile       loading.ID   `json:"pile,omitzero"`
+	InDoubt    *bool        `json:"in_doubt,omitempty"`
+	Load       loading.ID   `json:"load,omitzero"`
+	Digest     string       `json:"digest,omitempty"`
+	Part       loading.ID   `json:"part,omitzero"`
+	Lost       []loading.ID `json:"lost,omitempty"`
+	TakenUp    bool         `json:"taken_up,omitempty"`
+	Bequeathed bool         `json:"bequeathed,omitempty"`
 }
 
 // openLedger locks and reads a ledger, which may be empty. If another run is using it, as one from another pipe may
@@ -107,13 +110,21 @@ func readLedger(file *os.File) (*ledger, error) {
 	return l, err
 }
 
-// restart gives the ledger to a new run, which began at a token.
-func (l *ledger) restart(began, input string) error {
+// restart gives the ledger to a new run, which began at a token. It returns the parts that the new run does not get.
+func (l *ledger) restart(began, input string) (abandoned []loading.ID, _ error) {
 	if err := l.setDoubtAside(); err != nil {
-		return err
+		return nil, err
 	}
-	l.load, l.pile, l.inDoubt, l.original, l.staged = loading.ID{}, randomID(), false, nil, map[string]loading.ID{}
-	return errors.Join(l.file.Truncate(0), l.note(entry{Nonce: rand.Text(), Since: began, Input: input}), syncDir(filepath.Dir(l.path)))
+	entries := []entry{{Nonce: rand.Text(), Since: began, Input: input}}
+	for digest, part := range l.staged {
+		if l.bequeathed && !l.stale && l.piles[part] == l.pile {
+			entries = append(entries, entry{Digest: digest, Part: part, Pile: l.pile})
+		} else {
+			abandoned = append(abandoned, part)
+		}
+	}
+	l.load, l.pile, l.inDoubt, l.bequeathed, l.original, l.staged = loading.ID{}, randomID(), false, false, nil, map[string]loading.ID{}
+	return abandoned, errors.Join(l.file.Truncate(0), l.note(entries...), syncDir(filepath.Dir(l.path)))
 }
 
 // takeUp gives the ledger to a resumed run that nothing else identifies.
@@ -132,6 +143,8 @@ func (l *ledger) apply(e entry) {
 	switch {
 	case e.Nonce != "":
 		l.nonce, l.since, l.input = e.Nonce, e.Since, e.Input
+	case e.Bequeathed:
+		l.bequeathed = true
 	case e.InDoubt != nil:
 		l.inDoubt, l.load = *e.InDoubt, e.Load
 	case e.Digest != "":
@@ -145,14 +158,16 @@ func (l *ledger) apply(e entry) {
 }
 
 // note is safe for concurrent use, because each line is one appending write.
-func (l *ledger) note(e entry) error {
-	line, err := json.Marshal(e)
-	if err != nil {
-		return err
-	}
-	l.apply(e)
-	if _, err := fmt.Fprintf(l.file, "\n%s\n", line); err != nil {
-		return err
+func (l *ledger) note(entries ...entry) error {
+	for _, e := range entries {
+		line, err := json.Marshal(e)
+		if err != nil {
+			return err
+		}
+		l.apply(e)
+		if _, err := fmt.Fprintf(l.file, "\n%s\n", line); err != nil {
+			return err
+		}
 	}
 	return l.file.Sync()
 }

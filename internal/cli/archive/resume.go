@@ -9,11 +9,15 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/protocol/loading"
 )
+
+// adviceTimeout is how long a run that has failed may take to find out what to advise.
+const adviceTimeout = 5 * time.Second
 
 // errCannotResume ends a resumed run that can tell neither that its commit has been made, nor that it has not.
 var errCannotResume = errors.New("nothing was changed, and --resume cannot tell whether anything should be")
@@ -27,6 +31,9 @@ var (
 	errOtherJob = fmt.Errorf("%w: the note of the last run with these file names does not show that it had these rows, so it may be another job's. "+
 		"If you know that this job's first run failed, leave --resume out: `pemba audit` shows whether it committed. "+
 		"A run that was given --id NAME from its start can be resumed with any rows", errCannotResume)
+	errMayHaveCommitted = fmt.Errorf("%w: the input may have changed since the last run with these file names, and the cluster has an import that "+
+		"may have been this job's. If you know that this job has not committed, leave --resume out: that run will send only what is not yet staged. "+
+		"`pemba audit` shows the imports. A run that was given --id NAME from its start can be resumed with any rows", errCannotResume)
 	errIDUsed = errors.New("nothing was changed: the cluster has already committed an import under this --id. Either it had other rows, " +
 		"or it went through a node that had yet to be upgraded, which does not record them. If these rows are a new import, choose a new --id")
 )
@@ -60,20 +67,40 @@ func (r *run) nameFromLedger(ctx context.Context, p *pass) (loading.ID, error) {
 		return r.ledger.load, nil
 	case r.ledger.inDoubt || r.ledger.doubtBeside:
 		return anyRun, cmp.Or(r.checkRowsAreNew(ctx, p), errOtherRows)
-	case !r.continuesLedger(p):
-		return anyRun, cmp.Or(r.checkRowsAreNew(ctx, p), errOtherJob)
-	default:
-		return anyRun, r.checkRowsAreNew(ctx, p)
 	}
+	if err := r.checkRowsAreNew(ctx, p); err != nil {
+		return anyRun, err
+	}
+	return anyRun, r.checkContinuesLedger(ctx, p)
 }
 
-// continuesLedger reports whether rows that the ledger has not sent are those of its run. Parts in common do not show
-// that, since two jobs may have some. Only the same files do.
-func (r *run) continuesLedger(p *pass) bool {
-	sameFiles := r.input != "" && r.input == r.ledger.input
-	// A file may need mending. Without Overwrite, a second commit fails at any row of the first that is left.
-	mayBeMended := !r.Overwrite && !r.ledger.mayHaveSent(p.digests)
-	return (sameFiles || mayBeMended) && r.ledger.hasOriginal(p.digests)
+// checkContinuesLedger refuses rows that the ledger has not sent, unless they are those of its run. Parts in common do
+// not show that, since two jobs may have some. The same files do, and mended ones can do no harm if the job is new.
+func (r *run) checkContinuesLedger(ctx context.Context, p *pass) error {
+	switch sameFiles := r.input != "" && r.input == r.ledger.input; {
+	case !r.ledger.hasOriginal(p.digests), r.Overwrite && !sameFiles:
+		return errOtherJob
+	case sameFiles:
+		return nil
+	}
+	if isNew, err := r.neverCommitted(ctx); isNew || err != nil {
+		return err
+	}
+	return errors.Join(errMayHaveCommitted, r.ledger.note(entry{Bequeathed: true}))
+}
+
+// unfinished returns the error of a run that has left something to take up, with advice that will work.
+func (r *run) unfinished(ctx context.Context, cause error) error {
+	e := &UnfinishedError{Cause: cause, InDoubt: r.ledger.inDoubt, Restore: r.backup != "", NeedsSameFiles: !r.isNamed() && r.Overwrite}
+	if r.isNamed() || r.Overwrite || e.InDoubt {
+		return e
+	}
+	ctx, cancel := context.WithTimeout(ctx, adviceTimeout)
+	defer cancel()
+	if isNew, _ := r.neverCommitted(ctx); !isNew { // If it cannot tell, the other advice works too.
+		e.NeedsSameFiles, e.Bequeathed = true, r.ledger.note(entry{Bequeathed: true}) == nil
+	}
+	return e
 }
 
 // checksumOf returns that of some files, or nothing if one is a pipe.
@@ -129,13 +156,18 @@ func (r *run) checkSameRows(ctx context.Context, recorded loading.ID) error {
 	return errIDUsed
 }
 
-// committedAt returns the token of a load's commit, if it has had one. It asks by a commit that cannot succeed,
-// since nobody has staged its part.
+// committedAt returns the token of a load's commit, if it has had one.
 func (r *run) committedAt(ctx context.Context, load loading.ID) (token string, _ error) {
-	err := retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) error {
-		outcome, err := loading.Client{Conn: node}.Commit(ctx, loading.Commit{Load: load, Parts: []loading.ID{randomID()}})
-		token = outcome.WrittenAt
+	outcome, err := r.inquire(ctx, loading.Commit{Load: load})
+	return outcome.WrittenAt, err
+}
+
+// inquire sends a commit that cannot succeed, since nobody has staged its part.
+func (r *run) inquire(ctx context.Context, request loading.Commit) (outcome loading.Outcome, _ error) {
+	request.Parts = []loading.ID{randomID()}
+	err := retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) (err error) {
+		outcome, err = loading.Client{Conn: node}.Commit(ctx, request)
 		return err
 	})
-	return token, plain(err)
+	return outcome, plain(err)
 }

@@ -15,7 +15,6 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/protobuf/proto"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -351,7 +350,7 @@ func TestPartsInCommonDoNotMakeANoteThisJobs(t *testing.T) {
 		}
 		f.failAfter(rows[:200])
 		f.Resume = true
-		if _, err := f.load(rows); !errors.Is(err, errOtherJob) {
+		if _, err := f.load(rows); !errors.Is(err, errOtherJob) && !errors.Is(err, errMayHaveCommitted) {
 			t.Errorf("with --overwrite=%v, the run gave %v", overwrite, err)
 		}
 		f.want(nil)
@@ -359,16 +358,54 @@ func TestPartsInCommonDoNotMakeANoteThisJobs(t *testing.T) {
 }
 
 func TestAJobFromElsewhereWhoseRowsAreAllGoneIsNotTakenForAMendedOne(t *testing.T) {
-	knownbug.Expect(t, "resume-old-note-other-rows", "holds 301 rows, want 0", func(t *testing.T) {
-		f, rows := start(t, testSchema), viewers(301)
-		f.mustLoad(rows[:300])
-		f.client.MustWrite(testcluster.Delete(rows...))
-		f.LedgerDir = t.TempDir()
-		f.failAfter(rows[:200])
-		f.Resume = true
-		_, _ = f.load(rows)
-		f.want(nil)
-	})
+	rows := viewers(301)
+	for _, first := range [][]string{rows[:300], rows[295:300]} { // The second has no part at all.
+		for _, elsewhere := range []bool{true, false} {
+			f := start(t, testSchema)
+			f.mustLoad(first)
+			f.client.MustWrite(testcluster.Delete(rows...))
+			if elsewhere {
+				f.LedgerDir = t.TempDir()
+			}
+			f.failAfter(rows[:200])
+			f.Resume = true
+			if _, err := f.load(rows); !errors.Is(err, errMayHaveCommitted) {
+				t.Errorf("after %d rows, with elsewhere=%v, the run gave %v", len(first), elsewhere, err)
+			}
+			f.want(nil)
+			f.Resume = false
+			if totals := f.mustLoad(rows); totals.Resumed != len(rows) {
+				t.Errorf("a new run sent rows again: %+v", totals)
+			}
+			f.want(rows)
+		}
+	}
+}
+
+func TestAMendedRunThatFollowsItsAdviceSendsOnlyWhatIsMissing(t *testing.T) {
+	other := func(f fixture, size int) {
+		must.Get(f.Import(t.Context(), File{Name: "other.txt", Reader: strings.NewReader(strings.Join(viewersOf("menu", size), "\n") + "\n")}))
+	}
+	for name, c := range map[string]struct {
+		before  func(fixture)
+		resumes bool
+	}{
+		"a small import of other files": {func(f fixture) { other(f, 5) }, true},
+		"a large one":                   {func(f fixture) { other(f, 100) }, true},
+		"a named one":                   {func(f fixture) { f.ID = "first"; f.mustLoad(viewersOf("menu", 5)); f.ID = "" }, true},
+		"one on another machine":        {func(f fixture) { other(f, 5); f.LedgerDir = t.TempDir() }, false},
+		"one of the same files":         {func(f fixture) { f.mustLoad(viewersOf("menu", 5)) }, false},
+	} {
+		f, rows := start(t, testSchema), viewers(300)
+		c.before(f)
+		_, err := f.load(append(rows[:200:200], "nonsense"))
+		if f.Resume = strings.Contains(fmt.Sprint(err), "--resume"); err == nil || f.Resume != c.resumes {
+			t.Fatalf("after %s, the bad row gave %v", name, err)
+		}
+		if totals := f.mustLoad(rows); totals.Resumed < 40 {
+			t.Errorf("after %s: %+v", name, totals)
+		}
+	}
 }
 
 func TestARunThatOverwritesIsResumedWithTheSameFilesButNoPipe(t *testing.T) {

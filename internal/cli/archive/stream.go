@@ -124,6 +124,7 @@ func (r *run) sendCommit(ctx context.Context, p *pass, request loading.Commit) (
 		outcome, doubted, err = r.commitTogether(ctx, p, request)
 	} else {
 		outcome, doubted, err = r.commitAlone(ctx, request)
+		r.committed = cmp.Or(request.RecordAs, request.Load)
 	}
 	if lacksRoom(err) {
 		r.outOfRoom.Store(true)

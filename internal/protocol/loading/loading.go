@@ -125,6 +125,8 @@ type Commit struct {
 	Small []byte `json:"small,omitempty"`
 	// Overwrite replaces relationships that exist, or that an earlier part holds, which are otherwise ALREADY_EXISTS.
 	Overwrite bool `json:"overwrite,omitempty"`
+	// Known is for Outcome.AllKnown.
+	Known []ID `json:"known,omitempty"`
 }
 
 // Outcome has either WrittenAt or Lost set.
@@ -135,6 +137,8 @@ type Outcome struct {
 	Repeated bool `json:"repeated,omitempty"`
 	// Lost parts must be staged again, because too few nodes hold them. Nothing was committed.
 	Lost []ID `json:"lost,omitempty"`
+	// AllKnown, with Lost, says that the cluster has committed no load but those in Commit.Known. The fifth release never says so.
+	AllKnown bool `json:"all_known,omitempty"`
 }
 
 // Encode returns the gRPC message that carries a value.

@@ -223,7 +223,11 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 	if load.Small, err = s.importedTuples(ctx, &batch, 0); err != nil {
 		return loading.Outcome{}, err
 	}
-	return s.commit(ctx, load, request.Pile, request.Parts)
+	outcome, err := s.commit(ctx, load, request.Pile, request.Parts)
+	if len(outcome.Lost) > 0 { // The commit has waited for this node's disk, to look for the load.
+		outcome.AllKnown = s.Replica.Store().HasOnlyLoads(request.Known)
+	}
+	return outcome, err
 }
 
 func (s *Server) commit(ctx context.Context, load bulk.Load, pile loading.ID, parts []loading.ID) (loading.Outcome, error) {

@@ -123,6 +123,22 @@ func (s *Store) lastLoad(prefix []byte) (revision tuple.Revision, _ error) {
 	return revision, cmp.Or(err, unknown)
 }
 
+// HasOnlyLoads reports whether every load up to the applied revision is certainly one of these.
+func (s *Store) HasOnlyLoads(ids []loading.ID) bool {
+	known := map[string]bool{}
+	for _, id := range ids {
+		known[string(id[:])] = true
+	}
+	only := false
+	err := s.iterate(within(loads.key(0), loads.end()), func(it *pebble.Iterator) {
+		only = checkLoadsKnown(it) == nil
+		for valid := it.First(); valid && only; valid = it.Next() {
+			only = known[string(it.Value())]
+		}
+	})
+	return only && err == nil
+}
+
 // checkLoadsKnown judges what one iterator sees, so that no Reset can come in between.
 func checkLoadsKnown(it *pebble.Iterator) error {
 	if it.SeekGE(unknownLoadsKey) && bytes.Equal(it.Key(), unknownLoadsKey) {
