@@ -16,11 +16,16 @@ State: fixed for writes and imports. Open for a new arrow, and for extreme races
 - The nodes that verify an import add up its rows for each object. A restore is not held to the limit.
 - Direct subjects have a share of a list to themselves, 96 MiB, past which they are probed. They used to be able to crowd out the groups.
 
+**Imports at once.** An import heeded its rivals only if 16 like it would fill the object. So over 24 of them could use up the margin together, and so could ten beside one that filled the object, which a test showed.
+Now a load follows every object to which it adds 256 KiB. A stream that adds so much claims `change.Grows`: the leader rejects it after an import that may have filled an object, or after twelve others with that claim, and it is measured again.
+To have every such stream conflict with all other imports would need nothing of the leader, but eight streams at a time, which the manual advises, would then use up their attempts. The cost is one more validation for the thirteenth.
+`TestSmallImportsHeedOneThatHasFilledTheirObject` and `TestOnlySoManyImportsThatGrowObjectsCommitUnseenByEachOther` fail without this.
+
 **Considered.** Reading a long list in pieces would not bound memory, because a pass holds all that it has fetched. Asking the owners for every write would add a call to most writes.
 
 `TestAMeasuredWriteTurnsFromAnOwnerThatIsSilent` bounds what the measuring costs beside a lost node.
 
-**What remains.** A schema can add an arrow over a relation in which one object has more than 384 MiB. To refuse it, every schema that adds an arrow would have to read the whole relation, and hold writes to it meanwhile. The margin of 128 MiB can also be used up by over 500 writes of nearly 256 KiB in flight to one object, or by 128 MiB of writes to it between the verification of a large import of it and the commit. Neither was tried. Nothing is refused for writes until the cluster's format is 3.
+**What remains.** A schema can add an arrow over a relation in which one object has more than 384 MiB. To refuse it, every schema that adds an arrow would have to read the whole relation, and hold writes to it meanwhile. The margin of 128 MiB can also be used up by over 500 writes or imports of nearly 256 KiB in flight to one object, or by 128 MiB of writes to it between the verification of a large import of it and the commit. Neither was tried. Nothing is refused for writes until the cluster's format is 3.
 
 **Cost.** A write that is measured waits for an owner, and fails if none answers. Large writes to one object go one at a time. A stream's verification reads its share once more. A merge may hold a list half as large again as before. A TOUCH of rows that exist is refused like an addition, once the object is full.
 

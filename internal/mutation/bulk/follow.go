@@ -75,7 +75,7 @@ func (a *validator) checkImport(ctx context.Context, record *change.Record) erro
 	for relation := range a.relations {
 		filters = append(filters, tuple.Filter{ResourceType: relation.Type, Relation: relation.Name})
 	}
-	for object := range a.crowded {
+	for object := range a.grown {
 		filters = append(filters, tuple.Filter{ResourceType: object.Type, ResourceID: object.ID})
 	}
 	if len(filters) == 0 {
@@ -108,15 +108,15 @@ func (a *validator) checkWritten(k tuple.Key) error {
 }
 
 func (a *validator) checkRoom(written *tuple.Update) error {
-	if _, crowded := a.crowded[written.Resource]; !crowded {
+	if _, grown := a.grown[written.Resource]; !grown {
 		return nil
 	}
 	return a.grow(written.Resource, list.WalkedBytes(list.KindOfKey(a.Replica.Head().Plan, &written.Key), written.Payload))
 }
 
-// grow voids the validation if a crowded resource may no longer have room for the load. The next one measures it.
+// grow voids the validation if a resource may no longer have room for the load. The next one measures it.
 func (a *validator) grow(object tuple.Object, sizeBytes int) error {
-	if a.crowded[object] += sizeBytes; a.crowded[object] > a.Store.MaxObjectBytes() {
+	if a.grown[object] += sizeBytes; a.grown[object] > a.Store.MaxObjectBytes() {
 		return errors.New("other changes have added to an object that is near its limit")
 	}
 	return nil

@@ -50,7 +50,9 @@ type report struct {
 	// Touched, in the first report, is the encoded set of the lists that they change. TouchedInner has those of inner objects.
 	Touched, TouchedInner []byte
 	// Crowded, in the report on a stream, says that a rival import could take one of its resources past the limit.
+	// Grows says that many could.
 	Crowded bool `cbor:",omitempty"`
+	Grows   bool `cbor:",omitempty"`
 	// Refusal says why the load cannot be committed, and Failure why this validation cannot tell.
 	Refusal *fault.Error
 	Failure string
@@ -77,12 +79,14 @@ type validator struct {
 	relations map[schema.Member]bool
 	forms     map[form]form
 	touched   touchedLists
-	// crowded has what the load adds to the resources that it crowds and, once the log is followed, all that they would then take.
-	crowded map[tuple.Object]int
+	// grown has what the load adds to the resources that it grows much and, once the log is followed, all that they would then take.
+	grown map[tuple.Object]int
+	// crowds is as in store.Growth.
+	crowds bool
 }
 
 func (im *Importer) serveValidation(ctx context.Context, stream *mesh.Stream) {
-	a := &validator{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}, forms: map[form]form{}, crowded: map[tuple.Object]int{}}
+	a := &validator{Importer: im, advanced: make(chan struct{}, 1), relations: map[schema.Member]bool{}, forms: map[form]form{}, grown: map[tuple.Object]int{}}
 	if stream.RecvValue(&a.validation) != nil || a.Slots.Empty() {
 		return
 	}
@@ -134,7 +138,7 @@ func (a *validator) run(ctx context.Context, asked <-chan tuple.Revision, send f
 	if err := a.checkSchema(snap.Schema); err != nil {
 		return err
 	}
-	for object := range a.crowded {
+	for object := range a.grown {
 		if err := a.grow(object, a.Store.ObjectBytes(object)); err != nil {
 			return err
 		}
@@ -167,7 +171,7 @@ func (a *validator) reportOnce(ctx context.Context, snap *replica.Snapshot, send
 		return err
 	}
 	only := a.touched.report()
-	only.Crowded = len(a.crowded) > 0
+	only.Crowded, only.Grows = a.crowds, len(a.grown) > 0
 	return cmp.Or(send(only), errors.New("the validation has ended"))
 }
 
@@ -233,7 +237,8 @@ func (a *validator) read(ctx context.Context, slots ident.SlotSet, snap *replica
 	defer a.mu.Unlock()
 	maps.Copy(a.forms, admitted.forms)
 	if a.Limited {
-		maps.Copy(a.crowded, growth.Crowded)
+		maps.Copy(a.grown, growth.Grown)
+		a.crowds = a.crowds || growth.Crowds
 	}
 	if a.touched.join(touched); a.Overwrite {
 		return nil

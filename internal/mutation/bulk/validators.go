@@ -26,7 +26,7 @@ type validators struct {
 	*committer
 	nodes   []target
 	streams []*mesh.Stream
-	// claims cover every relationship of a load that may not overwrite. A stream that crowds a resource has one against other imports.
+	// claims cover every relationship of a load that may not overwrite. A stream that grows a resource has one against other imports.
 	claims []change.Absent
 }
 
@@ -52,6 +52,8 @@ func (c *committer) openValidation(ctx context.Context, held holding, snap *repl
 		touched.join(r.touchedLists(snap.Plan))
 		if r.Crowded {
 			a.claims = []change.Absent{change.NoImport()}
+		} else if r.Grows && len(a.claims) == 0 {
+			a.claims = []change.Absent{change.Grows()}
 		}
 		for _, relation := range r.Relations {
 			claim := change.Absent{Filter: tuple.Filter{ResourceType: relation.Type, Relation: relation.Name}}

@@ -24,11 +24,16 @@ var ErrTooLong = fmt.Errorf("its subgroups, parents and groups take over %d MiB;
 // MaxObjectBytes returns the size past which writes and imports may not take a resource's list.
 func (l Limits) MaxObjectBytes() int { return cmp.Or(l.ObjectBytes, maxObjectBytes) }
 
-// Crowds reports whether a change adds so much to an object that it must heed the others in flight, which it cannot see.
-// That is so from 256 KiB, unless the object has room for so many like it.
-func Crowds(storedBytes, addedBytes, limitBytes, rivals int) bool {
+// Grows reports whether a change adds so much to an object that a few hundred like it would fill that. That is so from 256 KiB.
+func Grows(addedBytes, limitBytes int) bool {
 	const leastShare = 1024
-	return addedBytes >= limitBytes/leastShare && storedBytes+rivals*addedBytes > limitBytes
+	return addedBytes >= limitBytes/leastShare
+}
+
+// Crowds reports whether a change adds so much to an object that it must heed the others in flight, which it cannot see.
+// That is so if it Grows the object, unless that has room for so many like it.
+func Crowds(storedBytes, addedBytes, limitBytes, rivals int) bool {
+	return Grows(addedBytes, limitBytes) && storedBytes+rivals*addedBytes > limitBytes
 }
 
 // Overfull returns the refusal of a write or an import that would take an object past that limit.

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -214,4 +215,60 @@ func TestImportsAtOnceDoNotTakeAnObjectPastItsLimit(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSmallImportsHeedOneThatHasFilledTheirObject(t *testing.T) {
+	const each = fullRows / 17 // Too few to crowd an empty object.
+	for name, asStreams := range map[string]bool{"streams": true, "loads": false} {
+		t.Run(name, func(t *testing.T) {
+			withSmallObjects(t, func(t *testing.T, cluster *testcluster.Cluster) {
+				var clients []*testcluster.Client
+				for _, p := range cluster.Nodes {
+					cluster.Network.Delay(p.Name, cluster.Voters[0].Name, 300*time.Millisecond) // So that all are validated before any commits.
+					clients = append(clients, p.Client())
+				}
+				var taken atomic.Int64
+				var imports sync.WaitGroup
+				for i := range 12 {
+					count := each
+					if i == 0 {
+						count = fullRows - each
+					}
+					updates := grants("big", i*fullRows, count)
+					for other := 0; asStreams && len(updates) < largeImport; other++ {
+						updates = append(updates, grants(fmt.Sprint(i, "-", other), 0, 10)...)
+					}
+					var rows []*v1.Relationship
+					for _, u := range updates {
+						rows = append(rows, must.Get(wire.Relationship(u.Tuple)))
+					}
+					imports.Go(func() {
+						if importRows(t, clients[i%2], rows, asStreams) == nil {
+							taken.Add(int64(count))
+						}
+					})
+					if i == 0 {
+						time.Sleep(50 * time.Millisecond)
+					}
+				}
+				if imports.Wait(); taken.Load() > fullRows || taken.Load() < fullRows/2 {
+					t.Errorf("%d rows were taken, and the object has room for %d", taken.Load(), fullRows)
+				}
+			})
+		})
+	}
+}
+
+// importRows imports them as a stream, or as a load of one part.
+func importRows(t *testing.T, client *testcluster.Client, rows []*v1.Relationship, asStream bool) error {
+	if asStream {
+		stream := must.Get(client.ImportBulkRelationships(t.Context()))
+		must.Do(stream.Send(&v1.ImportBulkRelationshipsRequest{Relationships: rows}))
+		_, err := stream.CloseAndRecv()
+		return err
+	}
+	loader := loading.Client{Conn: client.Conn}
+	part := must.Get(loader.Stage(t.Context(), func(send func([]*v1.Relationship) error) error { return send(rows) }))
+	_, err := loader.Commit(t.Context(), loading.Commit{Load: part, Parts: []loading.ID{part}, Overwrite: true})
+	return err
 }

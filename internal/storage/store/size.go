@@ -55,15 +55,16 @@ type Growth struct {
 	last row.Position
 	// stored is what the last row's resource took before, and added what the import adds to that.
 	stored, added int
-	// named is a copy of that resource's name, once it is crowded.
+	// named is a copy of that resource's name, once it is in Grown.
 	named tuple.Object
-	// Crowded has what the import adds to each resource that a few others like it would fill.
-	Crowded map[tuple.Object]int
+	// Grown has what the import adds to each resource that it grows much. Crowds is set if a few others like it would fill one.
+	Grown  map[tuple.Object]int
+	Crowds bool
 }
 
 // NewGrowth returns one for an import that only creates, or that overwrites the rows of a snapshot.
 func (s *Store) NewGrowth(p *plan.Plan, overwrittenAt tuple.Revision) *Growth {
-	return &Growth{store: s, plan: p, overwrittenAt: overwrittenAt, Crowded: map[tuple.Object]int{}}
+	return &Growth{store: s, plan: p, overwrittenAt: overwrittenAt, Grown: map[tuple.Object]int{}}
 }
 
 // Add takes the next row of EachStaged, and reports whether its resource still fits.
@@ -86,11 +87,12 @@ func (g *Growth) Add(position row.Position, t *tuple.Tuple) (fits bool, _ error)
 			g.added -= list.WalkedBytes(kind, old)
 		}
 	}
-	if list.Crowds(g.stored, g.added, g.store.MaxObjectBytes(), roomyImports) {
+	if list.Grows(g.added, g.store.MaxObjectBytes()) {
 		if g.named.Type == "" {
 			g.named = tuple.Object{Type: strings.Clone(t.Resource.Type), ID: strings.Clone(t.Resource.ID)}
 		}
-		g.Crowded[g.named] = g.added
+		g.Grown[g.named] = g.added
+		g.Crowds = g.Crowds || list.Crowds(g.stored, g.added, g.store.MaxObjectBytes(), roomyImports)
 	}
 	return g.added <= 0 || g.stored+g.added <= g.store.MaxObjectBytes(), nil
 }

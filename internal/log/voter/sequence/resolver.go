@@ -54,6 +54,8 @@ type span struct {
 type imported struct {
 	revision tuple.Revision
 	creates  []uint64
+	// grows and crowds are set if it claimed change.Grows, or change.NoImport.
+	grows, crowds bool
 }
 
 func (r *resolver) add(revision tuple.Revision, p *Prepared) {
@@ -69,7 +71,9 @@ func (r *resolver) add(revision tuple.Revision, p *Prepared) {
 		s.touches = append(s.touches, t)
 	}
 	if p.Kind == change.Import {
-		s.imports = append(s.imports, imported{revision: revision, creates: p.Creates})
+		s.imports = append(s.imports, imported{
+			revision: revision, creates: p.Creates, grows: slices.Contains(p.Absent, change.Grows()), crowds: slices.Contains(p.Absent, change.NoImport()),
+		})
 	}
 	for _, f := range p.Filters() {
 		s.deletions.add(revision, f)
@@ -114,12 +118,16 @@ type inquiry struct {
 	claims  []claim
 	creates []uint64
 	// unlisted is set for an import that has no fingerprints.
-	unlisted    bool
+	unlisted bool
+	// grows is set for one that claims change.Grows, and rivals counts the others that did.
+	grows       bool
+	rivals      int
 	comparisons int
 }
 
 func (r *resolver) conflicts(p *Prepared) bool {
 	q := inquiry{readAt: p.ReadAt, claims: p.claims, creates: p.Creates, unlisted: p.Kind == change.Import && len(p.Creates) == 0}
+	q.grows = p.Kind == change.Import && slices.Contains(p.Absent, change.Grows())
 	readsNothing := len(q.claims) == 0 && p.Kind != change.Import
 	if p.Kind == change.Tick || readsNothing {
 		return false
@@ -168,7 +176,10 @@ func (s *span) conflicts(q *inquiry) bool {
 // conflicts knows only an import's fingerprints, so any claim wider than one key may have been falsified.
 // Without them, anything may have been.
 func (i imported) conflicts(q *inquiry) bool {
-	if q.unlisted || len(i.creates) == 0 {
+	if i.grows {
+		q.rivals++
+	}
+	if q.unlisted || len(i.creates) == 0 || (q.grows && (i.crowds || q.rivals > change.GrowingRivals)) {
 		return true
 	}
 	return intersect(i.creates, q.creates) || slices.ContainsFunc(q.claims, func(c claim) bool {
