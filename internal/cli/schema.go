@@ -61,8 +61,9 @@ func newPlanCommand() *cobra.Command {
 		Long: `Evaluate the cluster's schema and the one in FILE on one snapshot, and show how they differ. Nothing is changed.
 The key needs the read and read-schema access.
 
-The exit status is 0 if no answer would change, 1 after an error, 2 if only a part was examined and it
-showed no difference, 3 if answers would change, and 4 if WriteSchema would refuse the schema.`,
+The exit status is 0 if no answer would change, 1 after an error, 2 if no difference was found but there
+may be one (outside a sample, or for calls that assume relationships), 3 if answers would change, and 4 if
+WriteSchema would refuse the schema.`,
 		Example: "  pemba schema plan schema.zed --key secret",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {

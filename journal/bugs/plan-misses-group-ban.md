@@ -12,7 +12,7 @@ State: fixed. de224f49 has it.
 
 **Not chosen.** Pairs of sets miss `a & b - c`. Comparing the two expressions alone would call the last step of renaming a relation a change, though both relations name the same groups.
 
-**Not covered.** Assumed parents, subgroups and grants on the resource itself. With those, nearly every edit could change some answer, and exit status 0 would be of no use. The manual says so.
+**Not covered** at first: [assumed parents, subgroups and grants](plan-ignores-assumed-links.md).
 
 **Cost.** A plan can now exit with 3 for a cluster that never assumes anything, since it cannot know that. It examines fewer objects in its minute, which was not measured.
 

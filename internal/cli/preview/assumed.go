@@ -86,12 +86,29 @@ func (ms *memberships) typesIn(set tuple.Subject, resource tuple.Object) []strin
 	return ms.types[m]
 }
 
-// dropped returns the strands that are forms of membership.
-func (ms *memberships) dropped(strands []schema.Strand) []schema.Strand {
-	return slices.DeleteFunc(slices.Clone(strands), func(s schema.Strand) bool {
-		types := ms.types[schema.Member{Type: s.Filter.ResourceType, Name: s.Filter.Relation}]
-		return s.Form != schema.Allowed{Type: s.Form.Type} || !slices.Contains(types, s.Form.Type)
-	})
+func isAssumable(a schema.Allowed) bool { return a.Caveat == "" && !a.Expiration }
+
+// assumableForms returns the strands that a call could assume.
+func assumableForms(strands []schema.Strand) []schema.Strand {
+	return slices.DeleteFunc(slices.Clone(strands), func(s schema.Strand) bool { return !isAssumable(s.Form) })
+}
+
+// Form is a form of subject that one relation takes.
+type Form struct {
+	Relation schema.Member
+	Subject  schema.Allowed
+}
+
+// newlyAssumable returns what calls could begin to assume in the relations that both schemas have.
+func newlyAssumable(old, next *schema.Schema) (forms []Form) {
+	for _, m := range membersOf(next) {
+		for _, a := range next.Member(m).Allowed {
+			if before := old.Member(m); before != nil && isAssumable(a) && !slices.Contains(before.Allowed, a) {
+				forms = append(forms, Form{m, a})
+			}
+		}
+	}
+	return forms
 }
 
 // Assumption is an example of a check whose answer shifts only if the call assumes that its subject is in some sets.

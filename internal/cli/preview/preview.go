@@ -1,7 +1,8 @@
 // Package preview works out what a change of schema would do to a running cluster's answers.
 //
 // It reads one snapshot through the ordinary API, and has the reference evaluator answer under both schemas. A
-// permission that no changed part of the schema leads to is known to be the same, and is not evaluated.
+// permission that no changed part of the schema leads to is known to be the same, and is not evaluated. The data can
+// only show that an answer would change. That none would is shown from the schemas, in alike.go.
 package preview
 
 import (
@@ -57,7 +58,9 @@ func Plan(ctx context.Context, conn grpc.ClientConnInterface, next *schema.Schem
 		refusal = next.CheckArrows()
 	}
 	if r.Refusal = refusal; r.Refusal == nil {
-		r.Unassumable = data.memberships.dropped(strands)
+		r.Unassumable, r.Assumable = assumableForms(strands), newlyAssumable(old, next)
+		isUnalike := unalike(ctx, old, next)
+		r.Redefined = dependents(old, next, func(m schema.Member) bool { return isUnalike[m] })
 		if r.Blockers, err = findBlockers(ctx, data, strands); err == nil {
 			r.Effects, err = compareAll(ctx, data, affected(old, next, r.Blockers), limits)
 		}
@@ -191,17 +194,14 @@ func affected(old, next *schema.Schema, blockers []Blocker) []schema.Member {
 			})
 		}
 		losesRows := slices.ContainsFunc(blockers, func(b Blocker) bool { return b.Filter.ResourceType == m.Type && b.Filter.Relation == m.Name })
-		return losesRows || slices.ContainsFunc(before.Allowed, func(a schema.Allowed) bool {
-			was, is := old.Caveat(a.Caveat), next.Caveat(a.Caveat)
-			return was != nil && is != nil && !sameCaveat(was, is)
-		})
+		return losesRows || changesCaveat(old, next, before)
 	}
-	return slices.DeleteFunc(membersOf(next), func(m schema.Member) bool {
-		return old.Member(m) == nil || !slices.ContainsFunc(slices.Concat(old.Sources(m), next.Sources(m)), differs)
-	})
+	return dependents(old, next, differs)
 }
 
-// sameCaveat counts parameters, since none can be removed or retyped, and a new one may give a stored value a type.
-func sameCaveat(a, b *schema.Caveat) bool {
-	return len(a.Parameters) == len(b.Parameters) && a.Compiled.String() == b.Compiled.String()
+// dependents returns the members of both schemas that are, or in either depend on, one that is chosen.
+func dependents(old, next *schema.Schema, isChosen func(schema.Member) bool) []schema.Member {
+	return slices.DeleteFunc(membersOf(next), func(m schema.Member) bool {
+		return old.Member(m) == nil || !slices.ContainsFunc(slices.Concat(old.Sources(m), next.Sources(m)), isChosen)
+	})
 }

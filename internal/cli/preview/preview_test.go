@@ -251,7 +251,12 @@ definition doc {
 			want      string
 		}{
 			{" - banned", "", preview.Changes, "may gain it, such as:\n    service:* on doc:a, if assumed in [group:eng#member group:temps#member]\nAnswers"},
-			{"viewer - banned", "reader - banned", preview.NoChange, "doc#view, on all 2 objects, is the same."},
+			{"viewer - banned", "reader - banned", preview.Unproved, "doc#view, on all 2 objects, is the same.\ndoc#view means something else"},
+			{"team->admin", "team->admin + team->admin", preview.NoChange, "doc#manage, on all 2 objects, is the same.\nNo answer"},
+			{"viewer - banned", "seer - banned\n permission seer = viewer + guest\n relation guest: user", preview.NoChange, "doc#guest is new."},
+			{"viewer - banned", "seer - banned\n permission seer = viewer + seer", preview.Unproved, "doc#view means something else"},
+			{"viewer - banned", "viewer - (banned - (banned - banned))", preview.Unproved, "doc#view means something else"},
+			{"admin: user", "admin: user | service", preview.NoChange, "group#admin now takes service, so calls that assume that would no longer fail."},
 			{">= 3", ">= 1", preview.Changes, "doc#manage, on all 2 objects, changes.\n  These gain it: 1 subject, on 1 object.\n    user:ana"},
 			{"definition robot {}", "", preview.Changes, "robot is removed"},
 			{" | service", "", preview.Changes, "group#member no longer takes service, so calls that assume that would fail."},

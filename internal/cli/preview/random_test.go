@@ -137,6 +137,9 @@ func TestAPlanNamesEveryPermissionThatAnyEditChangesAndItsExamplesAreTrue(t *tes
 					t.Errorf("seed %d: %v", seed, report.Verdict())
 				}
 				for _, e := range report.Effects {
+					if e.Sampled || e.Intricate {
+						t.Errorf("seed %d: %v was not compared in full", seed, e.Member)
+					}
 					for shift := preview.Lose; shift <= preview.MayDiffer; shift++ {
 						a := e.Assumption(shift)
 						if a != nil || len(e.Cases(shift)) > 0 {
@@ -166,8 +169,58 @@ func TestAPlanNamesEveryPermissionThatAnyEditChangesAndItsExamplesAreTrue(t *tes
 			}
 			client.MustWrite(c.rows)
 		}
-		if min(verdicts[preview.NoChange], verdicts[preview.Changes], verdicts[preview.Blocked], examples) < 10 || verdicts[preview.Unproved] > 0 {
+		if min(verdicts[preview.NoChange], verdicts[preview.Changes], verdicts[preview.Blocked], examples) < 10 {
 			t.Errorf("the verdicts were %v, with %d examples of assumed memberships", verdicts, examples)
+		}
+	})
+}
+
+// differences counts the checks that the old schema answers, and the new one fails or answers otherwise, if the rows are assumed.
+func (c change) differences(queries []reference.Query) (count int) {
+	if slices.ContainsFunc(c.rows, func(u tuple.Update) bool { return c.next.CheckUpdate(u) != nil }) {
+		return 1
+	}
+	evaluators := c.with(tuple.Subject{}, nil)
+	for _, q := range queries {
+		for _, relation := range c.old.Definition(q.Resource.Type).Relations {
+			q.Permission = relation.Name
+			if before, err := evaluators[0].Check(q); err == nil {
+				if after, err := evaluators[1].Check(q); err != nil || after.Answer != before.Answer {
+					count++
+				}
+			}
+		}
+	}
+	return count
+}
+
+// Nothing is stored, so every parent, subgroup and grant comes with the calls.
+func TestAPlanThatPassesHoldsWhateverCallsAssume(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		client, passed, caught := cluster.Nodes[0].Client(), 0, 0
+		for seed := range uint64(120) {
+			r, generated := rand.New(rand.NewPCG(seed, 2)), randomcase.Generate(seed, randomcase.Options{NoConditions: seed%3 == 0})
+			c := change{old: generated.Steps[0].Schema}
+			if c.old.CheckArrows() != nil {
+				continue
+			}
+			c.rows = slices.DeleteFunc(generated.Steps[1].Updates, func(u tuple.Update) bool { return u.Caveat != "" })
+			client.MustWriteSchema(c.old.Text)
+			for range 10 {
+				c.next = edited(r, c.old)
+				report := must.Get(preview.Plan(t.Context(), client.Conn, c.next, preview.Limits{}))
+				switch differences := c.differences(generated.Queries); {
+				case report.Verdict() == preview.NoChange && differences > 0:
+					t.Fatalf("seed %d: the plan passes\n%s\nto\n%s\nthough calls may assume %v", seed, c.old.Text, c.next.Text, c.rows)
+				case report.Verdict() == preview.NoChange:
+					passed++
+				case differences > 0:
+					caught++
+				}
+			}
+		}
+		if min(passed, caught) < 100 {
+			t.Errorf("%d plans passed, and %d were right not to", passed, caught)
 		}
 	})
 }

@@ -50,8 +50,11 @@ type Report struct {
 	Blockers []Blocker
 	// A type is added or removed as a member without a name.
 	Added, Removed []schema.Member
-	// Unassumable holds the forms of membership that calls could no longer assume.
+	// Unassumable holds the forms that calls could no longer assume, and Assumable those that they could begin to.
 	Unassumable []schema.Strand
+	Assumable   []Form
+	// Redefined holds what may be answered differently, given some relationships that are not stored.
+	Redefined []schema.Member
 	// Effects has each relation or permission that might change, as it would be once the blockers were deleted.
 	Effects []*Effect
 }
@@ -177,20 +180,20 @@ const (
 func (v Verdict) String() string {
 	return map[Verdict]string{
 		NoChange: "No answer would change.",
-		Unproved: "What was examined showed no difference, but the rest may. To examine all objects, give --sample 0 --time 0.",
+		Unproved: "What was compared showed no difference, but the rest may.",
 		Changes:  "Answers would change.",
 		Blocked:  "WriteSchema would refuse this schema.",
 	}[v]
 }
 
-// Verdict never takes a sample for proof.
+// Verdict never takes a sample for proof, nor the stored relationships for all that a call may assume.
 func (r *Report) Verdict() Verdict {
 	switch {
 	case r.Refusal != nil || len(r.Blockers) > 0:
 		return Blocked
 	case len(r.Removed)+len(r.Unassumable) > 0 || slices.ContainsFunc(r.Effects, (*Effect).changes):
 		return Changes
-	case slices.ContainsFunc(r.Effects, func(e *Effect) bool { return e.Sampled || e.Intricate }):
+	case len(r.Redefined) > 0 || slices.ContainsFunc(r.Effects, func(e *Effect) bool { return e.Sampled || e.Intricate }):
 		return Unproved
 	}
 	return NoChange
@@ -225,10 +228,25 @@ func (r *Report) Print(w io.Writer) {
 			fmt.Fprintf(w, "%s#%s no longer takes %s, so calls that assume that would fail.\n", s.Filter.ResourceType, s.Filter.Relation, s.Form)
 		}
 	}
+	for _, f := range r.Assumable {
+		fmt.Fprintf(w, "%s now takes %s, so calls that assume that would no longer fail.\n", nameOf(f.Relation), f.Subject)
+	}
 	for _, e := range r.Effects {
 		e.print(w)
 	}
+	if r.Verdict() == Unproved {
+		r.printUncompared(w)
+	}
 	fmt.Fprintln(w, r.Verdict())
+}
+
+func (r *Report) printUncompared(w io.Writer) {
+	for _, m := range r.Redefined {
+		fmt.Fprintf(w, "%s means something else, so it may change for calls that assume a parent, a subgroup or a grant. Those were not compared.\n", nameOf(m))
+	}
+	if slices.ContainsFunc(r.Effects, func(e *Effect) bool { return e.Sampled }) {
+		fmt.Fprintln(w, "To examine all objects, give --sample 0 --time 0.")
+	}
 }
 
 func nameOf(m schema.Member) string { return strings.TrimSuffix(m.Type+"#"+m.Name, "#") }
