@@ -1,29 +1,32 @@
-# A stored schema with a misspelt ban goes on allowing
+# A stored schema with a misspelt ban went on allowing
 
-State: open, and `TestAStoredDeadArrowAllowsNobodyWhomItWasMeantToBan` is expected to fail. It had been closed as: not a fault. The answer is [exact for that schema](../../docs/modelling.md#permissions). X12.
+State: fixed. de224f49 has it. X12.
 
 **Found by.** Earlier tests and a reading of the journal and documents.
 
-**How it showed.** `view = viewer - parent->baned` excludes nobody. WriteSchema refuses it, but a schema that a release before that rule stored, or a
+**How it showed.** `view = viewer - parent->baned` excluded nobody. WriteSchema refuses it, but a schema that a release before that rule stored, or a
 backup of one, is still served.
 
-**Cause.** In the language, as in SpiceDB's, an arrow to a name that no type has matches nothing. The answer is right by the schema, and only its
-author knows what was meant.
+**Cause.** In the language, as in SpiceDB's, an arrow to a name that no type has matches nothing. Only the schema's author knows what was meant.
 
-**Why there is no fix.** Take `view = viewer - parent->banned_v2`, where a folder has only `banned_v1`, and Ana is a viewer who is in the parent's `banned_v1`.
-One author mistyped the name, and wants Ana denied. Another has retired the old list ahead of a new one, and wants her allowed. Their schemas and relationships are the
-same to the byte, so any rule gives both the same outcome. The second is owed "allowed": 0d57b4c's manual says that such a stored or restored schema keeps working,
-and `zed validate` 1.2.1 passes that assertion, with a warning. So whatever denies the first author's check, or fails it, breaks a promise to the second.
+**A wrong conclusion.** It was once closed as having no fix. One author mistyped the name and wants Ana denied, another retired a list and wants her allowed, and their
+data are the same to the byte. That shows only that no *answer* suits both. The input is ambiguous, so it can be refused, and the second author loses one edit.
+
+**Fix.** The plan marks each permission that subtracts a dead arrow, through any odd number of exclusions. Its checks are walked, and such an arrow is unknown, like a
+failed condition, wherever the object has something on its left. So a check that is denied anyway, or allowed in another way, is answered, and the rest fail with
+the arrow's name and the remedy. Lookups, covers, filters and counts of such a permission are refused whole. The plan's layout and fingerprint are as they were, so stored data opens unchanged.
 
 **Ruled out.**
 
 | Way | Why not |
 |---|---|
-| Fail every check that subtracts a dead arrow | It stops a working application at an upgrade, and changes old snapshots' answers |
-| Fail only where the arrow's left has a relationship, or only where the subject is in a relation with a similar name | The example above meets both tests |
-| Correct the name | It bans the second author's users, and there may be several near names |
+| Fail every check of such a permission | It also stops the owners, the strangers and the objects with no parent, whose answers no spelling could change |
+| Take the arrow for true | A failure would become "no", which a further exclusion turns into "yes" |
+| Correct the name | There may be several near names |
 | Refuse to restore, or to finish an upgrade, until the schema is corrected | A backup's files are checksummed, so it could not be used. A held upgrade goes on allowing |
 
-`pemba status` exits 1 and names the arrow, `pemba validate` fails, and no later WriteSchema is accepted until it is corrected.
+**Cost.** An application with such a schema has calls refused from the upgrade until it writes a corrected one, and exact snapshots from before the correction stay so. A row on the arrow's left counts even if it has expired
+or its condition fails. Where only subjects' lists hold that relation, every object is taken to have one. Trees and Grants show the schema as it is written.
+The random cases now have `nil` for such arrows, which leaves the reference's answers as they were.
 
-**Test.** `TestAStoredDeadArrowCanBeCorrected`.
+**Test.** `TestAStoredDeadArrowAllowsNobodyWhomItWasMeantToBan` and `TestAStoredDeadArrowIsNotLookedUpPast` fail without the fix.

@@ -256,7 +256,7 @@ func diagnoseSchema(s *schema.Schema) []string {
 		return nil
 	}
 	return []string{fmt.Sprintf("The schema has an exclusion that excludes nobody, since no type on an arrow's left has the name on its right: %s. "+
-		"Correct the name, or write `nil` in place of the arrow.", list(arrows))}
+		"Checks and lookups that depend on it are refused. Correct the name, or write `nil` in place of the arrow.", list(arrows))}
 }
 
 func diagnoseKeys(r *Report) (problems []string) {

@@ -2,6 +2,7 @@ package randomcase
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -106,8 +107,23 @@ func (g *generator) nextSchema() Step {
 		}
 		text += "}\n"
 	}
-	g.schema = mustCompile(text)
+	g.schema = withoutDeadBans(mustCompile(text))
 	return Step{Schema: g.schema}
+}
+
+// withoutDeadBans writes nil for each dead arrow that widens access, since a server refuses the answers that depend on one.
+func withoutDeadBans(s *schema.Schema) *schema.Schema {
+	text := s.Text
+	for _, d := range s.DeadArrows() {
+		if d.Widening() {
+			line := regexp.MustCompile(`(?s)(definition ` + d.In.Type + ` \{.*?permission ` + d.In.Name + ` = [^\n]*?)` + regexp.QuoteMeta(d.Arrow.String()) + `(\W)`)
+			text = line.ReplaceAllString(text, "${1}nil${2}")
+		}
+	}
+	if text == s.Text {
+		return s
+	}
+	return withoutDeadBans(mustCompile(text))
 }
 
 func (g *generator) operator(tangled float64) string {

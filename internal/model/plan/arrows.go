@@ -17,12 +17,14 @@ type arrow struct {
 type arrows struct {
 	known    map[arrow][]Step
 	distinct [][]Step
+	// leading holds the first step of each that has some target.
+	leading map[*Step]bool
 	// names has those of all the plan's relations.
 	names map[string]bool
 }
 
 func newArrows(relations []*Relation) *arrows {
-	all := &arrows{known: map[arrow][]Step{}, names: map[string]bool{}}
+	all := &arrows{known: map[arrow][]Step{}, leading: map[*Step]bool{}, names: map[string]bool{}}
 	for _, r := range relations {
 		all.names[r.Name] = true
 	}
@@ -45,8 +47,13 @@ func (all *arrows) steps(a arrow) []Step {
 		}
 	}
 	all.known[a], all.distinct = steps, append(all.distinct, steps)
+	if slices.ContainsFunc(steps, func(s Step) bool { return s.Target != nil }) {
+		all.leading[&steps[0]] = true
+	}
 	return steps
 }
+
+func (all *arrows) isDead(steps []Step) bool { return len(steps) == 0 || !all.leading[&steps[0]] }
 
 // Leads yields the steps of the plan's Arrows that have a target.
 func (p *Plan) Leads() iter.Seq[Step] {

@@ -48,9 +48,10 @@ func compile(s *schema.Schema, level format.Level, retained ...string) *Plan {
 	}
 	arrows := newArrows(relations)
 	for i, r := range relations {
-		r.Expr = compileExpr(r.Type, sources[i].Expr, arrows)
+		r.Expr = compileExpr(r, sources[i].Expr, arrows)
 	}
 	p.Relations, p.Arrows = relations, arrows.distinct
+	p.markDeadBans()
 	p.chooseHomes(level)
 	p.retain(retained)
 	p.sumUpHomes()
@@ -93,19 +94,22 @@ func (p *Plan) addKind(r *Relation, a schema.Allowed, taken takenTags) {
 	}
 }
 
-func compileExpr(t *Type, source *schema.Expr, arrows *arrows) *Expr {
+func compileExpr(in *Relation, source *schema.Expr, arrows *arrows) *Expr {
 	if source == nil {
 		return nil
 	}
-	e := &Expr{Op: source.Op}
+	e, t := &Expr{Op: source.Op}, in.Type
 	switch source.Op {
 	case schema.OpRef:
 		e.Ref = t.Relation(source.Name)
 	case schema.OpArrow, schema.OpArrowAll:
 		e.Steps = arrows.steps(arrow{t.Relation(source.Name), source.Target, source.Op})
+		if arrows.isDead(e.Steps) {
+			e.Dead = &DeadArrow{Via: t.Relation(source.Name), in: in, text: source.String()}
+		}
 	default:
 		for _, arg := range source.Args {
-			e.Args = append(e.Args, compileExpr(t, arg, arrows))
+			e.Args = append(e.Args, compileExpr(in, arg, arrows))
 		}
 	}
 	return e
@@ -113,12 +117,17 @@ func compileExpr(t *Type, source *schema.Expr, arrows *arrows) *Expr {
 
 // Walk calls visit on the expression and all its parts. A nil Expr is empty.
 func (e *Expr) Walk(visit func(*Expr)) {
+	e.walkSigned(false, func(e *Expr, _ bool) { visit(e) })
+}
+
+// walkSigned is Walk with a sign, which flips on the right side of each exclusion.
+func (e *Expr) walkSigned(negated bool, visit func(e *Expr, negated bool)) {
 	if e == nil {
 		return
 	}
-	visit(e)
-	for _, arg := range e.Args {
-		arg.Walk(visit)
+	visit(e, negated)
+	for i, arg := range e.Args {
+		arg.walkSigned(negated != (e.Op == schema.OpExclude && i > 0), visit)
 	}
 }
 

@@ -58,6 +58,8 @@ type Relation struct {
 	Direct, Usersets []*Kind
 	// Tags has bit Tag%64 set for each of its kinds, if they are all Listed. Otherwise it is zero.
 	Tags uint64
+	// DeadBan is a dead arrow that it subtracts, directly or not, if there is one.
+	DeadBan *DeadArrow
 }
 
 // Tag stands for a Kind inside lists. It is derived from the kind's name, so that lists outlive
@@ -90,6 +92,8 @@ type Expr struct {
 	// Steps are the ways along an arrow.
 	Steps []Step
 	Args  []*Expr
+	// Dead is set for an arrow that leads nowhere.
+	Dead *DeadArrow
 }
 
 // Step leads from a resource, along its relationships of one kind, to a relation of their subjects.

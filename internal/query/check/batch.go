@@ -48,7 +48,7 @@ func (b *Batch) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag i
 	hasFacts := r.Known != nil && r.Known.SizeBytes() > 0 // Only a pass stops at those.
 	d.checks = append(d.checks, skeleton.Check{
 		Resource: cluster.Of(r.Resource), Subject: cluster.Of(r.Subject.Object), Permission: permission, SubjectType: subjectType,
-		Walked: isUserset || r.Lenient || hasFacts || r.Assumed != nil,
+		Walked: isUserset || r.Lenient || hasFacts || r.Assumed != nil || permission.DeadBan != nil,
 	})
 	d.started = append(d.started, started{*r, to, tag})
 	if len(d.checks) == skeleton.BatchSize {

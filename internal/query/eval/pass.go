@@ -138,7 +138,7 @@ type Pass struct {
 // Run evaluates the query.
 func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
 	for {
-		view.Skeleton, p.walksAll = view.Skeleton.Remaining(), q.Assumed.barsSearches()
+		view.Skeleton, p.walksAll = view.Skeleton.Remaining(), q.Assumed.barsSearches() || q.Permission.DeadBan != nil
 		searches := p.reader.Counts.Searches
 		out := p.run(q, view, fetched, effort, q.SubjectRelation == nil && !p.walksAll)
 		// A search is forgotten, and may have been repeated at each level. Only a walk, which visits a set once, may refuse a check.

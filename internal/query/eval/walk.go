@@ -143,6 +143,9 @@ func (p *Pass) revisit(index int32) value {
 }
 
 func (p *Pass) expression(o *object, e *plan.Expr) value {
+	if e.Dead != nil && p.query.Permission.DeadBan != nil {
+		return p.dead(o, e.Dead)
+	}
 	switch e.Op {
 	case schema.OpRef:
 		return p.relation(o, e.Ref)
@@ -177,6 +180,24 @@ func (p *Pass) expression(o *object, e *plan.Expr) value {
 			return yes
 		}
 	case schema.OpNil:
+	}
+	return no
+}
+
+// dead evaluates an arrow that leads nowhere, for a permission that subtracts one. Nobody knows what it was meant to
+// lead to, so it is false only if the object is seen to have nothing on its left.
+func (p *Pass) dead(o *object, arrow *plan.DeadArrow) value {
+	for _, kind := range slices.Concat(arrow.Via.Direct, arrow.Via.Usersets) {
+		if !kind.Listed() || (p.query.Assumed.touches(o) && p.query.Assumed.runOf(o, kind).Len() > 0) {
+			return p.doubt(nil, arrow.Err())
+		}
+		run, ok := p.resourceRun(o, kind)
+		if !ok {
+			return wanted
+		}
+		if run.Len() > 0 || run.Overflowed() {
+			return p.doubt(nil, arrow.Err())
+		}
 	}
 	return no
 }

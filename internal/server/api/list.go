@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -49,9 +50,10 @@ func resourcesQueryOf(m resourcesMessage) (lookup.ResourcesQuery, error) {
 }
 
 // checkResourcesQuery refuses a query that is out of the call's reach, or does not fit the schema.
-func checkResourcesQuery(ctx context.Context, s *schema.Schema, q lookup.ResourcesQuery) error {
+func checkResourcesQuery(ctx context.Context, p *plan.Plan, q lookup.ResourcesQuery) error {
+	s := p.Schema
 	err := cmp.Or(s.CheckIDs("", q.Subject.ID), reachOf(ctx, s).CheckSubject(q.Subject.Type, q.Subject.Relation),
-		s.CheckQuery(q.Type, q.Permission, q.Subject.Type, q.Subject.Relation))
+		s.CheckQuery(q.Type, q.Permission, q.Subject.Type, q.Subject.Relation), p.Type(q.Type).Relation(q.Permission).CheckListable())
 	if err == nil && q.Subject.ID == tuple.Wildcard {
 		return fault.New(codes.InvalidArgument, "WILDCARD_NOT_ALLOWED", "the subject of a lookup cannot be a wildcard; name one subject").
 			With("field", "subject.object_id")
@@ -70,7 +72,7 @@ func (s *Server) openResources(ctx context.Context, m resourcesMessage) (q looku
 	if v, err = s.open(ctx, m.GetConsistency()); err != nil {
 		return q, nil, err
 	}
-	if err = checkResourcesQuery(ctx, v.Schema, q); err != nil {
+	if err = checkResourcesQuery(ctx, v.Plan, q); err != nil {
 		v.close()
 		return q, nil, err
 	}

@@ -33,7 +33,7 @@ func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.Ser
 		return err
 	}
 	defer v.close()
-	if err := checkResourcesQuery(stream.Context(), v.Schema, q); err != nil {
+	if err := checkResourcesQuery(stream.Context(), v.Plan, q); err != nil {
 		return err
 	}
 	page := lookup.Page{After: v.after, Limit: int(req.GetOptionalLimit())}
@@ -82,7 +82,8 @@ func (s *Server) LookupSubjects(req *v1.LookupSubjectsRequest, stream grpc.Serve
 	if err := cmp.Or(v.Schema.CheckIDs(q.Resource.ID, ""), reachOf(stream.Context(), v.Schema).CheckSubject(q.SubjectType, q.SubjectRelation)); err != nil {
 		return err
 	}
-	if err := v.Schema.CheckQuery(q.Resource.Type, q.Permission, q.SubjectType, q.SubjectRelation); err != nil {
+	err = v.Schema.CheckQuery(q.Resource.Type, q.Permission, q.SubjectType, q.SubjectRelation)
+	if err = cmp.Or(err, v.Plan.Type(q.Resource.Type).Relation(q.Permission).CheckListable()); err != nil {
 		return err
 	}
 	page := lookup.Page{After: v.after, Limit: int(req.GetOptionalConcreteLimit())}
