@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 )
@@ -31,7 +30,5 @@ tuples: [{user: "user:bob", relation: viewer, object: "doc:a", condition: {name:
 }
 
 func TestASchemaInSeveralFilesWithExtendedIDsCanBeWritten(t *testing.T) {
-	knownbug.Expect(t, "schema-write-refuses-imports", "zed schema compile", func(t *testing.T) {
-		succeedOnNewCluster(t, "schema write", [2]string{"root.zed", "use import\nuse extended_ids\nimport \"user.zed\"\n"}, [2]string{"user.zed", "definition user {}\n"})
-	})
+	succeedOnNewCluster(t, "schema write", [2]string{"root.zed", "use import\nuse extended_ids\nimport \"user.zed\"\n"}, [2]string{"user.zed", "definition user {}\n"})
 }

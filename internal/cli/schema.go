@@ -23,25 +23,35 @@ func newSchemaCommand() *cobra.Command {
 	return cmd
 }
 
+// compileFile reads a schema, with the files that it imports.
+func compileFile(path string) (*schema.Schema, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	s, err := schema.CompileWithImports(string(text), os.DirFS(filepath.Dir(path)))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return s, nil
+}
+
 // newWriteSchemaCommand is for the schemas that zed cannot parse.
 func newWriteSchemaCommand() *cobra.Command {
 	var client clientFlags
 	cmd := &cobra.Command{
 		Use: "write FILE", Short: "Replace the cluster's schema", Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			text, err := os.ReadFile(paths[0])
+			next, err := compileFile(paths[0])
 			if err != nil {
 				return err
-			}
-			if _, err := schema.Compile(string(text)); err != nil {
-				return fmt.Errorf("%s: %w", paths[0], err)
 			}
 			conn, err := client.dial()
 			if err != nil {
 				return err
 			}
 			defer conn.Close()
-			written, err := v1.NewSchemaServiceClient(conn).WriteSchema(cmd.Context(), &v1.WriteSchemaRequest{Schema: string(text)})
+			written, err := v1.NewSchemaServiceClient(conn).WriteSchema(cmd.Context(), &v1.WriteSchemaRequest{Schema: next.Text})
 			if err == nil {
 				_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote the schema, with the token %s.\n", written.GetWrittenAt().GetToken())
 			}
@@ -70,13 +80,9 @@ WriteSchema would refuse the schema.`,
 			if limits.Objects < 0 || limits.Time < 0 {
 				return errors.New("--sample and --time cannot be negative")
 			}
-			text, err := os.ReadFile(paths[0])
+			next, err := compileFile(paths[0])
 			if err != nil {
 				return err
-			}
-			next, err := schema.CompileWithImports(string(text), os.DirFS(filepath.Dir(paths[0])))
-			if err != nil {
-				return fmt.Errorf("%s: %w", paths[0], err)
 			}
 			conn, err := client.dial()
 			if err != nil {

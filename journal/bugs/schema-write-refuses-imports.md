@@ -1,13 +1,15 @@
-# A schema in several files with extended ids cannot be written
+# A schema in several files with extended ids could not be written
 
-State: open.
+State: fixed. de224f49 has it.
 
 Found by an independent tester (a model), working on the operator's tools.
 
-**How it showed.** `pemba schema write` says to join the files with `zed schema compile`, which does not know `use extended_ids`.
+**How it showed.** `pemba schema write` said to join the files with `zed schema compile`, which does not know `use extended_ids`.
 
-**Cause.** The command sends its file as it is, and nothing prints a schema with its imports joined.
+**Cause.** The command sent its file as it was, while `validate` and `schema plan` followed imports.
 
-**Not yet tried.** Joining the texts must move each file's `use` lines to the top, which can make a name in another file a keyword.
+**Fix.** Compiling a schema with imports now also joins its files into one text, with every `use` line at the top, and compiles that as a server would. All three commands share this, and `schema write` sends the result.
 
-**Test.** `TestASchemaInSeveralFilesWithExtendedIDsCanBeWritten` is expected to fail.
+**Cost.** A name in one file that another file's `use` makes a keyword, such as a relation `self`, is now refused by `validate` too. No server would have taken it.
+
+**Test.** `TestASchemaInSeveralFilesWithExtendedIDsCanBeWritten` fails without the fix. See also `TestImportsAreFollowed`.

@@ -111,7 +111,7 @@ func (t *translation) tuple(from fgaTuple) (row tuple.Tuple, err error) {
 	case row.Caveat == "":
 		return row, errors.New("it has a context, but no condition")
 	}
-	context, err := json.Marshal(from.Condition.Context)
+	context, err := json.Marshal(t.parameters.inContext(from.Condition.Context))
 	if err == nil {
 		row.Context, err = tuple.ParseContext(context)
 	}

@@ -15,7 +15,8 @@ import (
 // translation is a model as a schema.
 type translation struct {
 	names
-	text strings.Builder
+	parameters parameters
+	text       strings.Builder
 	// stored gives the relation that holds the tuples of each of the model's, by the model's names.
 	stored map[schema.Member]string
 	// notes tell the user of each name that has changed, and of what requests must take care of.
@@ -33,7 +34,7 @@ func translate(model *openfgav1.AuthorizationModel) (*translation, error) {
 	if version := model.GetSchemaVersion(); version != "1.1" && version != "1.2" {
 		return nil, fmt.Errorf("the model's schema version is %q, not 1.1 or 1.2; for a module, give its %s", version, modulesFile)
 	}
-	t := &translation{names: names{}, stored: map[schema.Member]string{}}
+	t := &translation{names: names{}, parameters: renameParameters(model.GetConditions()), stored: map[schema.Member]string{}}
 	var outer, relations, direct []name
 	usersets := map[schema.Member]bool{}
 	for _, d := range model.GetTypeDefinitions() {
@@ -55,6 +56,9 @@ func translate(model *openfgav1.AuthorizationModel) (*translation, error) {
 			t.notes = append(t.notes, note)
 		}
 	}
+	for _, p := range sortedKeys(t.parameters) {
+		t.notes = append(t.notes, fmt.Sprintf("the parameter %s is now %s, also in the contexts of requests", p, t.parameters[p]))
+	}
 	for _, c := range sortedKeys(model.GetConditions()) {
 		t.caveat(c, model.GetConditions()[c])
 	}
@@ -72,11 +76,11 @@ func (t *translation) caveat(name string, c *openfgav1.Condition) {
 	var parameters []string
 	for _, p := range sortedKeys(c.GetParameters()) {
 		of := parameterType(c.GetParameters()[p])
-		if parameters = append(parameters, p+" "+of); strings.Contains(of, "ipaddress") {
+		if parameters = append(parameters, t.parameters.of(p)+" "+of); strings.Contains(of, "ipaddress") {
 			t.notes = append(t.notes, fmt.Sprintf("the condition %s now reads a value of %s such as ::ffff:10.0.0.1 as the IPv4 address", name, p))
 		}
 	}
-	fmt.Fprintf(&t.text, "caveat %s(%s) {\n\t%s\n}\n\n", t.of(conditionName, name), strings.Join(parameters, ", "), strings.TrimSpace(c.GetExpression()))
+	fmt.Fprintf(&t.text, "caveat %s(%s) {\n\t%s\n}\n\n", t.of(conditionName, name), strings.Join(parameters, ", "), t.parameters.inExpression(strings.TrimSpace(c.GetExpression())))
 }
 
 func parameterType(p *openfgav1.ConditionParamTypeRef) string {

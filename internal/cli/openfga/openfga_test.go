@@ -12,7 +12,6 @@ import (
 
 	"quillhouse.example/pemba/internal/cli/archive"
 	"quillhouse.example/pemba/internal/cli/openfga"
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -152,13 +151,30 @@ tests: [{tuples: [{user: "user:ana@acme.com", relation: viewer, object: "doc:a"}
 }
 
 func TestAParameterMayBeNamedAsAKeyword(t *testing.T) {
-	knownbug.Expect(t, "fga-keyword-parameter", "found the keyword", func(t *testing.T) {
-		_, err := openfga.Convert(storeOf(t, "m.fga", "model\n  schema 1.1\ntype user\ntype doc\n  relations\n    define viewer: [user with may]\n"+
-			"condition may(permission: bool) {\n  permission\n}\n"))
-		if err != nil {
-			t.Error(err)
-		}
-	})
+	store, err := openfga.Convert(storeOf(t, drive, `model: |
+  model
+    schema 1.1
+  type user
+  type doc
+    relations
+      define viewer: [user with may]
+  condition may(permission: string, permission_value: map<string>, nil: list<string>) {
+    "é permission" != permission && permission == permission_value.permission &&
+      nil.exists(nil, nil == permission)
+  }
+tuples: [{user: "user:ana", relation: viewer, object: "doc:a", condition: {name: may, context: {nil: [read]}}}]
+tests:
+- check:
+  - {user: "user:ana", object: "doc:a", context: {permission: read, permission_value: {permission: read}}, assertions: {viewer: true}}
+  - {user: "user:ana", object: "doc:a", context: {permission: edit, permission_value: {permission: edit}}, assertions: {viewer: false}}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !strings.Contains(store.Schema, `"é permission" != permission_value2 && permission_value2 == permission_value.permission`) ||
+		!strings.Contains(store.Tuples[0].String(), `"nil_value"`) || !strings.Contains(strings.Join(store.Notes, ""), "permission is now permission_value2") {
+		t.Errorf("the store is %+v", store)
+	}
 }
 
 func FuzzConvert(f *testing.F) {

@@ -106,7 +106,7 @@ func (r *testRun) candidates(of, relation string, list []string) map[tuple.Subje
 func (r *testRun) expect(object tuple.Object, relation string, subject tuple.Subject, context map[string]any, allowed bool) {
 	q := reference.Query{Resource: object, Permission: r.of(relationName, relation), Subject: subject}
 	var result reference.Result
-	text, err := json.Marshal(context) // As in a request, times become text and numbers doubles.
+	text, err := json.Marshal(r.parameters.inContext(context)) // As in a request, times become text and numbers doubles.
 	if err == nil {
 		err = json.Unmarshal(text, &q.Context)
 	}

@@ -21,7 +21,7 @@ const (
 // Compile parses and checks a new schema. Its errors are *fault.Error, and give the line, column and cause.
 func Compile(text string) (*Schema, error) { return CompileWithImports(text, nil) }
 
-// CompileWithImports is Compile for a schema that may import the given files. The result's Text leaves them out.
+// CompileWithImports is Compile for a schema that may import the given files. The result's Text has them all.
 func CompileWithImports(text string, files fs.FS) (*Schema, error) {
 	return compiler{files: files, caveats: condition.Compile, pay: Free}.compile(text)
 }
@@ -69,12 +69,12 @@ type compiler struct {
 }
 
 func (c compiler) compile(text string) (_ *Schema, err error) {
-	source := &file{partials: map[string]*block{}, imported: map[string]bool{}}
+	source := &file{partials: map[string]*block{}, imported: map[string]bool{}, flags: map[string]bool{}}
 	if err := (&parser{compiler: c, flags: map[string]bool{}, names: map[string]bool{}}).parse("", text, source); err != nil {
 		return nil, err
 	}
 	s := &Schema{Text: source.text, Caveats: source.caveats, definitions: map[string]*Definition{}, caveats: map[string]*Caveat{}}
-	s.ExtendedIDs = source.extendedIDs
+	s.ExtendedIDs = source.flags["extended_ids"]
 	if err := c.payForExpansion(source); err != nil {
 		return nil, err
 	}
@@ -92,6 +92,9 @@ func (c compiler) compile(text string) (_ *Schema, err error) {
 	}
 	if err = s.typecheck(); err == nil && !c.stored {
 		err = c.checkNew(s)
+	}
+	if err == nil && len(source.imported) > 0 {
+		s.Text, err = c.joinedText(source)
 	}
 	if err != nil {
 		return nil, err

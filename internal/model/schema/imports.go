@@ -1,9 +1,11 @@
 package schema
 
 import (
+	"fmt"
 	"io/fs"
 	"maps"
 	"path"
+	"slices"
 	"strings"
 )
 
@@ -11,7 +13,7 @@ import (
 // folder of the file that names it, and may not leave that folder.
 func (p *parser) importFile(start token, f *file) {
 	if p.files == nil {
-		p.fail(start, "`import` needs other files; join them first with `zed schema compile`")
+		p.fail(start, "`import` needs other files; write the schema with `pemba schema write`, or join them first with `zed schema compile`")
 	}
 	if p.requireFlag(start, "import"); p.err != nil {
 		return
@@ -25,6 +27,7 @@ func (p *parser) importFile(start token, f *file) {
 		return
 	}
 	p.lexer.take(len(relative) + 1)
+	p.join(f, start.offset, p.lexer.offset)
 	name := path.Join(path.Dir(start.at.file), relative)
 	switch finished, begun := f.imported[name]; {
 	case begun && !finished:
@@ -42,4 +45,29 @@ func (p *parser) importFile(start token, f *file) {
 		f.imported[name] = true
 	}
 	p.advance()
+}
+
+// join adds the text up to one offset to the joined files, and passes over that up to another.
+func (p *parser) join(f *file, to, next int) {
+	if p.files != nil && p.err == nil {
+		f.joined.WriteString(p.lexer.text[p.joinedTo:to] + "\n")
+		p.joinedTo = next
+	}
+}
+
+// joinedText returns the files as one text that a server takes. Each `use` then holds for all of it. That can make a
+// keyword of a name, but cannot change what a name means, since its declaration is then refused.
+func (c compiler) joinedText(f *file) (string, error) {
+	var text strings.Builder
+	for _, flag := range slices.Sorted(maps.Keys(f.flags)) {
+		if flag != "import" {
+			fmt.Fprintln(&text, "use", flag)
+		}
+	}
+	c.files = nil
+	s, err := c.compile(text.String() + "\n" + strings.TrimSpace(f.joined.String()) + "\n")
+	if err != nil {
+		return "", fmt.Errorf("with its files joined, and all their `use` lines at the top: %w", err)
+	}
+	return s.Text, nil
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"maps"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -28,10 +29,12 @@ type file struct {
 	definitions []*block
 	partials    map[string]*block
 	caveats     []*Caveat
-	extendedIDs bool
 	// sizeBytes includes the files in imported, which says of each whether it has been read to its end.
 	sizeBytes int
 	imported  map[string]bool
+	// joined has the text of all files so far, without their `use` and `import` statements. Flags has what those used.
+	joined strings.Builder
+	flags  map[string]bool
 }
 
 // block is a definition or a partial.
@@ -59,6 +62,7 @@ type parser struct {
 	owedBytes int
 	flags     map[string]bool // from `use` lines
 	names     map[string]bool // of definitions, caveats and partials, which share one space
+	joinedTo  int             // the offset up to which the text has been joined
 }
 
 // parse adds the declarations of one file to f.
@@ -80,6 +84,7 @@ func (p *parser) parse(name, text string, f *file) error {
 		switch start := p.token; {
 		case p.acceptTerminator():
 		case p.accept("use"):
+			p.join(f, start.offset, p.lexer.offset)
 			p.useFlag(start, declared)
 		case p.accept("definition"):
 			f.definitions, declared = append(f.definitions, p.block(start, typeName)), true
@@ -98,7 +103,9 @@ func (p *parser) parse(name, text string, f *file) error {
 			p.fail(start, "expected `definition` or `caveat`, found %s", start)
 		}
 	}
-	f.text, f.extendedIDs = p.lexer.strictText(), f.extendedIDs || p.flags["extended_ids"]
+	p.join(f, len(p.lexer.text), len(p.lexer.text))
+	f.text = p.lexer.strictText()
+	maps.Copy(f.flags, p.flags)
 	return p.err
 }
 
