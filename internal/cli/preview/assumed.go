@@ -26,14 +26,7 @@ func membershipsOf(old, next *schema.Schema) *memberships {
 		led := ledTo(s)
 		maps.Copy(ms.led, led)
 		for _, m := range s.Sources(slices.Collect(maps.Keys(led))...) {
-			ms.types[m] = nil
-		}
-	}
-	for m := range ms.types {
-		for _, typeName := range assumable(old, m) {
-			if !isFollowed(old, m, typeName) && !isFollowed(next, m, typeName) {
-				ms.types[m] = append(ms.types[m], typeName)
-			}
+			ms.types[m] = assumable(old, m)
 		}
 	}
 	return ms
@@ -68,22 +61,36 @@ func assumable(s *schema.Schema, m schema.Member) (types []string) {
 	return types
 }
 
-// isFollowed reports whether an arrow goes on from a relation's subjects of a type, as from a folder's parent.
-func isFollowed(s *schema.Schema, m schema.Member, typeName string) bool {
-	return s.Member(m) != nil && slices.ContainsFunc(s.Definition(m.Type).Relations, func(r *schema.Relation) bool {
-		return slices.ContainsFunc(arrowsOf(r), func(arrow *schema.Expr) bool {
-			return arrow.Name == m.Name && (arrow.Op == schema.OpArrowAll || s.Definition(typeName).Relation(arrow.Target) != nil)
-		})
-	})
-}
-
-// typesIn returns the types that may be assumed in a set, in a check of a resource.
-func (ms *memberships) typesIn(set tuple.Subject, resource tuple.Object) []string {
-	m := schema.Member{Type: set.Type, Name: set.Relation}
+// typesIn returns the types that may be assumed in a set, in a check of a resource. It leaves out those from which
+// one of the check's arrows would go on, as from a folder's parent.
+func (r *reach) typesIn(set tuple.Subject, resource tuple.Object) []string {
+	ms, m := r.data.memberships, schema.Member{Type: set.Type, Name: set.Relation}
 	if set.Object == resource && !ms.led[m] {
 		return nil
 	}
-	return ms.types[m]
+	if r.followed[m] == nil {
+		return ms.types[m]
+	}
+	return slices.DeleteFunc(slices.Clone(ms.types[m]), func(typeName string) bool { return r.followed[m][typeName] })
+}
+
+// followedBy returns, for each relation, the types of its subjects that a permission's arrows go on from.
+func followedBy(permission schema.Member, schemas ...*schema.Schema) map[schema.Member]map[string]bool {
+	followed := map[schema.Member]map[string]bool{}
+	for _, s := range schemas {
+		for _, m := range s.Sources(permission) {
+			for _, arrow := range arrowsOf(s.Member(m)) {
+				left := schema.Member{Type: m.Type, Name: arrow.Name}
+				if followed[left] == nil {
+					followed[left] = map[string]bool{}
+				}
+				for _, a := range s.Member(left).Allowed {
+					followed[left][a.Type] = followed[left][a.Type] || arrow.Op == schema.OpArrowAll || s.Definition(a.Type).Relation(arrow.Target) != nil
+				}
+			}
+		}
+	}
+	return followed
 }
 
 func isAssumable(a schema.Allowed) bool { return a.Caveat == "" && !a.Expiration }
@@ -143,7 +150,7 @@ func (r *reach) compareAssumed(resource tuple.Object, e *Effect, named []subject
 func (r *reach) assumers(resource tuple.Object, named []subjectID) (subjects []tuple.Subject) {
 	types, special := map[string]bool{}, map[subjectID]bool{r.data.number(tuple.Subject{Object: resource}): true}
 	for set, l := range r.lists {
-		taken := r.data.memberships.typesIn(set, resource)
+		taken := r.typesIn(set, resource)
 		for _, typeName := range taken {
 			types[typeName] = r.data.next.Definition(typeName) != nil
 		}
@@ -177,7 +184,7 @@ func (r *reach) compareAssumer(q reference.Query, e *Effect) error {
 	f, variables := newFormulas(r.ctx), map[tuple.Subject]formula{}
 	var sets []tuple.Subject
 	isIn := func(set tuple.Subject) formula {
-		if variables[set] == never && slices.Contains(r.data.memberships.typesIn(set, q.Resource), q.Subject.Type) &&
+		if variables[set] == never && slices.Contains(r.typesIn(set, q.Resource), q.Subject.Type) &&
 			slices.Contains(assumable(r.data.next, schema.Member{Type: set.Type, Name: set.Relation}), q.Subject.Type) {
 			variables[set], sets = f.variable(len(sets)), append(sets, set)
 		}

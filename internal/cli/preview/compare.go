@@ -23,7 +23,7 @@ type comparer struct {
 
 func (c *comparer) compare(ctx context.Context, resource tuple.Object, effects []*Effect) error {
 	for _, e := range effects {
-		r := &reach{ctx: ctx, data: c.data, lists: map[tuple.Subject]*list{}}
+		r := &reach{ctx: ctx, data: c.data, followed: e.followed, lists: map[tuple.Subject]*list{}}
 		shiftOf := func(subject tuple.Subject) Shift {
 			q := reference.Query{Resource: resource, Permission: e.Name, Subject: subject}
 			return shiftBetween(r.check(c.data.old, q), r.check(c.data.next, q))
@@ -98,6 +98,8 @@ type reach struct {
 	ctx   context.Context
 	data  *snapshot
 	lists map[tuple.Subject]*list
+	// followed is as followedBy gives it.
+	followed map[schema.Member]map[string]bool
 	// err is the first read that failed.
 	err error
 }

@@ -101,7 +101,7 @@ func findBlockers(ctx context.Context, data *snapshot, strands []schema.Strand) 
 func compareAll(ctx context.Context, data *snapshot, members []schema.Member, limits Limits) ([]*Effect, error) {
 	effects, byType := make([]*Effect, len(members)), map[string][]*Effect{}
 	for i, m := range members {
-		effects[i] = &Effect{Member: m, data: data}
+		effects[i] = &Effect{Member: m, data: data, followed: followedBy(m, data.old, data.next)}
 		byType[m.Type] = append(byType[m.Type], effects[i])
 	}
 	idle := make(chan *comparer, workers)

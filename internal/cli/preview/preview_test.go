@@ -231,6 +231,7 @@ definition service {}
 definition group {
 	relation member: user | service | group#member
 	relation admin: user
+	permission unanimous = member.all(admin)
 }
 definition doc {
 	relation team: group#member | group#member with paid

@@ -68,7 +68,8 @@ type Effect struct {
 	// Intricate says that on some object the memberships that calls may assume were too many to compare.
 	Intricate bool
 
-	data *snapshot
+	data     *snapshot
+	followed map[schema.Member]map[string]bool
 	// mu guards the two flags, and the rest, while the plan is made.
 	mu          sync.Mutex
 	tallies     [shifts]tally
