@@ -40,8 +40,14 @@ func (f *importFlags) importOpenFGA(cmd *cobra.Command, paths []string, dryRun b
 		return errors.New("import an OpenFGA store by itself; name its other files in it, under model_file and tuple_files")
 	}
 	store, err := convertOpenFGA(cmd.OutOrStdout(), paths[0])
-	if err != nil || dryRun {
+	if err != nil {
 		return err
+	}
+	if dryRun {
+		return f.with(func(nodes []grpc.ClientConnInterface) error {
+			_, err := store.CheckCluster(cmd.Context(), nodes[0])
+			return err
+		})
 	}
 	if err := f.with(func(nodes []grpc.ClientConnInterface) error { return store.WriteSchema(cmd.Context(), nodes[0]) }); err != nil || len(store.Tuples) == 0 {
 		return err

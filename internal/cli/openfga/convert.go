@@ -62,10 +62,10 @@ func Convert(path string) (*Store, error) {
 		if err != nil {
 			return nil, fmt.Errorf("test %q: %w", test.Name, err)
 		}
-		if r.Schema.ExtendedIDs { // The application sends such ids, even if it stores none.
-			s.Schema = r.Schema.Text
-		}
 		r.run(test)
+		if !whole.Schema.ExtendedIDs && (r.Schema.ExtendedIDs || r.sendsExtendedIDs) { // The application sends such ids, even if it stores none.
+			s.Schema = useExtendedIDs + whole.Schema.Text
+		}
 		s.Assertions, failures = s.Assertions+r.assertions, append(failures, r.failures...)
 	}
 	return s, joinFirst(failures)
@@ -118,11 +118,17 @@ func (t *translation) tuple(from fgaTuple) (row tuple.Tuple, err error) {
 	return row, cmp.Or(err, row.Validate(), archive.CheckLimits(row))
 }
 
+const useExtendedIDs = "use extended_ids\n\n"
+
+func areExtended(resourceID, subjectID string) bool {
+	return new(schema.Schema).CheckIDs(resourceID, subjectID) != nil
+}
+
 // evaluator compiles the schema, and refuses relationships that do not fit it or that OpenFGA would answer otherwise.
 func (t *translation) evaluator(rows []tuple.Tuple) (reference.Evaluator, error) {
 	text := strings.TrimSpace(t.text.String()) + "\n"
-	if slices.ContainsFunc(rows, func(r tuple.Tuple) bool { return new(schema.Schema).CheckIDs(r.Resource.ID, r.Subject.ID) != nil }) {
-		text = "use extended_ids\n\n" + text
+	if slices.ContainsFunc(rows, func(r tuple.Tuple) bool { return areExtended(r.Resource.ID, r.Subject.ID) }) {
+		text = useExtendedIDs + text
 	}
 	compiled, err := schema.Compile(text)
 	if err == nil {

@@ -15,14 +15,23 @@ import (
 
 // WriteSchema gives a cluster the store's schema, unless it has that already. It replaces no other.
 func (s *Store) WriteSchema(ctx context.Context, conn grpc.ClientConnInterface) error {
-	client := v1.NewSchemaServiceClient(conn)
-	current, err := client.ReadSchema(ctx, &v1.ReadSchemaRequest{})
-	if status.Code(err) == codes.NotFound {
-		_, err = client.WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: s.Schema})
-	} else if err == nil && current.GetSchemaText() != s.Schema {
-		err = errors.New("the cluster has another schema; to replace it, first write the one that `pemba validate` prints for this file")
+	isEmpty, err := s.CheckCluster(ctx, conn)
+	if isEmpty {
+		_, err = v1.NewSchemaServiceClient(conn).WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: s.Schema})
 	}
 	return err
+}
+
+// CheckCluster refuses a cluster that has another schema than the store's, and reports whether it has none.
+func (s *Store) CheckCluster(ctx context.Context, conn grpc.ClientConnInterface) (isEmpty bool, _ error) {
+	current, err := v1.NewSchemaServiceClient(conn).ReadSchema(ctx, &v1.ReadSchemaRequest{})
+	if status.Code(err) == codes.NotFound {
+		return true, nil
+	}
+	if err == nil && current.GetSchemaText() != s.Schema {
+		err = errors.New("the cluster has another schema; to replace it, first write the one that `pemba validate` prints for this file")
+	}
+	return false, err
 }
 
 // Rows returns the relationships as a file to import.

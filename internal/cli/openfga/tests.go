@@ -1,12 +1,14 @@
 package openfga
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
 
 	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/lab/scenario"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -40,6 +42,8 @@ type testRun struct {
 	rows       []tuple.Tuple
 	assertions int
 	failures   []error
+	// sendsExtendedIDs is set once a request has had one.
+	sendsExtendedIDs bool
 }
 
 func (r *testRun) run(t test) {
@@ -48,7 +52,7 @@ func (r *testRun) run(t test) {
 			for _, object := range oneOrMore(c.Object, c.Objects) {
 				for _, relation := range sortedKeys(c.Assertions) {
 					r.assertions++
-					r.expect(r.object(object), relation, r.subject(user), c.Context, c.Assertions[relation])
+					r.expect(r.object(object), relation, r.asker(user), c.Context, c.Assertions[relation])
 				}
 			}
 		}
@@ -56,8 +60,9 @@ func (r *testRun) run(t test) {
 	for _, l := range t.ListObjects {
 		for _, relation := range sortedKeys(l.Assertions) {
 			r.assertions++
+			user := r.asker(l.User)
 			for candidate, listed := range r.candidates(l.Type, "", l.Assertions[relation]) {
-				r.expect(candidate.Object, relation, r.subject(l.User), l.Context, listed)
+				r.expect(candidate.Object, relation, user, l.Context, listed)
 			}
 		}
 	}
@@ -77,6 +82,15 @@ func (r *testRun) run(t test) {
 		}
 	}
 	slices.SortFunc(r.failures, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
+}
+
+// asker returns the subject of a check, or of a list of objects.
+func (r *testRun) asker(user string) tuple.Subject {
+	s := r.subject(user)
+	if s.ID == tuple.Wildcard {
+		r.failures = append(r.failures, fmt.Errorf("test %q: a server does not take %s as the subject of a request; name a user whom no tuple has", r.name, user))
+	}
+	return s
 }
 
 func oneOrMore(one string, more []string) []string {
@@ -108,9 +122,13 @@ func (r *testRun) expect(object tuple.Object, relation string, subject tuple.Sub
 	var result reference.Result
 	text, err := json.Marshal(r.parameters.inContext(context)) // As in a request, times become text and numbers doubles.
 	if err == nil {
-		err = json.Unmarshal(text, &q.Context)
+		q.Context, err = scenario.ParseContext(text)
 	}
-	if err == nil {
+	if subject.ID != tuple.Wildcard {
+		err = cmp.Or(err, tuple.ValidateID("user id", subject.ID))
+	}
+	if err = cmp.Or(err, tuple.ValidateID("object id", object.ID)); err == nil {
+		r.sendsExtendedIDs = r.sendsExtendedIDs || areExtended(object.ID, subject.ID)
 		result, err = r.Check(q)
 	}
 	if err != nil {

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/structpb"
-
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -22,7 +19,7 @@ func (s *Scenario) Run(now tuple.Time) (failures []string, err error) {
 		return nil, err
 	}
 	for _, t := range s.Tuples {
-		if err := checkStoredContext(t); err != nil {
+		if err := checkWritable(t); err != nil {
 			return nil, fmt.Errorf("relationship %s: %w", t.Key, err)
 		}
 	}
@@ -45,22 +42,18 @@ func (s *Scenario) Run(now tuple.Time) (failures []string, err error) {
 	return append(failures, unmet...), err
 }
 
-// checkStoredContext refuses one that a write could not carry.
-func checkStoredContext(t tuple.Tuple) error {
+// checkWritable refuses a context or an expiry that a write could not carry.
+func checkWritable(t tuple.Tuple) error {
 	if len(t.Context) > tuple.MaxContextBytes {
 		return fmt.Errorf("its context is %d bytes, but the maximum is %d", len(t.Context), tuple.MaxContextBytes)
 	}
 	r, err := wire.Relationship(t)
-	return cmp.Or(err, wire.CheckNesting("its context", r.GetOptionalCaveat().GetContext()))
+	return cmp.Or(err, wire.CheckNesting("its context", r.GetOptionalCaveat().GetContext()), wire.CheckExpiry(t))
 }
 
-// checkAsServer refuses the ids and the context that a server would.
+// checkAsServer refuses the ids that a server would.
 func checkAsServer(e reference.Evaluator, q reference.Query) (reference.Result, error) {
-	context, err := structpb.NewStruct(q.Context)
-	if size := proto.Size(context); size > tuple.MaxRequestContextBytes {
-		err = fmt.Errorf("the context is %d bytes, but the maximum is %d", size, tuple.MaxRequestContextBytes)
-	}
-	if err := cmp.Or(err, e.Schema.CheckIDs(q.Resource.ID, q.Subject.ID)); err != nil {
+	if err := e.Schema.CheckIDs(q.Resource.ID, q.Subject.ID); err != nil {
 		return reference.Result{}, err
 	}
 	return e.Check(q)

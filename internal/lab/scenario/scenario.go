@@ -4,7 +4,6 @@ package scenario
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +13,9 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -156,8 +158,21 @@ func ParseQuery(text string) (reference.Query, error) {
 	case !hasContext:
 		return query, nil
 	}
-	if err := json.Unmarshal([]byte(context), &query.Context); err != nil {
-		return query, fmt.Errorf("the context after `with` is not a JSON object: %w", err)
+	query.Context, err = ParseContext([]byte(context))
+	return query, err
+}
+
+// ParseContext reads the context of a check, and refuses one that a server would, in gRPC or in JSON.
+func ParseContext(text []byte) (map[string]any, error) {
+	if string(bytes.TrimSpace(text)) == "null" {
+		return nil, nil
 	}
-	return query, nil
+	var context structpb.Struct
+	if err := (protojson.UnmarshalOptions{RecursionLimit: tuple.MaxJSONLevels - 1}).Unmarshal(text, &context); err != nil {
+		return nil, fmt.Errorf("the context is not a JSON object that a server takes: %w", err)
+	}
+	if size := proto.Size(&context); size > tuple.MaxRequestContextBytes {
+		return nil, fmt.Errorf("the context is %d bytes, but the maximum is %d", size, tuple.MaxRequestContextBytes)
+	}
+	return context.AsMap(), tuple.CheckIntegers(text)
 }

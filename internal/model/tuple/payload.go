@@ -14,6 +14,9 @@ const MaxContextBytes = 25_000
 // MaxRequestContextBytes bounds the context of a check, as a message.
 const MaxRequestContextBytes = 4096
 
+// MaxJSONLevels bounds the nesting of a request in JSON, the request itself included.
+const MaxJSONLevels = 128
+
 // maxStoredLevels is more than the largest metadata can have, at two bytes for each. Earlier releases did not bound nesting.
 const maxStoredLevels = 1 << 15
 

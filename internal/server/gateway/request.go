@@ -109,7 +109,7 @@ func (d *decoder) unmarshal(text []byte, message any, moreBytes int) error {
 }
 
 // shallow stops well past the deepest legal context. Each level takes kilobytes of stack, which no grant pays for.
-var shallow = protojson.UnmarshalOptions{RecursionLimit: 128}
+var shallow = protojson.UnmarshalOptions{RecursionLimit: tuple.MaxJSONLevels}
 
 // unmarshalJSON gives a lookup its batch size as gRPC would: as a field that the linked version of authzed-go does not know.
 func unmarshalJSON(text []byte, message proto.Message) error {
