@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -111,30 +110,6 @@ func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.
 		s.count(&outcomes[i])
 	}
 	return snap, outcomes, err
-}
-
-// validateChecks returns, for each item, the error with which it would make a whole bulk check fail.
-func (s *Server) validateChecks(ctx context.Context, items []*v1.CheckBulkPermissionsRequestItem) ([]error, error) {
-	refusals, errIDs := make([]error, len(items)), errors.New("the schema refuses an id")
-	err := s.proved.Judge(ctx, func(at *replica.Snapshot) (bySchema error) {
-		clear(refusals)
-		for i, item := range items {
-			r, err := checkOf(item)
-			if err == nil {
-				if err = at.Schema.CheckIDs(r.Resource.ID, r.Subject.ID); err != nil {
-					bySchema = errIDs
-				}
-			}
-			if err != nil {
-				refusals[i] = statusOf(err).Err()
-			}
-		}
-		return bySchema
-	})
-	if err != nil && !errors.Is(err, errIDs) {
-		return nil, statusOf(err).Err()
-	}
-	return refusals, nil
 }
 
 func refuseWildcard(r *check.Request) error {

@@ -40,8 +40,8 @@ func (s *Server) consistencyOf(ctx context.Context, c *v1.Consistency) (consiste
 // freshnessOf reads the token of at_least_as_fresh. If several are joined, it waits until the head holds each.
 func (s *Server) freshnessOf(ctx context.Context, text string) (consistency, error) {
 	want, joined := consistency{mode: token.AtLeastAsFresh}, strings.Contains(text, token.Separator)
-	if joined && len(text) > token.MaxJoinedChars {
-		return want, invalidf("invalid token: it has %d characters, but the maximum is %d", len(text), token.MaxJoinedChars)
+	if err := checkJoined(text); err != nil {
+		return want, err
 	}
 	for part := range strings.SplitSeq(text, token.Separator) {
 		at, err := s.Replica.Head().Lineage.AtLeast(s.Replica.Cluster(), part)
@@ -60,6 +60,13 @@ func (s *Server) freshnessOf(ctx context.Context, text string) (consistency, err
 		}
 	}
 	return want, nil
+}
+
+func checkJoined(text string) error {
+	if strings.Contains(text, token.Separator) && len(text) > token.MaxJoinedChars {
+		return invalidf("invalid token: it has %d characters, but the maximum is %d", len(text), token.MaxJoinedChars)
+	}
+	return nil
 }
 
 // snapshot returns the snapshot that a request is answered at. Unless the request names an exact one,

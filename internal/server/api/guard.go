@@ -58,7 +58,7 @@ func (s *Server) unary(method string, handler grpc.MethodHandler) grpc.MethodHan
 		if err != nil {
 			return nil, err
 		}
-		leave, err := beginInQuota(key, method, class)
+		leave, err := beginInQuota(ctx, key, method, class)
 		defer leave()
 		if err == nil {
 			ctx, err = s.govern(ctx, pace.Owner{Class: class, Key: key.Name})
@@ -99,7 +99,7 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 		if err != nil {
 			return err
 		}
-		leave, err := beginInQuota(key, method, class)
+		leave, err := beginInQuota(ctx, key, method, class)
 		defer leave()
 		if err == nil {
 			ctx, err = s.govern(ctx, pace.Owner{Class: class, Key: key.Name})
@@ -134,6 +134,8 @@ func (s *Server) observe(ctx context.Context, method string, calls *meter.Method
 	}
 }
 
+var errStarting = fault.Unavailable("this node is starting, and has not yet heard from the log")
+
 // admit decides whether a call may begin, and sets the version header if the caller asked for it.
 func (s *Server) admit(ctx context.Context, method string) (*auth.Key, error) {
 	key, err := s.authorize(ctx, method)
@@ -147,7 +149,7 @@ func (s *Server) admit(ctx context.Context, method string) (*auth.Key, error) {
 		}
 	}
 	if s.Replica.Cluster() == nil {
-		return nil, fault.Unavailable("this node is starting, and has not yet heard from the log")
+		return nil, errStarting
 	}
 	if !s.inHistory(metadata.ValueFromIncomingContext(ctx, checkstream.HistoryHeader)) {
 		return nil, checkstream.ErrOtherHistory

@@ -7,6 +7,7 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/schema"
@@ -119,7 +120,7 @@ func (s *Server) openLookup(
 	if keys := assumedIn(ctx); keys != nil {
 		query = append(query, wire.FormatAssumed(keys))
 	}
-	return s.openWith(ctx, m.GetConsistency(), m.GetOptionalCursor(), query, func(from token.Cursor, want consistency) (consistency, error) {
+	v, err = s.openWith(ctx, m.GetConsistency(), m.GetOptionalCursor(), query, func(from token.Cursor, want consistency) (consistency, error) {
 		resumed := want
 		if want.Revision < from.Revision { // An older snapshot than the cursor's could lack what has been allowed since before the first page.
 			resumed.Stamp = from.Stamp()
@@ -129,6 +130,10 @@ func (s *Server) openLookup(
 		}
 		return resumed, from.Continues(want.mode, want.Revision)
 	})
+	if err == nil {
+		_ = grpc.SetTrailer(ctx, metadata.Pairs(wire.LookedUpAtTrailer, v.token.GetToken())) // It fails only once the caller has gone.
+	}
+	return v, err
 }
 
 //nolint:staticcheck // Released clients still read the deprecated fields.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -13,7 +14,7 @@ import (
 // beginInQuota takes a call's first request from its key's quota, before anything is decoded.
 //
 // Single checks count only towards the rate, so that they are treated alike by whichever path they come.
-func beginInQuota(key *auth.Key, method string, class pace.Class) (end func(), err error) {
+func beginInQuota(ctx context.Context, key *auth.Key, method string, class pace.Class) (end func(), err error) {
 	end = func() {}
 	switch method {
 	case checkstream.Method: // Each of its checks is a call.
@@ -21,7 +22,7 @@ func beginInQuota(key *auth.Key, method string, class pace.Class) (end func(), e
 	case v1.PermissionsService_CheckPermission_FullMethodName:
 		err = key.Spend(1)
 	default:
-		if err = key.Begin(); err == nil {
+		if err = key.Begin(ctx); err == nil {
 			end = key.Account.End
 		}
 	}

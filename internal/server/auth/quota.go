@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"errors"
 	"strconv"
 	"strings"
@@ -35,10 +36,21 @@ func (k *Key) Spend(n int) error {
 	return nil
 }
 
+type continuingKey struct{}
+
+// Continuing marks a further call for a request that has been let in. It counts towards the rate, but is not refused for it.
+func Continuing(ctx context.Context) context.Context {
+	return context.WithValue(ctx, continuingKey{}, true)
+}
+
 // Begin refuses a call if the key is over either limit. Otherwise it spends one request, and Account.End must follow.
-func (k *Key) Begin() error {
+func (k *Key) Begin(ctx context.Context) error {
 	if !k.Account.Begin(k.Quota) {
 		return k.overQuota(k.Quota.Concurrency, "calls at once", crowdedWait)
+	}
+	if ctx.Value(continuingKey{}) != nil {
+		k.Account.Owe(k.Quota, 1)
+		return nil
 	}
 	err := k.Spend(1)
 	if err != nil {

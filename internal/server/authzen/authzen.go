@@ -17,6 +17,9 @@ import (
 // DiscoveryPattern is where Discovery is served.
 const DiscoveryPattern = "GET /.well-known/authzen-configuration"
 
+// PathPrefix begins the path of each Endpoint.
+const PathPrefix = "/access/v1/"
+
 // Schemas is a JSON object with the OpenAPI schema of each request and response.
 //
 //go:embed schemas.json
@@ -26,9 +29,12 @@ var Schemas []byte
 type Service struct {
 	Permissions v1.PermissionsServiceClient
 	Schema      v1.SchemaServiceClient
-	// Validate returns, for each item, the error with which it would make a whole bulk check fail. It fails if it cannot tell.
-	Validate func(context.Context, []*v1.CheckBulkPermissionsRequestItem) ([]error, error)
+	Validate    Validate
 }
+
+// Validate returns, for each item, the error with which it or its token would make a whole bulk check fail, and one
+// token that covers all the sound ones. An item's token may be empty. It fails if it cannot tell.
+type Validate func(_ context.Context, items []*v1.CheckBulkPermissionsRequestItem, tokens []string) (refusals []error, covering string, _ error)
 
 // Endpoint is one of the standard's calls.
 type Endpoint struct {
@@ -48,11 +54,11 @@ func Endpoints() []Endpoint {
 	const check, bulk = v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName
 	const subjects, resources = v1.PermissionsService_LookupSubjects_FullMethodName, v1.PermissionsService_LookupResources_FullMethodName
 	return []Endpoint{
-		{"/access/v1/evaluation", "access_evaluation_endpoint", check, "authzen.Evaluation", "authzen.Decision", Service.evaluate},
-		{"/access/v1/evaluations", "access_evaluations_endpoint", bulk, "authzen.Evaluations", "authzen.Decisions", Service.evaluateAll},
-		{"/access/v1/search/subject", "search_subject_endpoint", subjects, "authzen.Search", "authzen.Results", Service.searchSubjects},
-		{"/access/v1/search/resource", "search_resource_endpoint", resources, "authzen.Search", "authzen.Results", Service.searchResources},
-		{"/access/v1/search/action", "search_action_endpoint", bulk, "authzen.Search", "authzen.Results", Service.searchActions},
+		{PathPrefix + "evaluation", "access_evaluation_endpoint", check, "authzen.Evaluation", "authzen.Decision", Service.evaluate},
+		{PathPrefix + "evaluations", "access_evaluations_endpoint", bulk, "authzen.Evaluations", "authzen.Decisions", Service.evaluateAll},
+		{PathPrefix + "search/subject", "search_subject_endpoint", subjects, "authzen.Search", "authzen.Results", Service.searchSubjects},
+		{PathPrefix + "search/resource", "search_resource_endpoint", resources, "authzen.Search", "authzen.Results", Service.searchResources},
+		{PathPrefix + "search/action", "search_action_endpoint", bulk, "authzen.Search", "authzen.Results", Service.searchActions},
 	}
 }
 

@@ -9,7 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/server/gateway"
@@ -134,7 +135,7 @@ func TestEachCallNeedsItsKeysAccess(t *testing.T) {
 			want    [5]int
 		}{
 			{"", own, [5]int{401, 401, 401, 401, 401}},
-			{"wrong", own, [5]int{403, 403, 403, 403, 403}},
+			{"wrong", own, [5]int{401, 401, 401, 401, 401}},
 			{"writer", own, [5]int{403, 403, 403, 403, 403}},
 			{"checker", own, [5]int{200, 200, 403, 403, 403}},
 			{"docs", own, [5]int{200, 200, 200, 200, 200}},
@@ -222,12 +223,57 @@ func TestALargeIntegerKeepsItsDigitsAndFailsNoOtherItem(t *testing.T) {
 	})
 }
 
+// expectOverQuota repeats a call until it is refused. Each node has a quota of its own, and a proxy may turn to any.
+func (c caller) expectOverQuota(call string, request body) {
+	c.t.Helper()
+	for range 10 {
+		if c.post(call, request).status == http.StatusTooManyRequests {
+			return
+		}
+	}
+	c.t.Errorf("%s is never over the quota", call)
+}
+
 func TestABatchWithSeveralTokensIsOneCallForAQuota(t *testing.T) {
-	knownbug.Expect(t, "authzen-batch-never-fits-rate", "over its quota", func(t *testing.T) {
-		simulate(t, 0, func(_ *testing.T, client *testcluster.Client, c caller) {
-			batch := ask("doc:plan", "view", "user:ana", body{"pemba_token": share(client)})
-			batch["evaluations"] = slices.Repeat([]body{{}, {"context": body{"pemba_token": share(client)}}}, 300)
-			c.with("metered").expect("evaluations", batch, "[true true")
-		})
+	simulate(t, 0, func(_ *testing.T, client *testcluster.Client, c caller) {
+		batch := ask("doc:plan", "view", "user:ana", body{"pemba_token": share(client)})
+		batch["evaluations"] = slices.Repeat([]body{{}, {"context": body{"pemba_token": share(client)}}}, 300)
+		c.with("metered").expect("evaluations", batch, "[true true")
+		c.with("metered").expectOverQuota("evaluations", batch)
+	})
+}
+
+func TestASearchOfActionsIsNotRefusedHalfWayForItsRate(t *testing.T) {
+	simulate(t, 0, func(_ *testing.T, client *testcluster.Client, c caller) {
+		request := ask("doc:plan", "", "user:ana", body{"pemba_token": share(client)})
+		if r := c.with("slow").post("search/action", request); len(r.Results) != 2 {
+			t.Errorf("got %+v", r)
+		}
+		c.with("slow").expectOverQuota("search/action", request)
+	})
+}
+
+func TestAnItemsBadTokenFailsThatItemAlone(t *testing.T) {
+	simulate(t, 0, func(_ *testing.T, client *testcluster.Client, c caller) {
+		token := share(client)
+		with := func(token string) body { return body{"context": body{"pemba_token": token}} }
+		batch := ask("doc:plan", "view", "user:ana", nil)
+		batch["evaluations"] = []body{with(token), with(token[1:]), with(token + "." + token[1:]), with(strings.Repeat(token+".", 200) + token), {}, with("GgQKAmFi")}
+		c.expect("evaluations", batch, "[true false(400) false(400) false(400) true true]")
+		batch["evaluations"] = []body{with(token[1:])}
+		c.expect("evaluations", batch, "[false(400)]")
+		c.with("writer").expect("evaluations", batch, "403")
+	})
+}
+
+func TestAnEmptySearchNamesItsSnapshot(t *testing.T) {
+	simulate(t, 0, func(t *testing.T, client *testcluster.Client, c caller) {
+		written := &v1.ZedToken{Token: share(client)}
+		for _, kind := range []string{"resource", "subject", "action"} {
+			r := c.post("search/"+kind, ask("doc:none", "edit", "user:nobody", body{"pemba_token": written.GetToken()}))
+			if len(r.Results) > 0 || r.Context.Token == "" || testcluster.Revision(&v1.ZedToken{Token: r.Context.Token}) < testcluster.Revision(written) {
+				t.Errorf("a search for no %s gave %#v", kind, r)
+			}
+		}
 	})
 }

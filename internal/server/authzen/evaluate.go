@@ -103,19 +103,12 @@ func (s Service) evaluateAll(ctx context.Context, request object) (any, error) {
 	return map[string][]decision{"evaluations": decisions}, err
 }
 
-// bulk is some items of a batch, and where their decisions go.
-type bulk struct {
-	items     []*v1.CheckBulkPermissionsRequestItem
-	decisions []*decision
-}
-
-func (b bulk) with(item *v1.CheckBulkPermissionsRequestItem, d *decision) bulk {
-	return bulk{append(b.items, item), append(b.decisions, d)}
-}
-
+// decideAll makes one bulk check, so a batch is one call for its key's quota, whatever tokens its items have.
 func (s Service) decideAll(ctx context.Context, request object, items []*structpb.Value) ([]decision, error) {
-	decisions, byToken := make([]decision, len(items)), map[string]bulk{}
-	all, tokens := bulk{}, make([]string, 0, len(items))
+	decisions := make([]decision, len(items))
+	var checks []*v1.CheckBulkPermissionsRequestItem
+	var tokens []string
+	var undecided []*decision
 	for i, item := range items {
 		q, invalid := request.evaluation(item)
 		if err := pay(ctx, q); err != nil {
@@ -125,32 +118,31 @@ func (s Service) decideAll(ctx context.Context, request object, items []*structp
 			decisions[i] = failed(status.Convert(invalid))
 			continue
 		}
-		all, tokens = all.with(q.item, &decisions[i]), append(tokens, q.token)
+		checks, tokens, undecided = append(checks, q.item), append(tokens, q.token), append(undecided, &decisions[i])
 	}
-	refusals, err := s.Validate(ctx, all.items)
+	refusals, covering, err := s.Validate(ctx, checks, tokens)
 	if err != nil {
 		return nil, err
 	}
+	sound := 0
 	for i, refusal := range refusals {
 		if refusal != nil {
-			*all.decisions[i] = failed(status.Convert(refusal))
-		} else {
-			byToken[tokens[i]] = byToken[tokens[i]].with(all.items[i], all.decisions[i])
+			*undecided[i] = failed(status.Convert(refusal))
+			continue
+		}
+		checks[sound], undecided[sound] = checks[i], undecided[i]
+		sound++
+	}
+	// An item's own context must not make its answer older than the batch asked.
+	bulk := &v1.CheckBulkPermissionsRequest{Consistency: atLeastAsFresh(joined(covering, request.token())), Items: checks[:sound]}
+	answers, err := s.Permissions.CheckBulkPermissions(ctx, bulk)
+	for i, pair := range answers.GetPairs() {
+		*undecided[i] = decisionOf(pair.GetItem(), answers.GetCheckedAt())
+		if pair.GetError() != nil {
+			*undecided[i] = failed(status.FromProto(pair.GetError()))
 		}
 	}
-	for token, b := range byToken {
-		answers, err := s.Permissions.CheckBulkPermissions(ctx, &v1.CheckBulkPermissionsRequest{Consistency: atLeastAsFresh(token), Items: b.items})
-		if err != nil {
-			return nil, err
-		}
-		for i, pair := range answers.GetPairs() {
-			*b.decisions[i] = decisionOf(pair.GetItem(), answers.GetCheckedAt())
-			if pair.GetError() != nil {
-				*b.decisions[i] = failed(status.FromProto(pair.GetError()))
-			}
-		}
-	}
-	return decisions, nil
+	return decisions, err
 }
 
 // pay charges for a question as if it had been sent in full, since one context may stand for thousands of copies.

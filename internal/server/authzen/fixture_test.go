@@ -99,7 +99,7 @@ type caller struct {
 // simulate runs a test with a caller of a node, and then of a proxy. The client that writes is in another region.
 func simulate(t *testing.T, requestBytes int, test func(*testing.T, *testcluster.Client, caller)) {
 	keys := filepath.Join(t.TempDir(), "keys")
-	must.Do(os.WriteFile(keys, []byte("checker check checker\ndocs check,lookup,read-schema:doc docs\nwriter write writer\nmetered check,rate=100 metered\n"), 0o600))
+	must.Do(os.WriteFile(keys, []byte("checker check checker\ndocs check,lookup,read-schema:doc docs\nwriter write writer\nmetered check,rate=100 metered\nslow check,read-schema,rate=1 slow\n"), 0o600))
 	options := testcluster.Options{Regions: 3, Nodes: 2, Delays: true, RequestBytes: requestBytes}
 	options.Configure = func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, keys)) }
 	for _, through := range []string{"node", "proxy"} {

@@ -91,7 +91,7 @@ func (o object) question() (question, error) {
 	return q, *o.err
 }
 
-// evaluation returns an item of a batch, whose parts replace those of the batch whole.
+// evaluation returns an item of a batch, whose parts replace those of the batch whole. Its token is only its own.
 func (o object) evaluation(item *structpb.Value) (question, error) {
 	if item.GetStructValue() == nil {
 		return question{}, status.Error(codes.InvalidArgument, "an evaluation must be an object")
@@ -102,6 +102,6 @@ func (o object) evaluation(item *structpb.Value) (question, error) {
 		merged.fields[name] = cmp.Or(field[*structpb.Value_StructValue](own, name, "an object"), o.fields[name])
 	}
 	q, err := merged.question()
-	q.token = joined(q.token, o.token()) // An item's own context must not make its answer older than the batch asked.
+	q.token = own.token()
 	return q, err
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -16,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/auth"
 )
 
 // maxPage is the limit of a lookup, and the size of a page for which no limit is given.
@@ -81,7 +83,6 @@ func (o object) cursor() *v1.Cursor {
 
 type found[M any] interface {
 	*M
-	GetLookedUpAt() *v1.ZedToken
 	GetAfterResultCursor() *v1.Cursor
 	SizeVT() int
 }
@@ -92,6 +93,7 @@ func collect[M any, F found[M]](ctx context.Context, stream grpc.ServerStreaming
 	for count := uint32(1); ; count++ {
 		message, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
+			r.Context.Token = strings.Join(stream.Trailer().Get(wire.LookedUpAtTrailer), "")
 			return r, nil
 		}
 		if err == nil {
@@ -101,7 +103,6 @@ func collect[M any, F found[M]](ctx context.Context, stream grpc.ServerStreaming
 			return nil, err
 		}
 		add(r, message)
-		r.Context.Token = F(message).GetLookedUpAt().GetToken()
 		if count >= limit {
 			r.Page.NextToken = F(message).GetAfterResultCursor().GetToken()
 		}
@@ -176,7 +177,7 @@ func (s Service) searchActions(ctx context.Context, request object) (any, error)
 		}
 		checks.Items = append(checks.Items, item)
 	}
-	answers, err := s.Permissions.CheckBulkPermissions(ctx, checks)
+	answers, err := s.Permissions.CheckBulkPermissions(auth.Continuing(ctx), checks)
 	if err != nil {
 		return nil, err
 	}

@@ -11,10 +11,12 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -41,8 +43,8 @@ type Config struct {
 	Authenticate func(header string) error
 	// Open returns the grant that a call is charged to.
 	Open func(header, method string) *budget.Grant
-	// ValidateChecks is authzen.Service's Validate.
-	ValidateChecks func(context.Context, []*v1.CheckBulkPermissionsRequestItem) ([]error, error)
+	// ValidateChecks is for AuthZEN's batches.
+	ValidateChecks authzen.Validate
 	// MaxMessageBytes bounds the JSON of each message of a request.
 	MaxMessageBytes int64
 }
@@ -80,7 +82,7 @@ func New(cfg Config) http.Handler {
 			return
 		}
 		if r.URL.Path != healthPath {
-			if err := cmp.Or(cfg.Authenticate(r.Header.Get("Authorization")), refuseQuery(r.URL)); err != nil {
+			if err := cmp.Or(cfg.authenticate(r), refuseQuery(r.URL)); err != nil {
 				runtime.HTTPError(r.Context(), mux, codec, w, r, err)
 				return
 			}
@@ -92,6 +94,15 @@ func New(cfg Config) http.Handler {
 		mux.ServeHTTP(x, r)
 		x.finish()
 	})
+}
+
+// authenticate refuses an unknown key as SpiceDB does or, on its paths, as AuthZEN says.
+func (cfg *Config) authenticate(r *http.Request) error {
+	err := cfg.Authenticate(r.Header.Get("Authorization"))
+	if err != nil && strings.HasPrefix(r.URL.Path, authzen.PathPrefix) {
+		return status.Error(codes.Unauthenticated, status.Convert(err).Message())
+	}
+	return err
 }
 
 // AddDescriptions adds the documents that describe the API. They need no key.
@@ -124,7 +135,18 @@ func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Mar
 	if millis, absent := strconv.Atoi(fault.MetadataOf(status.Convert(err))[fault.RetryAfterMillis]); absent == nil {
 		w.Header().Set("Retry-After", strconv.Itoa((millis+999)/1000))
 	}
+	if status.Code(err) == codes.Unauthenticated {
+		w = challenging{w}
+	}
 	runtime.DefaultHTTPErrorHandler(ctx, mux, codec, w, r, err)
+}
+
+// challenging names the scheme of a key, where grpc-gateway repeats the error's message.
+type challenging struct{ http.ResponseWriter }
+
+func (c challenging) WriteHeader(code int) {
+	c.Header().Set("WWW-Authenticate", `Bearer realm="Pemba"`)
+	c.ResponseWriter.WriteHeader(code)
 }
 
 // withStatus gives a missed deadline its code, as a gRPC server would.
