@@ -45,4 +45,7 @@ The proxy's `TestHeadersDeadlinesAndStreamsArePassedOn` made the same mistake, a
 ## The race detector and simulated time
 
 `TestEachOfManyCallersWithAWrongKeyIsToldSo` crashed inside the race detector in 2 of 8 runs on 32 cores, and in none on one. In Go 1.26, a bubble's timers share one context of the detector.
-A timer that is already due runs on the thread that sets or reads it, so two threads can use that context at once (`unlockAndRun` in runtime/time.go). `tools/testqueue` gives each simulated test one processor, so `.ci/run` cannot meet this.
+A timer that is already due runs on the thread that sets or reads it, so two threads can use that context at once (`unlockAndRun` in runtime/time.go). `tools/testqueue` gives each simulated test one processor, so `.ci/run` could not meet this.
+
+A build that printed the stack of each such timer showed two sources. `httputil.ReverseProxy` sets one to flush each response of unknown length, a hundred at once here, and the merger of probes set one for a probe that need not wait.
+The proxy now flushes by itself, and the merger starts a goroutine. The test is unchanged. Five of six batches of four runs crashed before, and none of 40 such batches after.

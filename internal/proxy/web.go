@@ -97,6 +97,10 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, failure error) { err = failure },
 		ModifyResponse: func(response *http.Response) error {
 			response.Header.Del(front.RequestID) // The proxy's own port repeats it.
+			if response.ContentLength < 0 {
+				// The relay would flush such a response from a timer that is due at once, which can crash the race detector (see pause.For).
+				response.ContentLength, response.Body = 0, flushingBody{response.Body, http.NewResponseController(w)}
+			}
 			return router.ConfirmAssumed(method, r, response)
 		},
 	}
@@ -109,6 +113,19 @@ func rewrite(r *httputil.ProxyRequest) {
 	for _, name := range []string{"Expect", "Upgrade", "Connection"} { // These are for the proxy's own port.
 		r.Out.Header.Del(name)
 	}
+}
+
+// flushingBody is a streamed response. All that has been passed on is sent before each wait for more.
+type flushingBody struct {
+	io.ReadCloser
+	caller *http.ResponseController
+}
+
+func (b flushingBody) Read(into []byte) (int, error) {
+	if err := b.caller.Flush(); err != nil {
+		return 0, err
+	}
+	return b.ReadCloser.Read(into)
 }
 
 // patientBody fails if its caller stalls, as a node's does.

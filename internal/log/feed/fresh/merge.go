@@ -61,15 +61,25 @@ func (m *Merger[T]) join(maxDelay time.Duration) *sharedProbe[T] {
 	if m.inFlight == 0 {
 		gap = idleGap
 	}
-	wait := max(maxDelay, gap-now.Sub(m.sentAt))
+	wait := max(0, maxDelay, gap-now.Sub(m.sentAt))
 	switch due := now.Add(wait); {
 	case m.unsent == nil:
-		m.unsent = &sharedProbe[T]{due: due, timer: time.AfterFunc(wait, m.fire), answered: make(chan struct{})}
+		m.unsent = &sharedProbe[T]{due: due, answered: make(chan struct{})}
+		m.fireAfter(wait)
 	case due.Before(m.unsent.due) && m.unsent.timer.Stop():
 		m.unsent.due = due
-		m.unsent.timer.Reset(wait)
+		m.fireAfter(wait)
 	}
 	return m.unsent
+}
+
+// fireAfter sets no timer that is already due: see pause.For. No later call can be due before such a probe.
+func (m *Merger[T]) fireAfter(wait time.Duration) {
+	if wait > 0 {
+		m.unsent.timer = time.AfterFunc(wait, m.fire)
+	} else {
+		go m.fire()
+	}
 }
 
 func (m *Merger[T]) fire() {
