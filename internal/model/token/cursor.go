@@ -101,7 +101,7 @@ func DecodeCursor(c *ident.Cluster, text string, query Query) (Cursor, error) {
 // Meets returns an error unless the cursor's snapshot may answer a request in the given mode, whose
 // token, if it has one, is for the given revision.
 //
-// A request may ask for what the first did, or for exactly
+// Later pages show the first one's snapshot. So a request may ask for what the first did, or for exactly
 // that snapshot, and its token must be one that the snapshot holds.
 func (cur Cursor) Meets(mode Mode, rev tuple.Revision) error {
 	switch {

@@ -161,13 +161,19 @@ type view struct {
 	next token.Cursor
 }
 
-// open begins a long read that has no cursors.
-func (s *Server) open(ctx context.Context, c *v1.Consistency) (*view, error) {
-	return s.openWith(ctx, c, nil, nil, nil)
+// open begins a long read. A cursor decides the snapshot. It must meet the consistency, if there is one, and come from
+// a call with the same query: the call's name and the fields that decide its results.
+func (s *Server) open(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor, query ...string) (*view, error) {
+	return s.openWith(ctx, c, cursor, query, func(from token.Cursor, want consistency) (consistency, error) {
+		resumed := consistency{token.AtExactSnapshot, from.Stamp()}
+		if c.GetRequirement() == nil { // zed resumes a backup so.
+			return resumed, nil
+		}
+		return resumed, from.Meets(want.mode, want.Revision)
+	})
 }
 
-// openWith begins one that may have a cursor, for which resume says what snapshot to go on at. The cursor must come
-// from a call with the same query: the call's name and the fields that decide its results.
+// openWith is open with another rule for the snapshot that a cursor goes on at.
 func (s *Server) openWith(ctx context.Context, c *v1.Consistency, cursor *v1.Cursor, query []string, resume func(token.Cursor, consistency) (consistency, error)) (*view, error) {
 	want, err := s.consistencyOf(ctx, c)
 	if err != nil {

@@ -3,7 +3,6 @@ package api_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -94,11 +93,7 @@ func TestCursorMustMeetItsRequestsConsistency(t *testing.T) {
 				}
 				for _, at := range allowed {
 					rest, err := page(at, all[0])
-					if at.GetFullyConsistent() && strings.HasSuffix(name, "export") {
-						wantError(t, err, failed, "INVALID_CURSOR", "start again")
-						continue
-					}
-					if at.GetFullyConsistent() || (isLookup && at.GetAtExactSnapshot() == nil) {
+					if isLookup && at.GetAtExactSnapshot() == nil {
 						if err != nil || len(rest) != 0 {
 							t.Errorf("%s began with %v: %v gave %d results that are revoked, %v", name, k.first, at, len(rest), err)
 						}

@@ -3,6 +3,7 @@ package api_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
@@ -10,7 +11,29 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
+
+func TestALaterPageIsOfTheFirstPagesSnapshot(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		rows := numbered("doc:plan#viewer@user:%d", 2)
+		c.MustWrite(testcluster.Touch(rows...))
+		read := func(cursor *v1.Cursor) []*v1.ReadRelationshipsResponse {
+			return must.Get(drain(c.ReadRelationships(t.Context(), &v1.ReadRelationshipsRequest{
+				Consistency: wire.Latest(), RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}, OptionalLimit: 1, OptionalCursor: cursor,
+			})))
+		}
+		first := read(nil)[0]
+		c.MustWrite(testcluster.Delete(rows...))
+		time.Sleep(time.Minute)
+		if second := read(first.GetAfterResultCursor()); len(second) != 1 || second[0].GetReadAt().GetToken() != first.GetReadAt().GetToken() {
+			t.Errorf("after %v, the second page is %v", first, second)
+		}
+		if afresh := read(nil); len(afresh) > 0 {
+			t.Errorf("a new read lists %v", afresh)
+		}
+	})
+}
 
 func TestAWatchResumesInsideAnImport(t *testing.T) {
 	knownbug.Expect(t, "work-that-may-never-end", "the resumed watch began again", func(t *testing.T) {

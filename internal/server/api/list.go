@@ -69,7 +69,7 @@ func (s *Server) openResources(ctx context.Context, m resourcesMessage) (q looku
 	if q.Context, err = contextOf(m.GetContext()); err != nil {
 		return q, nil, err
 	}
-	if v, err = s.open(ctx, m.GetConsistency()); err != nil {
+	if v, err = s.open(ctx, m.GetConsistency(), nil); err != nil {
 		return q, nil, err
 	}
 	if err = checkResourcesQuery(ctx, v.Plan, q); err != nil {

@@ -175,7 +175,7 @@ func (s *Server) openSet(ctx context.Context, m setMessage) (set tuple.Subject, 
 	if err := cmp.Or(set.Object.Validate(), tuple.ValidateRelation("permission", set.Relation)); err != nil {
 		return set, nil, invalid(err)
 	}
-	if v, err = s.open(ctx, m.GetConsistency()); err != nil {
+	if v, err = s.open(ctx, m.GetConsistency(), nil); err != nil {
 		return set, nil, err
 	}
 	if err := cmp.Or(v.Schema.CheckIDs(set.ID, ""), v.Schema.CheckName(set.Type, set.Relation)); err != nil {

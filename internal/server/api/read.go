@@ -42,7 +42,7 @@ func (s *Server) ReadRelationships(req *v1.ReadRelationshipsRequest, stream grpc
 	if err != nil {
 		return err
 	}
-	v, err := s.openRead(stream.Context(), req, filter)
+	v, err := s.open(stream.Context(), req.GetConsistency(), req.GetOptionalCursor(), "read", filter.String())
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest,
 	if err != nil {
 		return err
 	}
-	v, err := s.openExport(stream.Context(), req, filter)
+	v, err := s.open(stream.Context(), req.GetConsistency(), req.GetOptionalCursor(), "export", filter.String())
 	if err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest,
 		page, sizeBytes, valueBytes = nil, 0, 0
 		return stream.Send(response)
 	}
-	err = s.scanExport(stream.Context(), req, v, filter, slots, func(t tuple.Tuple) error {
+	err = s.scan(stream.Context(), v, filter, slots, 0, func(t tuple.Tuple) error {
 		valueBytes += contextValueBytes(t.Context)
 		if err := values.Resize(stream.Context(), valueBytes); err != nil {
 			return err
