@@ -42,8 +42,8 @@ var openAPI = sync.OnceValue(func() []byte {
 	for path, method := range routes {
 		description, response := "The answer.", s.message(method.Output())
 		if method.IsStreamingServer() {
-			description = "One of these on each line. A stream that is whole has last on its last line, or no line and the header " + emptyHeader + "."
-			response = object{"type": "object", "properties": object{"result": response, "error": failure, "last": object{"type": "boolean"}}}
+			description = "One of these on each line."
+			response = object{"type": "object", "properties": object{"result": response, "error": failure}}
 		}
 		add(path, string(method.Parent().Name()), string(method.Name()), description, s.message(method.Input()), response)
 	}
