@@ -35,6 +35,22 @@ func TestALaterPageIsOfTheFirstPagesSnapshot(t *testing.T) {
 	})
 }
 
+func TestAFullyConsistentPageListsNoRevokedRow(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "later-pages-are-old", "the second page lists", func(t *testing.T) {
+		simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+			rows := numbered("doc:plan#viewer@user:%d", 2)
+			c.MustWrite(testcluster.Touch(rows...))
+			request := &v1.ReadRelationshipsRequest{Consistency: wire.Latest(), RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}, OptionalLimit: 1}
+			request.OptionalCursor = must.Get(drain(c.ReadRelationships(t.Context(), request)))[0].GetAfterResultCursor()
+			c.MustWrite(testcluster.Delete(rows...))
+			if second, _ := drain(c.ReadRelationships(t.Context(), request)); len(second) > 0 {
+				t.Errorf("the second page lists %v", second)
+			}
+		})
+	})
+}
+
 func TestAWatchResumesInsideAnImport(t *testing.T) {
 	knownbug.Expect(t, "work-that-may-never-end", "the resumed watch began again", func(t *testing.T) {
 		simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
