@@ -34,7 +34,7 @@ func (j *jsonLines) read(r row, visit visitor) (more bool) {
 		return visit(r, cmp.Or(j.Backslashes.check(r.text), fmt.Errorf("the line is not one whole JSON object: %w", err)))
 	}
 	switch {
-	case object["result"] != nil && (len(object) == 1 || (len(object) == 2 && object["last"] != nil)):
+	case len(object) == 1 && object["result"] != nil:
 		return readPage(r, object["result"], visit)
 	case len(object) == 1 && object["error"] != nil:
 		return visit(r, fmt.Errorf("the export failed here, so it lacks relationships: %.300s", object["error"]))

@@ -36,8 +36,8 @@ func TestCoversFiltersAndCountsOverHTTP(t *testing.T) {
 		c.MustWrite(testcluster.Touch(anaViews, "doc:menu#viewer@user:*", "doc:rota#viewer@user:ana[office]", "doc:pay#viewer@user:*", "doc:pay#banned@user:ana"))
 		for _, call := range [][3]string{
 			{"cover", `"through": ["viewer"]`, `{"result":{"coveredAt":T,"through":[{"relation":"viewer","objectType":"user","ids":["ana","*"]}],` +
-				`"exceptIds":["pay"],"last":true,"exact":false,"ids":[]},"last":true}`},
-			{"cover", `"context": {"floor": 2, "note": "x"}`, `{"result":{"coveredAt":T,"exact":true,"ids":["plan","menu"],"last":true,"through":[],"exceptIds":[]},"last":true}`},
+				`"exceptIds":["pay"],"last":true,"exact":false,"ids":[]}}`},
+			{"cover", `"context": {"floor": 2, "note": "x"}`, `{"result":{"coveredAt":T,"exact":true,"ids":["plan","menu"],"last":true,"through":[],"exceptIds":[]}}`},
 			{"filter", `"ids": ["plan", "pay", "rota", "none", "menu", "plan"]`, `{"checkedAt":T,"ids":["plan","menu","plan"],"conditionalIds":["rota"]}`},
 			{"filter", `"ids": []`, `{"checkedAt":T,"ids":[],"conditionalIds":[]}`},
 			{"count", `"optionalLimit": 3`, `{"countedAt":T,"count":2,"conditionalCount":1,"more":false}`},

@@ -75,17 +75,20 @@ func streamOf(t *testing.T, rows int, failure error) *httptest.ResponseRecorder 
 
 func TestAStreamThatIsCutBetweenLinesIsNoShorterStream(t *testing.T) {
 	looksWhole := func(header http.Header, body string) bool {
-		var line struct{ Last bool }
-		if lines := strings.Split(strings.TrimSpace(body), "\n"); json.Unmarshal([]byte(lines[len(lines)-1]), &line) == nil {
-			return line.Last
-		}
-		return header.Get("Pemba-Empty") == "true"
+		body = strings.TrimSpace(body)
+		return strings.HasSuffix(body, " }") || (body == "" && header.Get("Pemba-Empty") == "true")
 	}
 	for _, rows := range []int{0, 1, 2, 5} {
 		response := streamOf(t, rows, nil)
 		header, body := response.Result().Header, response.Body.String()
 		if count, _ := wholeLines(body); count != rows || strings.Count(body, `{"result":`) != rows || !looksWhole(header, body) {
 			t.Errorf("%d rows came as %q, with %v", rows, body, header)
+		}
+		for line := range strings.Lines(body) {
+			var fields map[string]any
+			if err := json.Unmarshal([]byte(line), &fields); err != nil || len(fields) != 1 {
+				t.Errorf("a strict reader refuses %q", line)
+			}
 		}
 		for end := range len(body) - len("\n") {
 			if looksWhole(header, body[:end]) {

@@ -26,9 +26,10 @@ const writeBytes = 64 << 10
 const lineEnd = "}\n"
 
 // A proxy may drop part of a write too, and so cut between lines. Only a stream that succeeded has lastLineEnd on its
-// last line, or emptyHeader if it has no line. A closing line would be taken for a result by SpiceDB's clients.
+// last line, or emptyHeader if it has no line. The mark is white space, since a closing line would be taken
+// for a result, and a strict reader would refuse a further field.
 const (
-	lastLineEnd = `,"last":true` + lineEnd
+	lastLineEnd = " " + lineEnd
 	emptyHeader = "Pemba-Empty"
 )
 
