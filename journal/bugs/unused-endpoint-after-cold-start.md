@@ -1,6 +1,6 @@
 # After a cold start, the Go client refuses an endpoint that it had never reached
 
-State: no safe fix. It is a cost of the fix of X80.
+State: fixed for an endpoint that is a node's own `api` address. For any other, no safe fix is possible. It is a cost of the fix of X80.
 
 **Found by** an independent tester (a model), working on the clients.
 
@@ -8,11 +8,16 @@ State: no safe fix. It is a cost of the fix of X80.
 
 **Cause.** A cold start begins an epoch, and the client follows only an address that it has used into another history.
 
-**Fix.** None. A cluster that was started on a copy of the disks has the same name, and also a new epoch after the one that the client knows. Nothing in either tells them apart, and a copy would allow users who have been revoked since. `TestAnEndpointThatWasNeverOfTheClusterIsNotAFallback` holds the client to refusing it.
+**Fix.** The client now also follows to an endpoint that its cluster had named as the address of a node. Both the caller and the cluster have then vouched for the address, which is as much as an earlier answer from it shows.
+
+## Why no fix is possible
+
+This is about any other endpoint, such as a second balancer. In one history the cluster has restarted, and that endpoint leads to it. In the other the cluster is down, and the endpoint leads to a copy of its disks, which would allow users who have been revoked since.
+Both have the cluster's name and secrets, and a new epoch after the one that the client knows, and the client has never had an answer from the address. `TestAnEndpointThatWasNeverOfTheClusterIsNotAFallback` holds the client to refusing the second.
 
 **Considered.** A copy at new addresses is now [declared](../binding.md), so its epoch could be marked, and the client could follow any that is not. But a copy of `pemba serve` needs no declaration.
 Nor does one in another network whose voters have the same names there. The client would follow those, and allow revoked users, so the refusal stays.
 
-**Cost.** The application must be restarted, unless an endpoint that it has used returns.
+**Cost.** With other endpoints, the application must be restarted, unless an endpoint that it has used returns.
 
-**Test.** `TestAnEndpointThatIsFirstReachedAfterAColdStartIsUsed` is expected to fail.
+**Tests.** `TestAnEndpointThatTheClusterHasNamedIsUsedAfterAColdStart` fails without the fix. `TestAnEndpointThatIsFirstReachedAfterAColdStartIsUsed` is expected to fail.

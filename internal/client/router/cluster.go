@@ -2,23 +2,32 @@ package router
 
 import (
 	"cmp"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-var errOtherCluster = fault.Unavailable("it belongs to another cluster than the one that this client is using")
+var (
+	errOtherCluster = fault.Unavailable("it belongs to another cluster than the one that this client is using")
+	errAbandoned    = fault.Unavailable("it belongs to a cluster that the one in use was restored from; stop it, or restart this client to go back to it")
+)
 
 // admit keeps all of a group's links in one history. The caller holds g.mu.
 //
 // The group moves to another when an address that it has used answers for that one, as after a restore or a cold
 // start, and nothing with as good a claim still answers for the old. Then it closes all that it had with the old.
+// It never moves to a cluster that its own was restored from, which lacks every revocation since.
 func (g *Group) admit(l *link) error {
 	d := &g.directory
 	if d.history != "" && d.history != l.history {
-		if !g.mayFollow(l) {
+		switch {
+		case l.cluster != d.cluster && len(l.family) > 0 && slices.Contains(d.family, l.family[len(l.family)-1]):
+			return errAbandoned
+		case !g.mayFollow(l):
 			return errOtherCluster
 		}
+		g.left[d.history], g.left[d.cluster] = true, true
 		for old := range g.links {
 			old.sever(errOtherCluster)
 		}
@@ -28,6 +37,9 @@ func (g *Group) admit(l *link) error {
 		*d = newDirectory()
 	}
 	d.cluster, d.history, d.secret = l.cluster, l.history, cmp.Or(l.secret, d.secret)
+	if len(l.family) > 0 {
+		d.family = l.family
+	}
 	d.hasher, d.routingRefusal = cmp.Or(d.hasher, l.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)
 	g.links[l] = struct{}{}
 	if !g.hasAdmitted(l.node.addr) {
@@ -45,9 +57,12 @@ func (g *Group) hasAdmitted(addr string) bool {
 func (g *Group) mayFollow(l *link) bool {
 	n, sameCluster := l.node, l.cluster == g.directory.cluster
 	isRival := func(other *node) bool { return other.addr != n.addr && (other.endpoint || !n.endpoint) }
-	may := g.hasAdmitted(n.addr) && (n.endpoint || sameCluster)
+	// An endpoint that the cluster gave as its node's is as good as one that has answered for it.
+	may := (g.hasAdmitted(n.addr) && (n.endpoint || sameCluster)) || (n.endpoint && sameCluster && g.directory.names(n.addr))
+	// A balancer may still have a machine of what the group has left. So against that, a link to the same address counts too.
+	goesBack := g.left[l.history] || (!sameCluster && g.left[l.cluster])
 	for other := range g.links {
-		if isRival(other.node) && other.ctx.Err() == nil {
+		if (goesBack || isRival(other.node)) && other.ctx.Err() == nil {
 			may = false
 			pause.Wake(other.queued) // If its own history has moved on, a ping makes the node say so.
 		}

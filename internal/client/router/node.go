@@ -27,6 +27,8 @@ type node struct {
 	cancel   context.CancelFunc
 	// lastFailure is why the last try to connect failed, if it did. The group's mutex guards it.
 	lastFailure error
+	// failed repeats whether there is one, for a call that waits.
+	failed atomic.Bool
 
 	link atomic.Pointer[link] // the newest, which may have ended
 	// distance is the shortest time.Duration that a round trip has taken, or zero before the first.
@@ -55,6 +57,7 @@ func (n *node) run(ctx context.Context) {
 		n.router.group.mu.Lock()
 		n.lastFailure = err
 		n.router.group.mu.Unlock()
+		n.failed.Store(err != nil)
 		if err == nil {
 			wait = minRedial
 			n.router.outage.noteTrouble(n, nil)

@@ -13,15 +13,19 @@ import (
 // waitForNode is how often a call looks again while no node is up.
 const waitForNode = 10 * time.Millisecond
 
+// refusalGrace is how long one node's refusal of the key waits for the others' verdicts. Their key files may be newer,
+// and a refusal comes sooner than a greeting, for which a node must catch up.
+const refusalGrace = time.Second
+
 // outage is what a router knows of why no link is up, and the checks that wait for one.
 type outage struct {
 	mu sync.Mutex // guards the rest
 	// links counts those that have been greeted and have not ended, and since is when one that has ended was last heard.
 	links int
 	since time.Time
-	// trouble is why a node, which is at troubleAt, last could not be used. A greeting clears it.
+	// trouble is why the node troubleAt last could not be used. An endpoint's is kept before any other's. A greeting clears it.
 	trouble   error
-	troubleAt string
+	troubleAt *node
 	// refusal is the last trouble that was a refusal of the key, by the node refusedBy.
 	refusal   error
 	refusedBy *node
@@ -41,7 +45,9 @@ func (o *outage) addLinks(delta int, heard time.Time) {
 func (o *outage) noteTrouble(n *node, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.trouble, o.troubleAt = err, n.addr
+	if err == nil || n.endpoint || o.trouble == nil || !o.troubleAt.endpoint { // Behind a balancer, no other address can be reached.
+		o.trouble, o.troubleAt = err, n
+	}
 	switch {
 	case err == nil:
 		o.refusal = nil
@@ -104,7 +110,7 @@ func (r *Router) hopeless(expires time.Time) error {
 	switch limit := r.group.config.MaxOutage; {
 	case r.ctx.Err() != nil:
 		return status.Error(codes.Canceled, "the client is closed")
-	case refusal != nil:
+	case refusal != nil && (lasted > refusalGrace || r.routes.Load().allFailed()):
 		return refusal
 	case limit > 0 && lasted > limit:
 		return r.Explain(fault.Unavailable("no node can be reached"))
@@ -120,7 +126,7 @@ func (r *Router) Explain(err error) error {
 	r.outage.mu.Lock()
 	defer r.outage.mu.Unlock()
 	if o := &r.outage; o.trouble != nil {
-		failure.Message += "; the last trouble with a node was: " + o.troubleAt + ": " + status.Convert(o.trouble).Message()
+		failure.Message += "; the last trouble with a node was: " + o.troubleAt.addr + ": " + status.Convert(o.trouble).Message()
 	}
 	return failure
 }

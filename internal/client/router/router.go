@@ -54,6 +54,8 @@ type Group struct {
 	links map[*link]struct{}
 	// admitted has each address that has greeted as one of the group's cluster, with its region if that is known.
 	admitted map[string]string
+	// left has the histories and the clusters that the group has moved away from.
+	left map[string]bool
 }
 
 // Counts are a group's totals since it was made.
@@ -78,7 +80,7 @@ func NewGroup(config Config) (*Group, error) {
 	}
 	g := &Group{
 		config: config, started: time.Now(), hints: newHints(), web: newWebTransport(config),
-		routers: map[*Router]struct{}{}, directory: newDirectory(), links: map[*link]struct{}{}, admitted: map[string]string{},
+		routers: map[*Router]struct{}{}, directory: newDirectory(), links: map[*link]struct{}{}, admitted: map[string]string{}, left: map[string]bool{},
 	}
 	g.config.Endpoints, g.config.RoutingKey = nil, strings.TrimSpace(config.RoutingKey)
 	if strings.ContainsFunc(g.config.RoutingKey, func(c rune) bool { return c <= ' ' || c > '~' }) {

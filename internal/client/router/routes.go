@@ -31,6 +31,7 @@ type directory struct {
 	cluster, history, secret string
 	hasher                   *ident.Cluster
 	routingRefusal           string
+	family                   []string
 
 	// revision is the placement's, or zero if its node did not say.
 	revision  tuple.Revision
@@ -261,6 +262,11 @@ func (d *directory) others(home string, usual []string) (spares, far []string) {
 	return spares, far
 }
 
+// names reports whether the cluster has given an address as that of one of its nodes.
+func (d *directory) names(addr string) bool {
+	return d.placement != nil && slices.ContainsFunc(d.placement.Members(), func(m *placement.Member) bool { return m.API == addr && d.reaches(m) })
+}
+
 // reaches is false for an address that would name this machine rather than the member's.
 func (d *directory) reaches(m *placement.Member) bool {
 	return m.API != "" && m.State != placement.Out && (d.viaLoopback || !isLoopback(m.API))
@@ -273,6 +279,11 @@ func (d *directory) some(addrs []string, count int) (chosen []string) {
 		chosen = append(chosen, addrs[(d.seed+i*len(addrs)/count)%len(addrs)])
 	}
 	return chosen
+}
+
+// allFailed reports whether the last try to connect has failed for every node.
+func (r *routes) allFailed() bool {
+	return !slices.ContainsFunc(slices.Concat(r.usual, r.spares, r.far), func(n *node) bool { return !n.failed.Load() })
 }
 
 // first returns the first of the preferred links, or nil.

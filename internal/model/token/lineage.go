@@ -37,6 +37,15 @@ func (l Lineage) Then(snapshot string) (Lineage, error) {
 // Name returns the cluster's name as it is in the tokens of its first epoch.
 func (l Lineage) Name(c *ident.Cluster) [8]byte { return l.issuer(c).Name }
 
+// Family returns a short name for each cluster that this one descends from by restores, and last its own.
+func (l Lineage) Family(c *ident.Cluster) (names []string) {
+	for entry := range slices.Chunk([]byte(l), ancestorBytes) {
+		names = append(names, fmt.Sprintf("%08x", readAncestor(entry).cluster))
+	}
+	own := l.Name(c)
+	return append(slices.Compact(names), hex.EncodeToString(own[issuerAt-nameAt:]))
+}
+
 // With returns the lineage of a backup at a revision, short of its own snapshot, whose token must come from the same terms.
 func (l Lineage) With(c *ident.Cluster, terms Terms, backup tuple.Revision) Lineage {
 	issuer, all := l.issuer(c), []byte(l)

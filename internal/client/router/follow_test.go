@@ -1,0 +1,165 @@
+package router_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/node"
+)
+
+// addresses says which node a new connection to each address reaches. No other address can be reached.
+type addresses struct {
+	*testing.T
+	group *router.Group
+	nodes sync.Map
+}
+
+func newAddresses(t *testing.T, endpoints ...string) *addresses {
+	a := &addresses{T: t}
+	a.group = must.Get(router.NewGroup(router.Config{Endpoints: endpoints, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if node, ok := a.nodes.Load(addr); ok {
+			return node.(*testcluster.Process).Dial(ctx, addr)
+		}
+		return nil, errors.New("no route to host")
+	}}))
+	return a
+}
+
+func (a *addresses) open() *router.Router {
+	r := a.group.Open("Bearer " + testcluster.Key)
+	a.Cleanup(r.Close)
+	return r
+}
+
+// expect reads the schema, whose only type names its cluster, or else an error with the wanted text.
+func (a *addresses) expect(r *router.Router, want string) {
+	a.Helper()
+	reply, err := v1.NewSchemaServiceClient(r).ReadSchema(a.Context(), &v1.ReadSchemaRequest{})
+	if !strings.Contains(reply.GetSchemaText()+status.Convert(err).Message(), want) {
+		a.Errorf("got %v, %v; want %q", reply, err, want)
+	}
+}
+
+func named(cluster *testcluster.Cluster, name string) *testcluster.Process {
+	cluster.Nodes[0].Client().MustWriteSchema("definition " + name + " {}")
+	return cluster.Nodes[0]
+}
+
+func TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, old *testcluster.Cluster) {
+		abandoned, between, live := named(old, "abandoned"), testcluster.Start(t, testcluster.Options{}), testcluster.Start(t, testcluster.Options{})
+		between.RestoreFrom(old)
+		live.RestoreFrom(between)
+		a := newAddresses(t, "balancer:1")
+		a.nodes.Store("balancer:1", named(live, "live"))
+		first := a.open()
+		a.expect(first, "definition live")
+
+		for _, stray := range []*testcluster.Process{abandoned, named(between, "between")} {
+			a.nodes.Store("balancer:1", stray)
+			a.expect(a.open(), "was restored from")
+			a.expect(first, "definition live")
+		}
+		live.Nodes[0].Crash()
+		a.expect(first, "was restored from")
+		live.Nodes[0].Start()
+		a.nodes.Store("balancer:1", live.Nodes[0])
+		a.expect(first, "definition live")
+	})
+}
+
+func TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		blue, green := named(cluster, "blue"), named(testcluster.Start(t, testcluster.Options{}), "green")
+		a := newAddresses(t, "balancer:1")
+		a.nodes.Store("balancer:1", blue)
+		first := a.open()
+		a.expect(first, "definition blue")
+		a.nodes.Store("balancer:1", green)
+		a.expect(a.open(), "definition green")
+		a.expect(first, "definition green")
+
+		a.nodes.Store("balancer:1", blue)
+		a.expect(a.open(), "another cluster")
+		a.expect(first, "definition green")
+		green.Stop()
+		a.expect(first, "definition blue")
+	})
+}
+
+func TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "proxy-moves-back-behind-balancer", "definition stray", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+			a := newAddresses(t, "balancer:1")
+			a.nodes.Store("balancer:1", named(cluster, "live"))
+			first := a.open()
+			a.expect(first, "definition live")
+			a.nodes.Store("balancer:1", named(testcluster.Start(t, testcluster.Options{}), "stray"))
+			a.open()
+			time.Sleep(time.Second)
+			a.expect(first, "definition live")
+		})
+	})
+}
+
+func TestAnEndpointThatTheClusterHasNamedIsUsedAfterAColdStart(t *testing.T) {
+	const second = "second:1"
+	ownPort := func(c *node.Config) {
+		if strings.HasSuffix(c.Self.Name, "-2") {
+			c.Self.API = second
+		}
+	}
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 2, Configure: ownPort}, func(t *testing.T, cluster *testcluster.Cluster) {
+		a := newAddresses(t, "first:1", second)
+		a.nodes.Store("first:1", named(cluster, "live"))
+		r := a.open()
+		a.expect(r, "definition live")
+
+		a.nodes.Delete("first:1")
+		cluster.CrashAll()
+		for _, p := range cluster.Processes() {
+			p.Start()
+		}
+		cluster.AwaitServing()
+		a.nodes.Store(second, cluster.Nodes[1])
+		a.expect(r, "definition live")
+	})
+}
+
+func TestOneNodesRefusalOfAKeyFailsNoCallThatAnotherTakes(t *testing.T) {
+	lacksKey := func(c *node.Config) {
+		if strings.HasSuffix(c.Self.Name, "-2") {
+			c.Keys = must.Get(auth.NewKeyring("another", ""))
+		}
+	}
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 2, Configure: lacksKey}, func(t *testing.T, cluster *testcluster.Cluster) {
+		a := newAddresses(t, "first:1", "second:1")
+		a.nodes.Store("first:1", named(cluster, "live"))
+		a.nodes.Store("second:1", cluster.Nodes[1])
+		cluster.Network.Delay(cluster.Nodes[0].Name, testcluster.ClientHost, 100*time.Millisecond)
+		r := a.open()
+		a.expect(r, "definition live")
+
+		cluster.Nodes[0].Crash()
+		time.Sleep(time.Second)
+		began := time.Now()
+		if _, err := v1.NewSchemaServiceClient(r).ReadSchema(t.Context(), &v1.ReadSchemaRequest{}); status.Code(err) != codes.PermissionDenied || time.Since(began) > 0 {
+			t.Errorf("with only the refusing node up, a call gave %v after %v", err, time.Since(began))
+		}
+	})
+}

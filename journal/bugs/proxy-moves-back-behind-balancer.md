@@ -1,0 +1,21 @@
+# Behind a balancer, one new connection could move a client or a whole proxy to an abandoned cluster
+
+State: fixed for a cluster that the live one was restored from. For an unrelated one, see "What remains".
+
+**Found by** an independent tester (a model), working on the proxy, as a lead. A test then showed it.
+
+**How it showed.** After a restore, a machine of the old cluster was still behind the balancer. A new key's first connection reached it, and every key moved there: revoked users were allowed, and revocations were acknowledged by the wrong cluster.
+The Go client did the same when it connected again.
+
+**Cause.** The client follows an endpoint to another cluster unless a rival still answers for its own, and a connection to the same address was no rival. That is how it follows a balancer to a restored cluster. Nothing said which of two clusters came first.
+
+**Fix.** A node's greeting names the clusters that its own was restored from, and the client never moves to one of those. It also remembers what it has left, and goes back there only when it has no connection to the present cluster, at any address.
+
+Counting connections alone would not do. A Go client behind a balancer has one, and whenever that ends, the next may reach the old machine.
+
+**What remains.** If the two clusters are unrelated, as after an export and an import, the client cannot tell which is meant. A balancer that leads to a stray machine looks like one that has been pointed at a new cluster, which it must follow.
+A client that starts behind such a balancer may also meet the old cluster first. So the manual still says to stop the old cluster. `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` is expected to fail.
+
+**Cost.** To go back from a restored cluster to the original, applications and proxies must be restarted. Their errors say so.
+
+**Tests.** `TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom` and `TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped` fail without the fix.
