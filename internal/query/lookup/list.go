@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"context"
+	"crypto/sha256"
 	"slices"
 	"strings"
 
@@ -34,7 +35,8 @@ type list struct {
 // row is the far end of a relationship.
 type row struct {
 	id string
-	// condition is empty if there is none, and equal for relationships whose conditions are.
+	// condition is empty if there is none, and equal for relationships whose conditions are. It is a digest, since a step
+	// reads thousands of rows before it is charged, and each may have a context of 25 KB.
 	condition string
 }
 
@@ -67,10 +69,10 @@ func (l *list) add(t *tuple.Tuple) {
 	if l.forward() {
 		r.id = t.Subject.ID
 	}
-	if l.bare {
-		r.id = strings.Clone(r.id) // It would keep its whole page in memory.
-	} else if t.Caveat != "" {
-		r.condition = t.Caveat + ":" + t.Context
+	r.id = strings.Clone(r.id) // It would keep its whole page in memory.
+	if !l.bare && t.Caveat != "" {
+		digest := sha256.Sum256([]byte(t.Caveat + ":" + t.Context))
+		r.condition = string(digest[:])
 	}
 	l.rows = append(l.rows, r)
 }
