@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/query/explain"
@@ -31,8 +32,8 @@ const (
 )
 
 const (
-	// explainFor is what the traces of one call may take together.
-	explainFor = 5 * time.Second
+	// explainFor and explainedBytes are what the traces of one call may take together. Those after that are cut at their roots.
+	explainFor, explainedBytes = 5 * time.Second, 16 << 20
 	// A trace repeats rules and arguments at every step, so each is shown only up to this size.
 	shownBytes = 400
 )
@@ -46,6 +47,7 @@ func (s *Server) explain(ctx context.Context, call checkCall, snap *replica.Snap
 	bounded, cancel := context.WithTimeout(ctx, explainFor)
 	defer cancel()
 	graph, checker := s.graphOf(ctx)
+	schemaUsed, leftBytes := snap.Schema.Text, explainedBytes
 	for i, o := range outcomes {
 		if o.Err != nil {
 			continue
@@ -54,7 +56,14 @@ func (s *Server) explain(ctx context.Context, call checkCall, snap *replica.Snap
 		if err != nil {
 			return nil, err
 		}
-		traces[i] = &v1.DebugInformation{Check: tracer{snap.Schema, &requests[i]}.step(root), SchemaUsed: snap.Schema.Text}
+		traces[i] = &v1.DebugInformation{Check: tracer{snap.Schema, &requests[i]}.step(root), SchemaUsed: schemaUsed}
+		if err := budget.Payer(ctx)(budget.Excess(budget.Copies * traces[i].Check.SizeVT())); err != nil {
+			return nil, err
+		}
+		if leftBytes -= traces[i].SizeVT(); leftBytes <= 0 {
+			cancel()
+			schemaUsed = ""
+		}
 	}
 	return traces, ctx.Err()
 }

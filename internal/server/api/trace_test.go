@@ -8,6 +8,7 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
@@ -280,6 +281,26 @@ func TestATraceShowsALimitedKeyNeitherOtherTypesNorTheSchema(t *testing.T) {
 			if got := outline(traceOf(t, connectAs(t, p, "docs"), "docs/doc:"+id+"#view@user:ana", nil), ""); got != want {
 				t.Errorf("got%s\nwant%s", got, want)
 			}
+		}
+	})
+}
+
+func TestTheTracesOfALargeBulkCheckAreCutSoThatItIsAnswered(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWriteSchema(documents + "\n// " + strings.Repeat("x", 1<<20) + "\ndefinition other {}")
+		c.MustWrite(testcluster.Touch(anaViews))
+		check := checkRequest(wire.Latest(), anaMayView)
+		items := slices.Repeat([]*v1.CheckBulkPermissionsRequestItem{{Resource: check.Resource, Permission: check.Permission, Subject: check.Subject}}, 2000)
+		reply, err := c.CheckBulkPermissions(t.Context(), &v1.CheckBulkPermissionsRequest{Consistency: wire.Latest(), Items: items, WithTracing: true}, grpc.MaxCallRecvMsgSize(32<<20))
+		if err != nil {
+			t.Fatal(err)
+		}
+		first, last := reply.Pairs[0].GetItem(), reply.Pairs[len(items)-1].GetItem()
+		if whole := first.DebugTrace; whole.SchemaUsed == "" || strings.Contains(outline(whole.Check, ""), "cut") {
+			t.Errorf("the first trace is not whole: %v", whole.Check)
+		}
+		if last.Permissionship != first.Permissionship || !strings.Contains(last.DebugTrace.Check.String(), "cut:") {
+			t.Errorf("the last item is %.1000v", last)
 		}
 	})
 }
