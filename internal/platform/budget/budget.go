@@ -47,6 +47,8 @@ type Budget struct {
 	standingBytes int
 	// connectedBytes is what Connect has taken, and lobbyBytes what calls hold while they wait to begin.
 	connectedBytes, lobbyBytes int
+	// peakBytes is the most that has been held since TakePeak.
+	peakBytes int
 	// closeIdle is what YieldConnections was given, or nil.
 	closeIdle func(enough func() bool)
 	// queued lists the accounts that have waiters.
@@ -132,6 +134,14 @@ func (b *Budget) Usage() Usage {
 	return u
 }
 
+// TakePeak returns the most that has been held at once since it was last called.
+func (b *Budget) TakePeak() (peakBytes int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	peakBytes, b.peakBytes = b.peakBytes, 0
+	return peakBytes
+}
+
 // Holders returns what each account holds, by its name and kind, if that is anything.
 func (b *Budget) Holders() map[string]int {
 	b.mu.Lock()
@@ -200,6 +210,7 @@ func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
 		return false
 	}
 	g.heldBytes += sizeBytes
+	b.peakBytes = max(b.peakBytes, b.roomBytes-b.roomLeft())
 	return true
 }
 
