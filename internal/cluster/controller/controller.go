@@ -66,6 +66,8 @@ type Config struct {
 	Cold func() ident.SlotSet
 	// KeyErrors says what is wrong with its key file, if anything, for Status.
 	KeyErrors func() string
+	// Warnings is as in NodeStatus.
+	Warnings func() []string
 	// Complaints returns what the node finds slow at this moment, for Status.
 	Complaints func() []Complaint
 	// SyncTime returns how long its disk takes to sync, for Status.

@@ -89,6 +89,8 @@ type NodeStatus struct {
 	Load                  meter.Load
 	// KeyErrors says what is wrong with its key file, if anything.
 	KeyErrors string
+	// Warnings says what needs a look, although nothing has failed.
+	Warnings []string
 	// Format is the highest level that it says it reads.
 	Format  format.Level
 	Version string
@@ -243,7 +245,7 @@ func (s *Controller) describeRegion(ctx context.Context, routes *replica.Routes,
 				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
 				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
-				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors, Format: r.Format, Version: r.Version,
+				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors, Warnings: r.Warnings, Format: r.Format, Version: r.Version,
 				Complaints: r.Complaints, SyncTime: r.SyncTime, Resuming: r.Resuming,
 			}
 		}

@@ -55,6 +55,7 @@ type report struct {
 	Version   string
 	// These are as in NodeStatus.
 	Complaints []Complaint `cbor:",omitempty"`
+	Warnings   []string    `cbor:",omitempty"`
 	SyncTime   time.Duration
 	Resuming   bool `cbor:",omitempty"`
 
@@ -81,6 +82,7 @@ func (s *Controller) report(_ context.Context, advice *advice) (*report, error) 
 		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
 		Cold: s.config.Cold(), KeyErrors: s.config.KeyErrors(), Format: s.config.Format.Reads(), Version: s.config.Version,
 		Complaints: s.complaints.lasting(time.Now(), s.config.Complaints()), SyncTime: s.config.SyncTime(), Resuming: s.config.Resuming(),
+		Warnings: s.config.Warnings(),
 	}, err
 }
 

@@ -78,3 +78,18 @@ func listNodes(nodes []Node) string {
 	}
 	return list(names)
 }
+
+func gatherWarnings(r *Report) (sentences []string) {
+	var byWarning groups
+	for _, region := range r.Regions {
+		for _, n := range region.Nodes {
+			for _, warning := range n.warnings {
+				byWarning.add(warning, n.Name)
+			}
+		}
+	}
+	for _, g := range byWarning {
+		sentences = append(sentences, fmt.Sprintf("%s: %s.", list(g.names), g.reason))
+	}
+	return sentences
+}

@@ -12,7 +12,7 @@ func (r *Report) judgeCopies(nodes *controller.Status) {
 	hasTrouble := func(v *Voter) bool { return v.Trimmed > 0 || (v.Reachable && !v.logIsSmall) }
 	logSuffices := !slices.ContainsFunc(r.Regions, func(region Region) bool { return slices.ContainsFunc(region.voters(), hasTrouble) })
 	switch {
-	case nodes.Shortage == "":
+	case nodes.Shortage == "", r.farFromLog(): // From afar, few copies are known.
 	case nodes.LogMaySuffice && logSuffices:
 		r.Layout = nodes.Shortage
 	default:

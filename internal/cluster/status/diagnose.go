@@ -160,7 +160,7 @@ func diagnose(r *Report) []string {
 			}
 		}
 	}
-	problems = append(problems, diagnoseSilentRegions(r, silentRegions)...)
+	problems = slices.Concat(problems, diagnoseSilentRegions(r, silentRegions), diagnoseSlowRegions(r))
 	for i, names := range affected {
 		if len(names) > 0 {
 			problems = append(problems, fmt.Sprintf("%s: %s.", list(names), all[i].meaning))
@@ -192,11 +192,12 @@ func diagnoseLog(r *Report) []string {
 			problems = append(problems, fmt.Sprintf("If the schema lets relationships expire, checks are refused, as %s.", v.wrongTime))
 		}
 		switch {
+		case v.Condition == unknown && !v.Demoted:
 		case !v.Reachable && slices.ContainsFunc(r.Regions, func(region Region) bool { return region.SecondVoter == v }):
 			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s, and a swap in its region has not finished. "+
 				"Start or reconnect it. Only if it is gone for good, run `pemba voter remove`.", v.Name, v.Address))
 		case !v.Reachable && v.Demoted:
-			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s. It is demoted, so that the others can restart without it.", v.Name, v.Address))
+			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s. It is demoted: it has no vote until it is back and has caught up.", v.Name, v.Address))
 		case !v.Reachable:
 			problems = append(problems, fmt.Sprintf("Voter %s does not answer at %s.", v.Name, v.Address))
 		case v.Demoted && (v.Serving || v.leaderless):
@@ -229,8 +230,8 @@ func diagnoseLog(r *Report) []string {
 	case electing:
 		summary = "The log has no leader. Writes wait for the election, which takes a second or two. Checks go on meanwhile."
 	case !q.works():
-		summary = fmt.Sprintf("%d voters of %d work, and the log needs %d. Unless %s is the one cut off, "+
-			"writes fail and every node refuses checks. %s", q.serving(), len(q), q.majority(), r.SeenFrom, q.remedy())
+		summary = fmt.Sprintf("%s, and the log needs %d. Unless %s is the one cut off, "+
+			"writes fail and every node refuses checks. %s", working(q.serving(), len(q)), q.majority(), r.SeenFrom, q.remedy())
 	case q.serving() == q.majority() && q.demoted() != "":
 		summary = fmt.Sprintf("Only %d voters of %d work: losing one more stops writes and checks until it is back.", q.serving(), len(q)+1)
 	case q.serving() == q.majority() && q.serving() < len(q):
@@ -239,6 +240,13 @@ func diagnoseLog(r *Report) []string {
 		return problems
 	}
 	return slices.Insert(problems, 0, summary)
+}
+
+func working(voters, of int) string {
+	if voters == 1 {
+		return fmt.Sprintf("1 voter of %d works", of)
+	}
+	return fmt.Sprintf("%d voters of %d work", voters, of)
 }
 
 // diagnoseSchema names the bans that match nothing. WriteSchema refuses them, but an old or a restored schema may have some.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"quillhouse.example/pemba/internal/log/voter/fitness"
 )
 
 // unknown is the Condition of a process whose silence may be due to the slow links of the node that asks.
@@ -20,15 +22,15 @@ func (r *Report) farFromLog() bool {
 func (r *Report) cutOffFromLog() bool { return !r.logMoves && !r.quorum().answers() }
 
 // markUnknown finds the silences that mean nothing. From afar, those are the silences of most voters,
-// and of the nodes of a region in which no other process answered promptly.
+// and of the nodes of a region in which no other process answered promptly. Otherwise they are those of a region that is slow to reach.
 func (r *Report) markUnknown() {
-	if !r.farFromLog() {
-		return
-	}
 	for _, region := range r.Regions {
+		if !r.farFromLog() && !r.isSlowToReach(region) {
+			continue
+		}
 		v := region.Voter
 		near := (v != nil && v.prompt) || slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable && n.Name != r.SeenFrom })
-		if v != nil && !v.Reachable && r.majorityAfter == 0 {
+		if v != nil && !v.Reachable && (r.majorityAfter == 0 || !r.farFromLog()) {
 			v.Condition = unknown
 		}
 		for i, n := range region.Nodes {
@@ -37,6 +39,22 @@ func (r *Report) markUnknown() {
 			}
 		}
 	}
+}
+
+// isSlowToReach reports whether a region's voter did not answer in time, although most voters hear from it.
+func (r *Report) isSlowToReach(region Region) bool {
+	return region.Voter != nil && !region.Voter.Reachable && r.quorum().weaknessOf(region.Voter) == fitness.SlowTrips
+}
+
+// diagnoseSlowRegions names those whose nodes are unknown for their own slow links.
+func diagnoseSlowRegions(r *Report) (problems []string) {
+	for _, region := range r.Regions {
+		if !r.farFromLog() && slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Condition == unknown }) {
+			problems = append(problems, fmt.Sprintf("No node of %s answered %s within %v, and its voter answers the others late, so the region is slow to reach. "+
+				"It may still serve, and its lag is unknown. To find out, ask one of its nodes.", region.Name, r.SeenFrom, voterTimeout))
+		}
+	}
+	return problems
 }
 
 // describeDistance explains farFromLog.

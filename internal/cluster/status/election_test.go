@@ -67,3 +67,15 @@ func TestAVoterThatWaitsAtANewAddressShows(t *testing.T) {
 		report(t, from, "is at an unexpected address", "voter override")
 	})
 }
+
+func TestVotersThatAreCutFromEachOtherAreToldToMendTheLink(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Voters[2].Crash()
+		time.Sleep(40 * time.Second)
+		one, other := cluster.Voters[0].Name, cluster.Voters[1].Name
+		cluster.Network.Cut(one, other)
+		cluster.Network.Cut(other, one)
+		time.Sleep(10 * time.Second)
+		report(t, cluster.Nodes[0], "mend the links between "+one+", "+other, "it has no vote", "!can restart", "!empty disk")
+	})
+}

@@ -126,6 +126,7 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 	report.measureLags()
 	report.judgeStops()
 	report.Problems, report.Stops, report.Upgrade = diagnose(report), report.describeStops(), report.describeUpgrade()
+	report.Warnings = gatherWarnings(report)
 	if nodes != nil {
 		report.judgeCopies(nodes)
 	}
@@ -141,7 +142,7 @@ func nodeOf(n controller.NodeStatus, surveyedAt time.Time) Node {
 		Reachable: n.Alive, Fresh: n.Fresh, Warming: n.Warming, Revision: uint64(n.Head), KeyErrors: n.KeyErrors,
 		Slots: n.Slots, MissingSlots: n.Missing, StoreBytes: n.StoreBytes, FreeBytes: n.FreeBytes, Load: n.Load,
 		progress: progress{n.Head, n.HeadTime, surveyedAt.Add(-n.Age)}, cover: n.Cover,
-		addr: n.Member.Addr, complaints: n.Complaints, syncTime: n.SyncTime, resuming: n.Resuming,
+		addr: n.Member.Addr, complaints: n.Complaints, syncTime: n.SyncTime, resuming: n.Resuming, warnings: n.Warnings,
 	}
 	if n.Stranger != nil {
 		node.Stranger = n.Stranger.Error()

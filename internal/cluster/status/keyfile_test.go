@@ -1,6 +1,7 @@
 package status_test
 
 import (
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -40,6 +41,23 @@ func TestBadKeyLineShows(t *testing.T) {
 		request.Header.Set("Authorization", "Bearer "+testcluster.Key)
 		if cluster.Nodes[1].Node.HTTP.ServeHTTP(metrics, request); !strings.Contains(metrics.Body.String(), "\npemba_key_file_errors 1\n") {
 			t.Errorf("the metrics are %s", metrics.Body)
+		}
+	})
+}
+
+type expiringListener struct{ net.Listener }
+
+func (expiringListener) Expires() time.Time { return time.Now().Add(24 * time.Hour) }
+
+func TestACertificateThatEndsSoonIsNamedAndFailsNothing(t *testing.T) {
+	configure := func(c *node.Config) {
+		if strings.HasSuffix(c.Self.Name, "-2") {
+			c.Listener = expiringListener{c.Listener}
+		}
+	}
+	simulate(t, testcluster.Options{Nodes: 2, Configure: configure}, func(t *testing.T, cluster *testcluster.Cluster) {
+		if r := report(t, cluster.Nodes[0], cluster.Nodes[1].Name+": The clients certificate ends", "!Nothing is wrong"); len(r.Problems) > 0 {
+			t.Errorf("the problems are %q", r.Problems)
 		}
 	})
 }

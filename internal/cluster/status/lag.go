@@ -31,7 +31,7 @@ func (p progress) lag(others []progress) (lag time.Duration) {
 
 // measureLags sets the lag of every voter and node against all the others, since a whole region may be behind.
 func (r *Report) measureLags() {
-	r.LagUnknown = r.cutOffFromLog()
+	r.LagUnknown = r.cutOffFromLog() || r.farFromLog()
 	var all []progress
 	var lagsMillis []*int64
 	for _, region := range r.Regions {

@@ -99,6 +99,8 @@ func (q quorum) remedy() string {
 			"In place of a voter that is lost, start one with its name and an empty disk. Empty no disk that still works: it may have the only copy of some writes.", list(silent), q.demoted())
 	case len(q)-len(silent) < q.majority():
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s.", list(silent))
+	case len(q.names(func(v *Voter) bool { return v.leaderless })) >= q.majority() && q.standsStill():
+		return fmt.Sprintf("Enough of them answer this node, but they do not reach each other: mend the links between %s.", list(q.names(func(v *Voter) bool { return v.leaderless })))
 	case len(able) >= q.majority() && slices.ContainsFunc(q.names(q.couldLead), func(name string) bool { return slices.Contains(able, name) }):
 		return "Enough of them answer, so that ends once they have reached each other, recovered and elected a leader."
 	case slices.ContainsFunc(q, func(v *Voter) bool { return v.starting }):

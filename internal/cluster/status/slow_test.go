@@ -59,3 +59,24 @@ func TestStatusNamesTheSlowVoterAndNoOther(t *testing.T) {
 		})
 	}
 }
+
+func TestARegionBehindSlowLinksIsNeitherUpToDateNorDown(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3, Nodes: 2}, func(t *testing.T, cluster *testcluster.Cluster) {
+		inside, outside := cluster.Nodes[4], cluster.Nodes[0]
+		time.Sleep(5 * time.Second)
+		for _, from := range cluster.Processes() {
+			for _, to := range cluster.Processes() {
+				if to.Region == inside.Region && from.Region != to.Region {
+					cluster.Network.Delay(from.Name, to.Name, 3*time.Second)
+				}
+			}
+		}
+		time.Sleep(6 * time.Second)
+		for range 5 {
+			if r := report(t, inside, "behind the log", "!region is down", "!Every slot"); !r.LagUnknown {
+				t.Error("from inside, the lag is given as known")
+			}
+			report(t, outside, "slow to reach", "its lag is unknown", "!down", "!does not answer")
+		}
+	})
+}

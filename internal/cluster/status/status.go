@@ -23,10 +23,12 @@ type Report struct {
 	// Format is the level in force.
 	Format  format.Level `json:"format"`
 	Regions []Region     `json:"regions"`
-	// LagUnknown says that most voters were not heard, so a process may be any amount further behind than its LagMillis.
+	// LagUnknown says that most voters were not heard promptly, so a process may be any amount further behind than its LagMillis.
 	LagUnknown bool `json:"lag_unknown,omitempty"`
 	// Problems is empty when all is well. The worst comes first.
 	Problems []string `json:"problems"`
+	// Warnings says what would fire an alert, although nothing has failed.
+	Warnings []string `json:"warnings,omitempty"`
 	// Stops says in words which voters can be stopped now.
 	Stops []string `json:"stops"`
 	// Upgrade says what keeps the cluster from the newest format. That is no problem, since an upgrade waits for there to be none.
@@ -180,4 +182,5 @@ type Node struct {
 	complaints []controller.Complaint
 	syncTime   time.Duration
 	resuming   bool
+	warnings   []string
 }

@@ -57,15 +57,21 @@ func (r *Report) Print(out io.Writer) error {
 		fmt.Fprintf(out, "\nThe cluster has format %d.", r.Format)
 	}
 	fmt.Fprintln(out)
-	if len(r.Problems) == 0 {
+	if len(r.Problems)+len(r.Warnings) == 0 {
 		fmt.Fprintln(out, "\nNothing is wrong.")
-		return nil
 	}
-	fmt.Fprintln(out, "\nWhat is wrong:")
-	for _, problem := range r.Problems {
-		fmt.Fprintln(out, "  -", problem)
-	}
+	printList(out, "What is wrong:", r.Problems)
+	printList(out, "What needs a look:", r.Warnings)
 	return nil
+}
+
+func printList(out io.Writer, heading string, items []string) {
+	if len(items) > 0 {
+		fmt.Fprintln(out, "\n"+heading)
+	}
+	for _, item := range items {
+		fmt.Fprintln(out, "  -", item)
+	}
 }
 
 // backupAges has one for each node that a continuous backup has called. The one that it called last has the least.

@@ -151,3 +151,9 @@ func TestAChecksErrorQuotesNoStoredArgument(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestABadArgumentIsQuotedAsItWasTyped(t *testing.T) {
+	if _, err := compile(t, "v int", "v == 1").Eval(contexts(t, `{}`, `{"v": "<1>"}`)); err == nil || !strings.Contains(err.Error(), `"<1>"`) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/big"
 	"net/netip"
+	"strings"
 	"time"
 
 	"cel.dev/cel-go/cel"
@@ -101,8 +102,11 @@ func (t Type) convert(value any) (ref.Val, error) {
 		}
 	}
 	if converted == nil {
-		text, _ := json.Marshal(value) // Only NaN and the infinities fail, and they show as nothing.
-		return nil, fmt.Errorf("%.100s is not a valid %s", text, t)
+		var text strings.Builder
+		encoder := json.NewEncoder(&text)
+		encoder.SetEscapeHTML(false)
+		_ = encoder.Encode(value) // Only NaN and the infinities fail, and they show as nothing.
+		return nil, fmt.Errorf("%.100s is not a valid %s", strings.TrimSpace(text.String()), t)
 	}
 	return converted, nil
 }

@@ -7,7 +7,6 @@ package node
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
 	"net/http"
 	"slices"
@@ -91,6 +90,7 @@ type Node struct {
 	server *front.Server
 	// readySeconds counts the latest samples in a row at which the node could serve.
 	readySeconds atomic.Int64
+	lookout      lookout
 }
 
 // Start starts a node. It does not wait for the log: API.Serving says when the node can answer.
@@ -154,18 +154,19 @@ func (n *Node) assemble(c Config) error {
 		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer,
 		Keys: c.Keys, Budget: n.Budget, Meter: n.Meter, Version: c.Version, SlowCheck: c.SlowCheck, Tracer: c.Tracer, Logger: c.Logger,
 	})
+	n.lookout.expiries = c.expiries()
 	n.Controller = controller.New(controller.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Format: c.Format, Load: n.Meter.Load,
 		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
 		Complaints: n.complaints, SyncTime: timedFS.SyncTime, Resuming: func() bool { return n.readySeconds.Load() < resumingSeconds },
-		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
+		Warnings: n.lookout.warnings, DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
 	})
 	n.Status = status.NewGatherer(status.Config{
 		Name: c.Self.Name, Region: c.Self.Region, Endpoint: endpoint, Controller: n.Controller, Head: n.Replica.Head, Voters: c.Voters, Followed: n.Feed.Voters,
 	})
 	n.HTTP = console.New(console.Config{
 		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Budget: n.Budget, Replica: n.Replica, Engine: n.Engine,
-		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: c.expiries(), Version: c.Version,
+		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: n.lookout.expiries, Version: c.Version,
 		AcceptClock: func(ctx context.Context) (string, error) {
 			return voter.Admin{Endpoint: endpoint, Addrs: n.Feed.Voters()}.AcceptClock(ctx)
 		},
@@ -175,7 +176,7 @@ func (n *Node) assemble(c Config) error {
 	answerAsSeed(endpoint, c.Self.Region, Settings{History: c.History, LogTail: c.LogTail, DeadAfter: c.DeadAfter}, n.Feed.Voters)
 	n.parts.Go(func() { c.keepIntroduced(n.ctx, n.Feed.Voters) })
 	n.parts.Go(func() { n.Status.StayConnected(n.ctx) })
-	n.parts.Go(func() { n.tend(c.Logger) })
+	n.parts.Go(func() { n.tend(c.Host) })
 	n.parts.Go(func() { n.API.KeepCoversWarm(n.ctx, saved.File{FS: c.FS, Dir: c.Dir, Name: cover.FileName}) })
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil
@@ -203,16 +204,15 @@ const resumingSeconds = 3
 
 // tend does what the node does once a second, on one timer, since waking costs more than the work.
 // Freshness lapses without any event, so it polls.
-func (n *Node) tend(log *slog.Logger) {
+func (n *Node) tend(host Host) {
+	log := host.Logger
 	for was := false; pause.For(n.ctx, time.Second); {
 		n.Meter.Sample()
 		n.Replica.Store().Governor().SetBusy(n.Meter.Load().ChecksPerSecond > busyChecksPerSecond)
+		usage, _ := host.FS.GetDiskUsage(host.Dir) // A disk that cannot be measured is not called full.
+		n.lookout.sample(usage.AvailBytes, usage.TotalBytes, n.Meter.Load().P99Millis)
 		is := n.Replica.Ready()
-		if is {
-			n.readySeconds.Add(1)
-		} else {
-			n.readySeconds.Store(0)
-		}
+		countRun(&n.readySeconds, is)
 		switch {
 		case is && !was:
 			was = true

@@ -120,6 +120,8 @@ func (m *Machine) describeWait(s findings) string {
 		return fmt.Sprintf("has no data, and a first start needs all %d voters, with the same list of voters, but %d answer", s.Voters, s.Present())
 	case s.Witnesses(recovery.Suspect) < s.Needed():
 		return fmt.Sprintf("has restarted and needs %d other voters with their data to vouch for it, but %d do", s.Needed(), s.Witnesses(recovery.Suspect))
+	case s.Present() >= s.Voters:
+		return "has restarted, and has heard from every voter, but cannot yet tell that it has every acknowledged write"
 	}
 	return fmt.Sprintf("has restarted and needs all %d voters, since others have restarted too and any disk may be an old copy, but %d answer",
 		s.Voters, s.Present())

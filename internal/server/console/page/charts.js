@@ -22,6 +22,11 @@ function ofKnown(combine, values) {
   return known.length ? combine(known) : null;
 }
 
+// Ends every line, for a time about which nothing is known.
+export function breakLines() {
+  if (samples.at(-1)?.regions.size) samples.push({ at: performance.now(), regions: new Map() });
+}
+
 export function chart(report) {
   const now = performance.now();
   const figure = (node, field) => {

@@ -1,6 +1,6 @@
 // Shows the cluster's report, again and again.
 
-import { chart } from "./charts.js";
+import { breakLines, chart } from "./charts.js";
 import { element, fill, number } from "./dom.js";
 import { request } from "./request.js";
 
@@ -17,10 +17,10 @@ function row(region, process, healthy, figures) {
   return element("tr", healthy ? "" : ["unknown", "no leader"].includes(process.condition) ? "unsure" : "bad", ...cells.map((text) => element("td", "", text)));
 }
 
-function rows({ name, voter, nodes }, lagUnknown) {
+function rows({ name, voter, second_voter: second, nodes }, lagUnknown) {
   const lag = (process) => (lagUnknown ? null : process.lag_ms);
   return [
-    ...(voter ? [row(name, voter, voter.serving, [voter.revision, null, null, lag(voter)])] : []),
+    ...[voter, second].filter(Boolean).map((v) => row(name, v, v.serving, [v.revision, null, null, lag(v)])),
     ...nodes.map((n) => row(name, n, n.fresh, [
       n.revision, n.cell, n.slots, lag(n), n.checks_per_second, n.p99_ms,
       n.writes_per_second, n.refusals_per_second, Math.round(n.store_bytes / 2 ** 20),
@@ -35,13 +35,15 @@ let latest, latestAt = Date.now(), waitedMillis = 0, failure = "", listed;
 function showAge() {
   const millis = Date.now() - latestAt, seconds = Math.floor(millis / 1000), stale = failure !== "" || millis >= staleMillis + waitedMillis;
   const warning = failure ? `What is below is old. ${failure}` : "This node is slow to answer, so what is below is old.";
-  const problems = [...(stale ? [warning] : []), ...(latest?.problems ?? [])];
+  const problems = [...(stale ? [warning] : []), ...(latest?.problems ?? [])], warnings = latest?.warnings ?? [];
   document.body.className = stale ? "stale" : "";
+  if (failure || millis > staleMillis + maxWaitMillis) breakLines();
   if (latest) fill("age", [`Updated ${seconds} s ago.`]);
   // The list is read aloud whenever it is filled.
-  if (`${problems}` !== listed && (stale || latest)) {
-    listed = `${problems}`;
-    fill("problems", problems.length ? problems.map((p) => element("li", "bad", p)) : [element("li", "good", "Nothing is wrong.")]);
+  if (`${problems}${warnings}` !== listed && (stale || latest)) {
+    listed = `${problems}${warnings}`;
+    const items = [...problems.map((p) => element("li", "bad", p)), ...warnings.map((w) => element("li", "unsure", w))];
+    fill("problems", items.length ? items : [element("li", "good", "Nothing is wrong.")]);
   }
 }
 
@@ -49,6 +51,7 @@ async function refresh() {
   const askedAt = Date.now();
   try {
     const { reply: report } = await request("/status.json");
+    showAge(); // A page that has slept was stale unseen.
     [latest, latestAt, failure] = [report, Date.now(), ""];
     waitedMillis = Math.min(latestAt - askedAt, maxWaitMillis);
     fill("summary", [`Revision ${number(report.revision)}, led by ${report.leader || "no known voter"}, as seen from ${report.seen_from}.`]);

@@ -48,3 +48,15 @@ assert.match(`${byId.charts.children[3]}`, /^Lag of the last node, msunknown/);
 assert.equal(`${byId.processes.children[0].children[6]}`, "");
 await answer();
 assert.deepEqual(lines(byId.charts.children[3]), ["series0", "series0"]);
+
+// The node is killed, and started again. Its voter is then being replaced.
+const before = lines(byId.charts.children[0]).length;
+waiting.pop()(Promise.reject(new TypeError("failed to fetch")));
+await new Promise(setImmediate);
+timers.pop()();
+await answer({}, [{ name: "west", voter: { name: "old" }, second_voter: { name: "new" }, nodes: [] }]);
+assert.equal(lines(byId.charts.children[0]).length, before + 1);
+assert.match(`${byId.processes}`, /westold.*westnew/);
+
+await answer({ warnings: ["The disk is filling."] });
+assert.equal(`${byId.problems}`, "The disk is filling.");
