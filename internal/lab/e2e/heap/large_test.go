@@ -129,7 +129,7 @@ func loadsOfRows(before, after *v1.ZedToken) []load {
 	}
 	loads := []load{
 		{method: v1.PermissionsService_CheckBulkPermissions_FullMethodName, message: &v1.CheckBulkPermissionsRequest{Consistency: at, Items: items}},
-		{method: v1.ExperimentalService_BulkCheckPermission_FullMethodName, message: &v1.BulkCheckPermissionRequest{Consistency: at, Items: oldItems}},
+		{method: v1.ExperimentalService_BulkCheckPermission_FullMethodName, message: &v1.BulkCheckPermissionRequest{Consistency: at, Items: oldItems}}, //nolint:staticcheck // It is still served.
 		{method: v1.PermissionsService_LookupResources_FullMethodName, message: &v1.LookupResourcesRequest{Consistency: at, ResourceObjectType: "folder", Permission: "view", Subject: user("ana")}},
 		{method: listing.ListService_Cover_FullMethodName, message: &listing.CoverRequest{Consistency: at, ResourceObjectType: "folder", Permission: "view", Subject: user("ana"), Through: []string{"parent"}}},
 		{method: listing.ListService_Count_FullMethodName, message: &listing.CountRequest{Consistency: at, ResourceObjectType: "folder", Permission: "view", Subject: user("ana"), OptionalLimit: 100_000}},
