@@ -39,6 +39,9 @@ func (f *importFlags) importOpenFGA(cmd *cobra.Command, paths []string, dryRun b
 	if len(paths) > 1 {
 		return errors.New("import an OpenFGA store by itself; name its other files in it, under model_file and tuple_files")
 	}
+	if err := openfga.CheckEnds(paths[0]); err != nil {
+		return fmt.Errorf("%s: %w", paths[0], err)
+	}
 	store, err := convertOpenFGA(cmd.OutOrStdout(), paths[0])
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ func succeedOnNewCluster(t *testing.T, command string, files ...[2]string) {
 	dir, out := t.TempDir(), new(strings.Builder)
 	t.Setenv("XDG_CACHE_HOME", dir)
 	for _, file := range files {
-		must.Do(os.WriteFile(filepath.Join(dir, file[0]), []byte(file[1]), 0o600))
+		must.Do(os.WriteFile(filepath.Join(dir, file[0]), []byte(file[1]+"\n"), 0o600))
 	}
 	node := testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0]
 	if Main(append(strings.Fields(command), filepath.Join(dir, files[0][0]), "--endpoint", node.API, "--key", testcluster.Key), out, out) != 0 {

@@ -1,6 +1,6 @@
 # An import dropped or changed rows, and succeeded
 
-State: fixed, but for a cut that cannot be seen, for which no fix is possible. X5.
+State: fixed, but for a cut between the lines of a form that has no end, for which no fix is possible. X5.
 
 **Found by** earlier tests and a reading of the journal and documents, and an independent tester (a model), working on the operator's tools.
 
@@ -24,8 +24,26 @@ But size tells the two apart: a failed writer leaves whole blocks, and typed fil
 The old advice to write `.gz` was wrong for `writer | gzip`, which finishes its file when the writer dies, so the rule applies to the unzipped bytes too.
 Refusing only multiples of 4 KiB would spare more whole files, but would miss a broken download, and a file whose header another program wrote.
 
-**What has no fix.** Input that is cut between lines is whole, shorter input, and so is a file that is cut in its first 4 KiB. docs/import.md says so.
+**A cut in the first 4 KiB.** The rule on size rested on a guess about writers: a dropped connection, a paste or `head -c` can cut anywhere. A short file with no last newline has two readings like any other, so it is now refused too, with the remedy.
+That breaks the fifth release's word that such a file is taken, and editors that save no last newline are common: seven of our own tests had left it out. A wrong id can give access to a stranger, and the remedy is one key, so the refusal won.
+An OpenFGA store is held to it when it is imported. `pemba validate` stores nothing, and still takes a short file.
+
+**Pemba's own exports.** The last line of an HTTP stream [has a mark](cut-stream-looks-whole.md). To require it would refuse every export of an earlier release, and of SpiceDB. So each other line now has a mark too, a tab before its last brace, and a file that ends in such a line is refused.
+A field `"last": false` was built first, and dropped since strict readers refuse it.
+
+## Why no fix is possible
+
+For the rest, take two histories. In one, a program means to write rows A and B, and dies after A's newline. In the other it means to write only A. The importer gets the same bytes from both, and through a pipe the same end of input, since the shell keeps the writer's exit code to itself.
+The first must be refused and the second imported. Only a form that has an end tells them apart, and text, CSV and JSON Lines have none, by standards that other programs write to.
+
+| Design | How it fails |
+|---|---|
+| Require a closing line or a count of rows | It refuses every file that psql's CSV, pandas, a spreadsheet or zed writes |
+| Take such a line or a flag if it is given | It helps only those who already know of the danger, and they can check their writer |
+| Refuse sizes that are a multiple of 4 KiB | One whole file in 4,096 is refused with no remedy, and a writer that flushes each line is missed |
+
+## Cost and tests
 
 **Cost.** A context such as `CORP\net`, whose JSON has two readings, needs `--backslashes literal` in every form but CSV. A `//` line below a table's header is now a bad row. A program that joins its rows with newlines must add a last one.
 
-**Test.** `TestWhatPsqlWroteGivesItsRowsOrNamesTheCause` reads 49 files that psql wrote, and `TestAnAlignedTableThatIsCutShortIsRefused` cuts one at every byte. Both scripts pass. `TestAFileThatWasCutInsideItsLastIDIsRefused` and `TestNoCutOfALargeFileChangesARowInAnyForm` fail without the rule on size.
+**Test.** `TestWhatPsqlWroteGivesItsRowsOrNamesTheCause` reads 49 files that psql wrote, and `TestAnAlignedTableThatIsCutShortIsRefused` cuts one at every byte. Both scripts pass. `TestAFileThatWasCutInsideItsLastIDIsRefused` and `TestNoCutOfAFileChangesARowInAnyForm` fail without the rule on the last line, and `TestNoCutOfAnExportOrAReadIsImported` without the marks. `TestAFileThatWasCutBetweenLinesIsRefused` is expected to fail.

@@ -92,7 +92,7 @@ func (t trickle) Read(into []byte) (int, error) { return t.Reader.Read(into[:min
 func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 	want := []string{"2 doc:a#viewer@user:ana", "5 doc:b#viewer@user:ana"}
 	for _, end := range []string{"\n", "\r\n", "\r"} {
-		untidy := strings.Join([]string{"\ufeff// a title", " doc:a#viewer@user:ana ", "", "// a note", "\tdoc:b#viewer@user:ana"}, end)
+		untidy := strings.Join([]string{"\ufeff// a title", " doc:a#viewer@user:ana ", "", "// a note", "\tdoc:b#viewer@user:ana", ""}, end)
 		utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.IgnoreBOM).NewEncoder().String(untidy)
 		for name, data := range map[string]string{"a.txt": untidy, "b.txt": utf16, "c.txt.gz": string(zipped(untidy)), "d.txt": untidy + end} {
 			for _, reader := range []io.Reader{strings.NewReader(data), trickle{strings.NewReader(data)}} {
@@ -106,7 +106,7 @@ func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 
 func TestACommentNeverHidesARow(t *testing.T) {
 	for _, end := range otherLineEnds {
-		rows, err := rowsOf("a.txt", strings.NewReader("// a title"+string(end)+"doc:a#viewer@user:ana"))
+		rows, err := rowsOf("a.txt", strings.NewReader("// a title"+string(end)+"doc:a#viewer@user:ana\n"))
 		if err == nil || !strings.HasPrefix(err.Error(), "a.txt:1: ") {
 			t.Errorf("%q: %v, %v", end, rows, err)
 		}

@@ -35,7 +35,7 @@ func TestNoOtherColumnWithoutANameIsDropped(t *testing.T) {
 	for _, text := range []string{
 		strings.Replace(fiveColumns, "\n", ",\n", 1) + "doc,a,viewer,user,ana,revoked", line + `"":"revoked"}`, line + `"✗":true}`,
 	} {
-		if got, err := rowsOf("f", strings.NewReader(text)); !strings.Contains(fmt.Sprint(err), "a column with no name") {
+		if got, err := rowsOf("f", strings.NewReader(text+"\n")); !strings.Contains(fmt.Sprint(err), "a column with no name") {
 			t.Errorf("%q gave %q and %v", text, got, err)
 		}
 	}
@@ -52,7 +52,7 @@ func TestATableHasNoIDThatWasRewrittenAsAFraction(t *testing.T) {
 		"12345": false, "007": false, "12e3": false, "1e-7": false, "1.5": false, "v1.0": false, "10.0.0.0": false, "+4915112345678": false,
 	} {
 		for _, cells := range []string{"doc," + id + ",viewer,user,ana", `doc,a,viewer,user,"` + id + `"`} {
-			_, err := rowsOf("f", strings.NewReader(fiveColumns+cells))
+			_, err := rowsOf("f", strings.NewReader(fiveColumns+cells+"\n"))
 			if (err != nil) != rewritten || rewritten && !strings.Contains(err.Error(), "rewritten this number") {
 				t.Errorf("%s gave %v", cells, err)
 			}
@@ -60,7 +60,7 @@ func TestATableHasNoIDThatWasRewrittenAsAFraction(t *testing.T) {
 	}
 	const stored = "doc:1E+14#viewer@user:2.0"
 	for _, text := range []string{stored, `{"resource_type":"doc","resource_id":"1E+14","relation":"viewer","subject_type":"user","subject_id":"2.0"}`} {
-		if got, err := rowsOf("f", strings.NewReader(text)); err != nil || !slices.Equal(withoutLines(got), []string{stored}) {
+		if got, err := rowsOf("f", strings.NewReader(text+"\n")); err != nil || !slices.Equal(withoutLines(got), []string{stored}) {
 			t.Errorf("%s gave %q and %v", text, got, err)
 		}
 	}
@@ -78,7 +78,7 @@ func TestAnIDWithASpaceIsNotTakenForTheOneWithout(t *testing.T) {
 		fiveColumns + "doc, 0, viewer, user, \u00a0ana": false,
 		"doc:0#viewer@user:ana\u00a0":                   false,
 	} {
-		got, err := rowsOf("f", strings.NewReader(text))
+		got, err := rowsOf("f", strings.NewReader(text+"\n"))
 		if slices.Equal(withoutLines(got), viewers(1)) != isPadding {
 			t.Errorf("%q gave %q and %v", text, got, err)
 		}

@@ -4,15 +4,21 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
+
+// blockBytes is what a buffered writer saves at once.
+const blockBytes = 4 << 10
 
 // padded puts blank lines before a text, to give it a size.
 func padded(text string, sizeBytes int) string {
@@ -26,6 +32,7 @@ func TestAFileThatWasCutInsideItsLastIDIsRefused(t *testing.T) {
 	must.Get(begun.Seek(100, io.SeekStart))
 	utf16 := must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(padded(cut, blockBytes/2-1)))
 	for name, data := range map[string]io.Reader{
+		"short.txt":   strings.NewReader(cut),
 		"cut.txt":     strings.NewReader(block),
 		"utf16.txt":   strings.NewReader(utf16),
 		"cut.txt.gz":  bytes.NewReader(zipped(block)),
@@ -49,15 +56,14 @@ func TestAnIDInBracesIsNotTakenForTheEndOfJSON(t *testing.T) {
 	}
 }
 
-func TestNoCutOfALargeFileChangesARowInAnyForm(t *testing.T) {
+func TestNoCutOfAFileChangesARowInAnyForm(t *testing.T) {
 	texts := []string{"resource_type,resource_id,relation,subject_type,subject_id\ndoc,007,viewer,user,12345678901234567890\n"}
 	for _, text := range samples {
 		texts = append(texts, text)
 	}
-	blank := strings.Repeat(" ", blockBytes) + "\n"
 	for _, text := range texts {
 		for size := range len(text) {
-			got, _ := rowsOf("cut", strings.NewReader(blank+text[:size]))
+			got, _ := rowsOf("cut", strings.NewReader(text[:size]))
 			for _, row := range withoutLines(got) {
 				if _, err := tuple.Parse(row); err == nil && !slices.Contains(sampleRows, row) {
 					t.Errorf("%q gave %q", text[:size], row)
@@ -67,9 +73,8 @@ func TestNoCutOfALargeFileChangesARowInAnyForm(t *testing.T) {
 	}
 }
 
-func TestALastLineNeedsNoEndIfItIsClosedOrItsFileIsShort(t *testing.T) {
+func TestALastLineNeedsNoEndIfItIsClosed(t *testing.T) {
 	for _, text := range []string{
-		padded("doc:plan#viewer@user:12", blockBytes-1),
 		padded(header+`doc,a,viewer,user,ana,,,,""`, blockBytes),
 		padded(strings.TrimSpace(samples["text"]), blockBytes),
 		padded(strings.TrimSpace(samples["json lines"]), blockBytes),
@@ -81,9 +86,35 @@ func TestALastLineNeedsNoEndIfItIsClosedOrItsFileIsShort(t *testing.T) {
 	}
 }
 
-func TestAFileThatWasCutBetweenLinesIsAShorterFile(t *testing.T) {
-	rows, err := rowsOf("cut", strings.NewReader(padded(sampleRows[0]+"\n", blockBytes)))
-	if err != nil || !slices.Equal(withoutLines(rows), sampleRows[:1]) {
-		t.Errorf("%q, %v", rows, err)
+func TestAFileThatWasCutBetweenLinesIsRefused(t *testing.T) {
+	knownbug.Expect(t, "import-changes-rows", "the cut file gave", func(t *testing.T) {
+		if rows, err := rowsOf("cut", strings.NewReader(sampleRows[0]+"\n")); err == nil {
+			t.Errorf("the cut file gave %q", rows)
+		}
+	})
+}
+
+func TestNoCutOfAnExportOrAReadIsImported(t *testing.T) {
+	p := testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0]
+	f := through(t, p, testSchema)
+	f.client.MustWrite(testcluster.Touch(viewers(3)...))
+	for path, body := range map[string]string{"exportbulk": `{"optionalLimit":1}`, "read": `{"relationshipFilter":{"resourceType":"doc"}}`} {
+		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+p.API+"/v1/relationships/"+path, strings.NewReader(body)))
+		request.Header.Set("Authorization", "Bearer "+testcluster.Key)
+		response := must.Get(http.DefaultClient.Do(request))
+		whole := string(must.Get(io.ReadAll(response.Body)))
+		must.Do(response.Body.Close())
+		if rows, err := rowsOf(path, strings.NewReader(whole)); err != nil || len(rows) != 3 {
+			t.Fatalf("%s gave %q and %v", whole, rows, err)
+		}
+		for size := 1; size < len(whole)-len("\n"); size++ {
+			if rows, err := rowsOf(path, strings.NewReader(whole[:size])); err == nil {
+				t.Errorf("%q gave %q", whole[:size], rows)
+			}
+		}
+		first, _, _ := strings.Cut(whole, "\n")
+		if _, err := f.Import(t.Context(), File{Name: path, Reader: strings.NewReader(first + "\n")}); !errors.Is(err, errCutExport) {
+			t.Errorf("the first line of the %s gave %v", path, err)
+		}
 	}
 }

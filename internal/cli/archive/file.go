@@ -102,15 +102,19 @@ func (c Columns) read(l *lines, visit visitor) {
 		}
 		visit(r, c.checkText(r.text))
 	}
-	objects := jsonLines{Columns: c}
-	for more := true; found && more; found = more && l.nextRow() {
-		r := l.trimmed()
+	objects, more := jsonLines{Columns: c}, true
+	var r row
+	for ; found && more; found = more && l.nextRow() {
+		r = l.trimmed()
 		r.text = c.Backslashes.decode(r.text)
 		if isJSON {
 			more = objects.read(r, visit)
 		} else {
 			more = visit(r, c.checkText(r.text))
 		}
+	}
+	if more && objects.awaitsLast && l.err == nil {
+		visit(r, errCutExport)
 	}
 }
 

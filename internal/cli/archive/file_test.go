@@ -130,7 +130,7 @@ func TestWhatIsAmbiguousOrWrongIsNamed(t *testing.T) {
 		"PK\x03\x04\x00":                                           "not text",
 		strings.ReplaceAll(header+`doc,a,viewer,user,ana,,near,{"place":"\\n"},`, ",", "\t"): "doubled",
 	} {
-		if rows, err := rowsOf("f", strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), cause) {
+		if rows, err := rowsOf("f", strings.NewReader(text+"\n")); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%q: %q, %v", text, rows, err)
 		}
 	}
@@ -191,7 +191,7 @@ func TestADeepContextIsReportedWithItsLine(t *testing.T) {
 	f := start(t, strings.Replace(testSchema, "place string", "place any", 1))
 	rows := []string{"doc:a#viewer@user:ana", `doc:b#viewer@user:ana[near:{"place":` + strings.Repeat("[", 30) + strings.Repeat("]", 30) + "}]"}
 	var listed error
-	must.Get(f.DryRun(t.Context(), func(err error) { listed = err }, File{Name: "a", Reader: strings.NewReader(strings.Join(rows, "\n"))}))
+	must.Get(f.DryRun(t.Context(), func(err error) { listed = err }, File{Name: "a", Reader: strings.NewReader(strings.Join(rows, "\n") + "\n")}))
 	_, stopped := f.load(rows)
 	for _, err := range []error{listed, stopped} {
 		if !strings.Contains(fmt.Sprint(err), ":2: the caveat context has objects and lists nested") {
@@ -206,7 +206,7 @@ func TestADryRunListsEveryBadRow(t *testing.T) {
 	sound, err := f.DryRun(t.Context(), func(err error) { got = append(got, err.Error()) },
 		File{Name: "a", Reader: strings.NewReader("oops\ndoc:a#viewer@user:ana\ndoc:a#editor@user:ana\n" +
 			`doc:b#viewer@user:ana[near:{"place":"` + strings.Repeat("x", tuple.MaxContextBytes) + `"}]`)},
-		File{Name: "b", Reader: strings.NewReader(header + "doc,a b,viewer,user,ana,,,,\ndoc,c,viewer,user,ana,,,,\ndoc,a,viewer,user,ana,,near,,")})
+		File{Name: "b", Reader: strings.NewReader(header + "doc,a b,viewer,user,ana,,,,\ndoc,c,viewer,user,ana,,,,\ndoc,a,viewer,user,ana,,near,,\n")})
 	want := []string{"a:1: ", "a:3: ", "a:4: ", "b:2: ", "b:4: doc:a#viewer@user:ana repeats a:2"}
 	if err != nil || sound != 2 || !slices.EqualFunc(got, want, strings.HasPrefix) {
 		t.Errorf("%d sound, %v: %.100q", sound, err, got)

@@ -22,7 +22,12 @@ type jsonLines struct {
 	// names and fields are those of the last object, which the next is likely to share.
 	names  []string
 	fields []field
+	// awaitsLast is set if the last line was the HTTP API's, and had the tab that says that another follows.
+	awaitsLast bool
 }
+
+var errCutExport = errors.New("the export or read ends here, and the tab before this line's last brace says that more followed; add the rest, " +
+	"from this line's cursor. If you mean to import only a part, pass it through jq -c . first")
 
 // read visits the rows of a line: an object of named columns, or a line of the HTTP API's export or read.
 func (j *jsonLines) read(r row, visit visitor) (more bool) {
@@ -33,6 +38,7 @@ func (j *jsonLines) read(r row, visit visitor) (more bool) {
 	if err := json.Unmarshal([]byte(r.text), &object); err != nil {
 		return visit(r, cmp.Or(j.Backslashes.check(r.text), fmt.Errorf("the line is not one whole JSON object: %w", err)))
 	}
+	j.awaitsLast = object["result"] != nil && strings.HasSuffix(r.text, "\t}")
 	switch {
 	case len(object) == 1 && object["result"] != nil:
 		return readPage(r, object["result"], visit)

@@ -35,19 +35,19 @@ type lines struct {
 func openLines(f *File) *lines {
 	l, text := &lines{row: row{file: f}}, f.Reader
 	zipped := strings.HasSuffix(f.Name, ".gz")
-	skippedBytes, seekErr := seek(text, io.SeekCurrent) // Standard input may begin inside a file.
+	_, seekErr := seek(text, io.SeekCurrent)
 	if zipped {
 		if text, l.err = gzip.NewReader(text); l.err != nil {
 			l.line = 1
 			return l
 		}
 	}
-	in := &input{Reader: text, sizeBytes: skippedBytes, piped: seekErr != nil && !zipped}
-	l.scanner = bufio.NewScanner(transform.NewReader(in, unicode.BOMOverride(encoding.Nop.NewDecoder())))
+	piped := seekErr != nil && !zipped
+	l.scanner = bufio.NewScanner(transform.NewReader(text, unicode.BOMOverride(encoding.Nop.NewDecoder())))
 	l.scanner.Buffer(make([]byte, 64<<10), maxLineBytes)
 	l.scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		advance, line, err := scanLines(data, atEOF)
-		if unended := advance > 0 && advance == len(line); unended && in.mayBeCutIn(line) {
+		if unended := advance > 0 && advance == len(line); unended && mayBeCut(line, piped) {
 			return 0, nil, errCut
 		}
 		return advance, line, err

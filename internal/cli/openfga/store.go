@@ -5,7 +5,6 @@ package openfga
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
@@ -25,7 +24,11 @@ import (
 	"quillhouse.example/pemba/internal/cli/archive"
 )
 
-const modulesFile = "fga.mod"
+const (
+	modulesFile = "fga.mod"
+	// A file of under typedBytes may lack its last newline, unless it is imported: some editors save none.
+	typedBytes = 4 << 10
+)
 
 // Claims reports whether a file's name is that of a model or a store.
 func Claims(path string) bool {
@@ -62,10 +65,44 @@ func readText(path string) ([]byte, error) {
 		return nil, err
 	}
 	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
-	if err = cmp.Or(err, archive.CheckEnd(text, len(data))); err != nil {
+	if err == nil && len(data) >= typedBytes {
+		err = archive.CheckEnd(text)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", filepath.Base(path), err)
 	}
 	return text, nil
+}
+
+// CheckEnds refuses a store that is to be imported, if any of its files may have been cut inside its last line.
+func CheckEnds(path string) error {
+	store, err := readStore(path)
+	if err != nil {
+		return err
+	}
+	names := slices.Concat([]string{filepath.Base(path), store.ModelFile, store.TupleFile}, store.TupleFiles)
+	for ; len(names) > 0; names = names[1:] {
+		if names[0] == "" {
+			continue
+		}
+		text, err := readText(filepath.Join(filepath.Dir(path), names[0]))
+		if err != nil {
+			return err
+		}
+		if err := archive.CheckEnd(text); err != nil {
+			return fmt.Errorf("%s: %w", names[0], err)
+		}
+		if names[0] == store.ModelFile && strings.HasSuffix(names[0], modulesFile) {
+			list, err := transformer.TransformModFile(string(text))
+			if err != nil {
+				return err
+			}
+			for _, module := range list.Contents.Value {
+				names = append(names, filepath.Join(filepath.Dir(names[0]), module.Value))
+			}
+		}
+	}
+	return nil
 }
 
 // decodeAll refuses an unknown key, since a misspelt condition would leave a tuple without one.

@@ -27,8 +27,10 @@ const lineEnd = "}\n"
 
 // A proxy may drop part of a write too, and so cut between lines. Only a stream that succeeded has lastLineEnd on its
 // last line, or emptyHeader if it has no line. The mark is white space, since a closing line would be taken
-// for a result, and a strict reader would refuse a further field.
+// for a result, and a strict reader would refuse a further field. The other lines have moreLineEnd, so that a
+// saved stream shows that it must end in the mark.
 const (
+	moreLineEnd = "\t" + lineEnd
 	lastLineEnd = " " + lineEnd
 	emptyHeader = "Pemba-Empty"
 )
@@ -138,6 +140,9 @@ func (x *exchange) Read(p []byte) (int, error) {
 }
 
 func (x *exchange) Write(p []byte) (int, error) {
+	if open, followsLine := bytes.CutSuffix(x.unwritten, []byte(lineEnd)); followsLine && x.withheldBytes > 0 && len(p) > 0 {
+		x.unwritten = append(open, moreLineEnd...)
+	}
 	if x.unwritten = append(x.unwritten, p...); len(x.unwritten) < writeBytes {
 		return len(p), nil
 	}
