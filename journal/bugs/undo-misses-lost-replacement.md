@@ -19,8 +19,11 @@ Making the write conflict with a replacement's expiry would let steady expiries 
 **Later.** A role that Ana had before the change, and that then merely expired, still did not count. No record marks an expiry, so the undo now reads her other relations on that object that can expire, as of the change and again now.
 That costs one more read for each such relation of each row that is put back. `TestAnUndoBringsBackNoGrantOnceAnEarlierRoleHasExpired` fails without it, and the model has the rule.
 
-**What remains.** A grant that only an unselected write made counts just if it has the same object and subject: the log does not say that two separate writes were one transfer. The manual says to select the whole move.
-Past 1 MiB of names, the write depends on lists, which a racing deletion that finds nothing does not change. That matters only for a replacement which the selection itself has removed.
+**A race, in a large undo.** Past 1 MiB of names the write depends on lists, which a racing deletion that finds nothing does not change. That matters for a replacement which the selection itself has removed.
+If one of those is left unnamed, the write now also reads `change.NoDeletion`, which the filter of any deletion overrules. So such an undo may be made again, and its reservation then holds back all deletions by filter for a few seconds.
+To name them all could pass the size of a proposal, and to refuse would stop the undo of any long period with much churn. `TestAnUndoWithTooManyReplacementsToNameSeesADeletionThatFindsNothing` fails without this.
+
+A grant that only an unselected write made is [another bug](undo-of-half-a-transfer.md).
 
 **Cost.** More rows are skipped. With `--object` or `--subject`, an undo that puts rows back reads its part of the log twice. One of more than about 30,000 rows depends on whole relations of their type,
 so after two lost attempts, writes to those wait for the next. Beside 490 such writes a second, with 400 ms of added lag, undoing 90,000 rows took 20 s in place of 9, and the slowest write took 3.8 s.

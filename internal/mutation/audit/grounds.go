@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -34,7 +35,13 @@ func (u *Undo) groundsOf(rows []*row, updates []tuple.Update, s *schema.Schema) 
 		}
 	}
 	if slices.ContainsFunc(updates, func(update tuple.Update) bool { return !update.Delete }) {
-		rows = slices.Concat(u.replacements, rows)
+		for _, r := range u.replacements {
+			dependOn(r.Key)
+		}
+		// A deletion contests one that is gone already, though it then changes no list.
+		if slices.ContainsFunc(u.replacements, func(r *row) bool { return !r.left.Exists && !named[r.Key] && !updated[r] }) {
+			filters = append(filters, change.NoDeletion())
+		}
 	}
 	for _, r := range rows {
 		dependOn(r.Key)

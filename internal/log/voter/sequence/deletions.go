@@ -3,6 +3,7 @@ package sequence
 import (
 	"slices"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -43,6 +44,11 @@ func (s stencil) view(c *claim) uint64 {
 	return h
 }
 
+// noDeletion is the fingerprint of change.NoDeletion.
+var noDeletion = claimOf(change.NoDeletion(), anyEffect).fingerprint
+
+func (c *claim) dreadsAnyDeletion() bool { return c.fingerprint == noDeletion }
+
 // canBeOverruled reports whether one of a proposal's claims is of the kind that a deletion's filter overrules.
 func (p *Prepared) canBeOverruled(c *claim) bool {
 	return c.exact && c.effects == anyEffect && p.Filter == nil
@@ -72,7 +78,7 @@ func (d *deletions) add(revision tuple.Revision, f tuple.Filter) {
 func (d deletions) overrule(p *Prepared) bool {
 	for _, filters := range d {
 		for i := 0; filters.last > p.ReadAt && i < len(p.claims); i++ {
-			if c := &p.claims[i]; p.canBeOverruled(c) && filters.latest[filters.view(c)] > p.ReadAt {
+			if c := &p.claims[i]; p.canBeOverruled(c) && (c.dreadsAnyDeletion() || filters.latest[filters.view(c)] > p.ReadAt) {
 				return true
 			}
 		}
@@ -86,12 +92,15 @@ const maxViews = 1 << 20
 // guardedReads holds the claims of a reservation that a deletion could overrule.
 type guardedReads struct {
 	keys []claim
+	// all is set if one of them is change.NoDeletion.
+	all bool
 	// views holds the keys' sorted views through each stencil that has been asked about.
 	views map[stencil][]uint64
 }
 
 func guardReads(p *Prepared) guardedReads {
-	return guardedReads{keys: slices.DeleteFunc(slices.Clone(p.claims), func(c claim) bool { return !p.canBeOverruled(&c) })}
+	keys := slices.DeleteFunc(slices.Clone(p.claims), func(c claim) bool { return !p.canBeOverruled(&c) })
+	return guardedReads{keys: keys, all: slices.ContainsFunc(keys, func(c claim) bool { return c.dreadsAnyDeletion() })}
 }
 
 // overruledBy reports whether a proposal is a deletion that may match one of the keys.
@@ -100,6 +109,9 @@ func (g *guardedReads) overruledBy(p *Prepared) bool {
 }
 
 func (g *guardedReads) mayMatch(f tuple.Filter) bool {
+	if g.all {
+		return true
+	}
 	filter := claimOf(f, deletes)
 	s := stencilOf(&filter)
 	if g.views[s] == nil {

@@ -8,8 +8,13 @@ const GrowingRivals = 11
 
 // Grows returns the claim of an import that adds much to one object, but has left room for others like it. It is
 // falsified by more than GrowingRivals of those, and by any import that claims NoImport, which may have filled the object.
-// A leader of the fifth release takes it for a relationship that nobody writes.
-func Grows() Absent {
+func Grows() Absent { return Absent{Filter: sentinel("grows")} }
+
+// NoDeletion returns a read that the filter of any deletion overrules, whatever that matches or finds.
+func NoDeletion() tuple.Filter { return sentinel("deletes") }
+
+// sentinel returns the filter of a relationship that nobody can write. A leader of the fifth release sees no more in it.
+func sentinel(name string) tuple.Filter {
 	nothing := tuple.Object{Type: "no such type", ID: "none"}
-	return Absent{Filter: tuple.Key{Resource: nothing, Relation: "grows", Subject: tuple.Subject{Object: nothing}}.Filter()}
+	return tuple.Key{Resource: nothing, Relation: name, Subject: tuple.Subject{Object: nothing}}.Filter()
 }
