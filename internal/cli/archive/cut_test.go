@@ -101,7 +101,8 @@ func TestNoCutOfAnExportOrAReadIsImported(t *testing.T) {
 	for path, body := range map[string]string{"exportbulk": `{"optionalLimit":1}`, "read": `{"relationshipFilter":{"resourceType":"doc"}}`} {
 		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+p.API+"/v1/relationships/"+path, strings.NewReader(body)))
 		request.Header.Set("Authorization", "Bearer "+testcluster.Key)
-		response := must.Get(http.DefaultClient.Do(request))
+		response, err := http.DefaultClient.Do(request)
+		must.Do(err)
 		whole := string(must.Get(io.ReadAll(response.Body)))
 		must.Do(response.Body.Close())
 		if rows, err := rowsOf(path, strings.NewReader(whole)); err != nil || len(rows) != 3 {
