@@ -19,4 +19,4 @@ State: fixed.
 
 **Cost.** Each node reads its disk's free space once a second.
 
-**Tests.** `TestARegionBehindSlowLinksIsNeitherUpToDateNorDown`, `TestVotersThatAreCutFromEachOtherAreToldToMendTheLink`, `TestACertificateThatEndsSoonIsNamedAndFailsNothing`, `TestABadArgumentIsQuotedAsItWasTyped` and `console/testdata/status.js` fail without the fixes.
+**Tests.** `TestARegionBehindSlowLinksIsNeitherUpToDateNorDown`, `TestVotersThatAreCutFromEachOtherAreToldToMendTheLink`, `TestACertificateThatEndsSoonIsNamedAndFailsNothing`, `TestABadArgumentIsQuotedAsItWasTyped` and `console/testdata/status.js` fail without the fixes. `TestThePageWorksOnAPhoneThroughAnOutage` takes the page through its password prompt, its form and an outage in Chromium.
