@@ -72,12 +72,15 @@ All 2,572 tokens gave the right answer at once and at the end, and all 861 repea
 
 Discarding any disk that ends at the trim was rejected: the log may be trimmed to just where a majority of the disks end.
 
-## What is left
+## Why format 5 cuts it no more
 
 Merging forgets where each term ended. That matters in one case. A copy is started, commits its tail, and gives out a token for one of those records, by a Watch, the audit trail or a repeated write.
 The real log, which replaced that record, refuses the token until it merges that term, and accepts it afterwards. The token of any new write or check at the copy names the copy's own epoch, and is refused for ever.
 
-Closing this takes either the end of every term, or a second name for the last records before each cold start. With the second, a write that is repeated across a power cut would get another token than it did at first. Neither was built.
+Closing this takes either the end of every term, or a second name for the last records before each cold start. With the second, a write that is repeated across a power cut would get another token than it did at first.
 There is no third way. The copy cannot tell its start from a power cut, so if repeats keep their tokens, it signs just what the real log would have signed had the record been committed. Only the term's end tells those apart, and each election adds one.
+So format 5 gives up the bound on the list, and [keeps every term](bugs/copys-token-passes-after-merge.md).
+
+## What is left
 
 Voters that are put back with their memory go on in their term, and no protocol can notice that.

@@ -4,6 +4,7 @@ import (
 	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -21,7 +22,9 @@ func (f *following) learnTerms(name message.ClusterName, latest token.Terms) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if isNews() && name == f.current.Load().name {
-		f.terms.Store(new(f.terms.Load().Then(latest...)))
+		known := *f.terms.Load()
+		invariants.Assert(len(known) == 0 || latest[0].First <= known.Last().First, "the terms from %v leave a gap after %v", latest[0], known.Last())
+		f.terms.Store(new(known.Then(latest...)))
 		f.told = max(f.told, latest.Last().First)
 	}
 }

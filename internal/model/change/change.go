@@ -61,7 +61,7 @@ func (b *Body) Filters() []tuple.Filter {
 type Record struct {
 	Revision tuple.Revision
 	Time     tuple.Time
-	// Terms is set in the Tick that begins a leader's term, and lists them all. It needs format.Level4.
+	// Terms is set in the Tick that begins a leader's term, and is for token.Terms.Then. At format.Level4 it lists them all.
 	Terms token.Terms
 	Body
 }
@@ -155,6 +155,6 @@ type Checkpoint struct {
 	SchemaText        string
 	PlacementRevision tuple.Revision
 	Placement         []byte
-	// Terms is that of the last record that had any.
+	// Terms is what the records' lists add up to.
 	Terms token.Terms `cbor:",omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -38,7 +39,7 @@ func AppendRecord(b []byte, r *Record) []byte {
 	b = append(b, 0, 0, 0, 0)
 	switch {
 	case len(r.Terms) > 0:
-		b = AppendTerms(append(b, termsVersion), r.Terms)
+		b = token.AppendTerms(append(b, termsVersion), r.Terms)
 	case r.Author != "":
 		b = appendAuthor(append(b, authoredVersion), &r.Body)
 	default:
@@ -110,7 +111,7 @@ func (d *decoder) records(records []Record) ([]Record, error) {
 		r := &records[i]
 		switch v {
 		case termsVersion:
-			r.Terms = ReadTerms(&d.Decoder)
+			r.Terms = token.ReadTerms(&d.Decoder)
 		case authoredVersion:
 			d.author(&r.Body)
 		}

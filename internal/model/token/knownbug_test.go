@@ -7,8 +7,9 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// Term 2 left a revision 100, which a copy of the disks commits. In the real log, term 3 replaced it.
-func TestACopysTokenIsRefusedAfterAnyNumberOfElections(t *testing.T) {
+// Term 2 left a revision 100, which a copy of the disks commits. In the real log, term 3 replaced it, and format 4 then
+// forgot where term 2 ended.
+func TestACopysTokenOfATermThatFormat4MergedIsRefused(t *testing.T) {
 	knownbug.Expect(t, "copys-token-passes-after-merge", "the copy's token passes", func(t *testing.T) {
 		terms := Terms{{First: 1, Number: 2}}
 		copys := terms.Stamp(100)

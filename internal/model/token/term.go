@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// RecentTerms is how many of the newest terms a list keeps apart.
+	// RecentTerms is how many of the newest terms a list keeps apart, among those from before format.Level5.
 	RecentTerms = 64
 	// maxTermsAhead is more elections than a running node can have missed.
 	maxTermsAhead = 1 << 16
@@ -28,7 +28,11 @@ type Term struct {
 	Number uint32
 	// Merged makes the term stand for all the earlier ones of its epoch too.
 	Merged bool
+	// Lasting is set from format.Level5 on. Neither such a term nor any later one is ever merged.
+	Lasting bool `cbor:"-"`
 }
+
+func (t Term) isLasting() bool { return t.Lasting }
 
 // id is what the term's tokens bear.
 func (t Term) id() EpochID { return t.Epoch ^ EpochID(t.Number) }
@@ -45,9 +49,10 @@ func (t Term) issued(id EpochID) bool {
 
 // Terms lists a log's terms in order. The zero Term, with which every log begins, is left out. A list is never modified.
 //
-// All but the RecentTerms are merged, into one for each epoch. That keeps their tokens valid, and admits no token of
-// a write that was lost: a leader writes nothing until all that it inherited is committed, so whoever replaced a record
-// that a copy holds had a higher Number than any in the copy, and the copy goes on in a new epoch.
+// Of those before the first Lasting one, all but the RecentTerms are merged, into one for each epoch. That keeps their
+// tokens valid, and admits no token of a write that was lost: a leader writes nothing until all that it inherited is
+// committed, so whoever replaced a record that a copy holds had a higher Number than any in the copy, and the copy goes
+// on in a new epoch. But it admits the token that the copy gives for that record, which only the term's end tells apart.
 type Terms []Term
 
 // Then returns the list with later terms, which replace whatever it says from the first of them on.
@@ -57,8 +62,16 @@ func (ts Terms) Then(later ...Term) Terms {
 	}
 	kept := sort.Search(len(ts), func(i int) bool { return ts[i].First >= later[0].First })
 	all := slices.Concat(ts[:kept], later)
-	old := max(len(all)-RecentTerms, 0)
-	return append(all[:old].merged(), all[old:]...)
+	if lasting := slices.IndexFunc(all, Term.isLasting); lasting >= 0 {
+		return append(all[:lasting].abridged(), all[lasting:]...)
+	}
+	return all.abridged()
+}
+
+// abridged returns a new list, with all but the RecentTerms merged.
+func (ts Terms) abridged() Terms {
+	old := max(len(ts)-RecentTerms, 0)
+	return append(ts[:old].merged(), ts[old:]...)
 }
 
 // merged returns one term for each epoch.
@@ -117,6 +130,7 @@ func (ts Terms) Expects(at Stamp) bool {
 
 // Names returns up to so many of the names that Issuer has given for a cluster's tokens, joined and newest first.
 func (ts Terms) Names(name [8]byte, most int) (names []byte) {
+	ts = ts.abridged() // So that there is room for those of the epochs.
 	for _, t := range slices.Backward(ts[max(len(ts)-most, 0):]) {
 		if t.Merged {
 			t.Number = 0 // That is the name which earlier releases gave.

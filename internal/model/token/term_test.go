@@ -1,10 +1,13 @@
 package token
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -14,6 +17,8 @@ type modelLog struct {
 	records []uint64
 	terms   Terms
 	epochs  int
+	// lasting is set once the format has been raised to 5.
+	lasting bool
 }
 
 func (l *modelLog) head() tuple.Revision { return tuple.Revision(len(l.records)) }
@@ -26,7 +31,7 @@ func (l *modelLog) write(random *rand.Rand) {
 
 func (l *modelLog) elect(random *rand.Rand) {
 	last := l.terms.Last()
-	l.terms = l.terms.Then(Term{First: l.head() + 1, Epoch: last.Epoch, Number: last.Number + 1 + random.Uint32N(3)})
+	l.terms = l.terms.Then(Term{First: l.head() + 1, Epoch: last.Epoch, Number: last.Number + 1 + random.Uint32N(3), Lasting: l.lasting})
 	l.write(random)
 }
 
@@ -166,6 +171,76 @@ func TestALineageMovedToARevisionIsThatOfABackupThere(t *testing.T) {
 					t.Fatalf("seed %d: the lineage of revision %d was moved wrongly to %d", seed, from, revision)
 				}
 			}
+		}
+	}
+}
+
+// Each copy commits records that the log then replaces, and gives out their tokens.
+func TestNoCopysTokenPassesAtTheLogOrAfterItsRestore(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		log, _ := rollBackOften(random)
+		log.lasting = true
+		log.elect(random)
+		var tokens []modelToken
+		for range 3 * RecentTerms {
+			copied := log
+			copied.write(random)
+			tokens = append(tokens, copied.issue(copied.head()), log.issue(log.head()))
+			if log.elect(random); random.IntN(20) == 0 {
+				log.startCold(random)
+			}
+		}
+		log.records = append(log.records, make([]uint64, 5)...)
+		restored, err := unrestored.With(theirs, log.terms, log.head()).Then(unrestored.Encode(theirs, log.terms.Stamp(log.head())))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, token := range tokens {
+			_, err := restored.AtLeast(ours, unrestored.Encode(theirs, token.Stamp))
+			if want := log.holds(token); log.terms.Has(token.Stamp) != want || (err == nil) != want {
+				t.Fatalf("seed %d: the log holds %v: %v, but Has is %v, and a restore gives %v", seed, token.Stamp, want, log.terms.Has(token.Stamp), err)
+			}
+		}
+	}
+}
+
+func TestAListThatLagsAcrossTheRaiseOfTheFormatCatchesUp(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var log modelLog
+	var earlier []Terms
+	for i := range 4 * RecentTerms {
+		earlier, log.lasting = append(earlier, log.terms), i > 2*RecentTerms
+		if log.elect(random); i%50 == 0 {
+			log.startCold(random)
+		}
+	}
+	for i, lagging := range earlier {
+		if got := lagging.Then(log.terms.Since(lagging.Last().First)...); !slices.Equal(got, log.terms) {
+			t.Errorf("list %d became %v, want %v", i, got, log.terms)
+		}
+	}
+}
+
+func TestListsOfAnyLengthAreStoredAndThoseOfFormat4AsBefore(t *testing.T) {
+	type released struct {
+		First, Epoch, Number uint64
+		Merged               bool
+	}
+	old := Terms{{First: 1, Number: 9, Merged: true}, {First: 5, Epoch: 7}}
+	want, _ := cbor.Marshal([]released{{1, 0, 9, true}, {5, 7, 0, false}})
+	if got, err := cbor.Marshal(old); err != nil || !slices.Equal(got, want) {
+		t.Errorf("a list of format 4 is stored as %x (%v), want %x", got, err, want)
+	}
+	long := slices.Clone(old)
+	for i := range uint32(200_000) { // More than the elements that CBOR reads by default.
+		long = append(long, Term{First: tuple.Revision(6 + i), Epoch: 7, Number: 10 + i, Lasting: true})
+	}
+	for _, terms := range []Terms{nil, old, long} {
+		var got Terms
+		stored, err := cbor.Marshal(terms)
+		if err = errors.Join(err, cbor.Unmarshal(stored, &got)); err != nil || !slices.Equal(got, terms) {
+			t.Errorf("a list of %d terms was read back with %d: %v", len(terms), len(got), err)
 		}
 	}
 }

@@ -184,8 +184,8 @@ func (b *batch) advance(head *change.Checkpoint, records []change.Record) {
 			}
 		case change.Tick:
 			if len(record.Terms) > 0 {
-				head.Terms = record.Terms
-				b.setCBOR(termsKey, record.Terms)
+				head.Terms = head.Terms.Then(record.Terms...)
+				b.setCBOR(termsKey, head.Terms)
 			}
 		case change.Import:
 			b.delete(unimportedKey)

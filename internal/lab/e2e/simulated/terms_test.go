@@ -25,9 +25,67 @@ func restartLeader(cluster *testcluster.Cluster) {
 	time.Sleep(time.Second)
 }
 
-func TestTokensAreToldApartAfterMoreElectionsThanTheListHolds(t *testing.T) {
-	shortTail := func(c *node.Config) { c.LogTail = 2 * time.Second }
+func shortTail(c *node.Config) { c.LogTail = 2 * time.Second }
+
+// startFromSnapshots has a voter and a node take the list of terms from a snapshot of the log, and not from its records.
+func startFromSnapshots(cluster *testcluster.Cluster) {
+	cluster.AwaitTrimmed(testcluster.Revision(cluster.Nodes[0].Client().MustWrite(testcluster.Touch(sharedPlan))))
+	time.Sleep(90 * time.Second)
+	cluster.Voters[0].Stop()
+	cluster.Voters[0].Disk = vfs.NewCrashableMem()
+	cluster.Voters[0].Start()
+	time.Sleep(10 * time.Second)
+	cluster.Nodes[0].Stop()
+	cluster.Nodes[0].Start()
+	cluster.AwaitServing()
+}
+
+// tokenAt returns what a node would give, as in a Watch, for its own record at another token's revision.
+func tokenAt(p *testcluster.Process, other *v1.ZedToken) *v1.ZedToken {
+	r := p.Node.Replica
+	return &v1.ZedToken{Token: r.Head().Lineage.Encode(r.Cluster(), p.Node.Feed.Terms().Stamp(testcluster.Revision(other)))}
+}
+
+func TestACopysTokenIsRefusedAfterAnyNumberOfElections(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet, Configure: shortTail}, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Nodes[0].Client().MustWriteSchema(testcluster.LedgerSchema)
+		kept := []*v1.ZedToken{cluster.Nodes[0].Client().MustWrite(testcluster.Touch(sharedPlan))}
+		restartLeader(cluster) // The first term began before the format was raised.
+		time.Sleep(10 * time.Second)
+		i := leaderOf(cluster)
+		heal := strandRecords(t, cluster, cluster.Voters[i])
+		startCopy := copyDisks(cluster.Processes()...)
+		cluster.Voters[i].Crash()
+		replacement := cluster.Nodes[(i+1)%3].Client().MustWrite(testcluster.Touch(sharedPlan))
+		startOriginal := copyDisks(cluster.Processes()...)
+
+		startCopy()
+		heal()
+		cluster.AwaitServing()
+		wantLost(t, cluster.Nodes[0].Client(), replacement)
+		copys := tokenAt(cluster.Nodes[0], replacement)
+
+		startOriginal()
+		cluster.AwaitServing()
+		kept = append(kept, replacement)
+		for range token.RecentTerms + 3 {
+			kept = append(kept, cluster.Nodes[0].Client().MustWrite(testcluster.Touch(sharedPlan)))
+			restartLeader(cluster)
+		}
+		startFromSnapshots(cluster)
+		for _, p := range cluster.Nodes {
+			wantLost(t, p.Client(), copys)
+			for i, kept := range kept {
+				if !p.Client().MustAllow(wire.Exactly(kept), sharedPlan) || tokenAt(p, kept).GetToken() != kept.GetToken() {
+					t.Errorf("%s denies with token %d, or gives its record another", p.Name, i)
+				}
+			}
+		}
+	})
+}
+
+func TestTokensAreToldApartAfterMoreElectionsThanTheListHolds(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, LogLevel: quiet, Format: format.Level4, Configure: shortTail}, func(t *testing.T, cluster *testcluster.Cluster) {
 		c := cluster.Nodes[0].Client()
 		c.MustWriteSchema(testcluster.LedgerSchema)
 		var kept []*v1.ZedToken
@@ -40,17 +98,7 @@ func TestTokensAreToldApartAfterMoreElectionsThanTheListHolds(t *testing.T) {
 		elect(3)
 		lost := loseToAnUncommittedTail(t, cluster)
 		elect(token.RecentTerms + 3)
-
-		// Whoever starts now has the list from a snapshot of the log, and not from its records.
-		cluster.AwaitTrimmed(testcluster.Revision(c.MustWrite(testcluster.Touch(sharedPlan))))
-		time.Sleep(90 * time.Second)
-		cluster.Voters[0].Stop()
-		cluster.Voters[0].Disk = vfs.NewCrashableMem()
-		cluster.Voters[0].Start()
-		time.Sleep(10 * time.Second)
-		cluster.Nodes[0].Stop()
-		cluster.Nodes[0].Start()
-		cluster.AwaitServing()
+		startFromSnapshots(cluster)
 
 		for _, p := range cluster.Nodes {
 			const epochs = 2

@@ -100,7 +100,7 @@ func ParseProposals(frame []byte, proposals []voter.Submission) (Proposer, []vot
 // AppendAnswers encodes a voter's frame.
 func AppendAnswers(frame []byte, a Answers) []byte {
 	frame = binary.AppendUvarint(append(frame, a.Cluster[:]...), uint64(a.Hold))
-	frame = change.AppendTerms(frame, a.Terms)
+	frame = token.AppendTerms(frame, a.Terms)
 	for _, o := range a.Outcomes {
 		frame = binary.AppendUvarint(frame, o.Number)
 		if o.Err == nil {
@@ -128,7 +128,7 @@ func ParseAnswers(frame []byte, outcomes []voter.Outcome) (a Answers, _ error) {
 	d := tuple.NewDecoder(string(frame))
 	copy(a.Cluster[:], d.Fixed(uint64(len(a.Cluster))))
 	a.Hold = time.Duration(min(d.Uvarint(), uint64(MaxHold+MaxBacklog)))
-	a.Terms = change.ReadTerms(&d)
+	a.Terms = token.ReadTerms(&d)
 	for d.Len() > 0 && d.Err() == nil {
 		o := voter.Outcome{Number: d.Uvarint()}
 		switch kind := d.Byte(); kind {

@@ -35,7 +35,11 @@ func (s *Sequencer) beginOwedTerm() {
 	if s.owedTerm == 0 || s.state.Format() < format.Level4 {
 		return
 	}
-	terms := s.state.AllTerms().Then(token.Term{First: s.state.Revision + 1, Epoch: s.state.Epoch, Number: s.owedTerm})
+	next := token.Term{First: s.state.Revision + 1, Epoch: s.state.Epoch, Number: s.owedTerm, Lasting: s.state.Format() >= format.Level5}
+	terms := s.state.AllTerms().Then(next)
+	if next.Lasting { // The list grows with each election, so a record has only its end.
+		terms = terms.Since(s.state.Terms.Last().First)
+	}
 	s.owedTerm = 0
 	s.addWithTerms(Prepare(&change.Proposal{Body: change.Body{Kind: change.Tick}}), terms)
 }

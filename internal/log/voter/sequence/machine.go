@@ -54,7 +54,7 @@ func (s *State) advance(r *change.Record) (plain bool) {
 		if len(r.Terms) == 0 {
 			return true
 		}
-		s.Terms = r.Terms
+		s.Terms = s.Terms.Then(r.Terms...)
 	}
 	return false
 }
