@@ -12,6 +12,9 @@ State: fixed.
 
 **Considered.** Asking for a fresh head first would leave a pause between that question and the proposal.
 
-**Cost.** Eight bytes in each proposal of the Go client. While the log's time is in doubt, a write that reads something has only its node's judgement.
+**While the log's time is in doubt,** the leader rejects any proposal that both reads something and has an `Until`. So the node leaves the limit out, in order that access can still be revoked, and judges it alone.
+A lead from reading said that a late try could pass then, and a test showed it: the node's head may be 5 s old. It now leaves the limit out only if that is over 5 s beyond its head.
 
-**Test.** `TestALateTryIsRefusedByANodeThatTrailsTheLog` failed before the fix.
+**Cost.** Eight bytes in each proposal of the Go client. While the time is in doubt, a try that reads something must arrive within 55 s.
+
+**Tests.** `TestALateTryIsRefusedByANodeThatTrailsTheLog` and `TestALateTryThatReadsIsRefusedWhileTheTimeIsInDoubt` each failed before its fix.

@@ -8,10 +8,12 @@ State: fixed.
 
 **Cause.** The window's newest generation took the time of the first batch after the outage. So the snapshots from before it counted as recent for another minute.
 
-**Fix.** If the last record is over 60 s older than the next, the horizon moves past it at once.
+**The first fix** moved the horizon past the last record if that was over 60 s older than the next. A lead from reading said that a shorter outage would still do, and a test showed it: the window moved by generations, so a snapshot could be accepted for about two minutes.
+The same test showed that none ever grew too old while the log's time stood still, as it does after the clocks were set back.
 
-**What is left.** The window still moves by generations, so around a shorter outage a snapshot may be accepted for about two minutes.
+**Fix.** Each voter notes the log's time for every 100 ms of revisions, and the leader also its own monotonic clock. A snapshot is too old once either says that it may be over 60 s old.
+A leader that takes office while the time is in doubt cannot know how long the outage was, so it accepts no earlier snapshot.
 
-**Cost.** A write that is prepared during such an outage takes one more attempt. If it had been sent twice, its outcome is reported as unknown.
+**Cost.** A write that is prepared during such an outage, or across such an election, takes one more attempt. If it had been sent twice, its outcome is reported as unknown. The window was 60 to 70 s long, and is now 60.
 
-**Test.** `TestAProposalFromBeforeALongOutageIsTooOld` failed before the fix.
+**Tests.** `TestAProposalFromBeforeALongOutageIsTooOld` failed before the first fix. `TestASnapshotIsAcceptedForAMinuteWhateverOutagesFollow` and `TestASnapshotGrowsTooOldWhileTheLogsTimeStandsStill` failed before the second.

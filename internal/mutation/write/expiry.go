@@ -1,6 +1,8 @@
 package write
 
 import (
+	"time"
+
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -25,8 +27,19 @@ func (a *attempt) commitBefore(expiry tuple.Time) {
 
 // waiveTime lets an attempt commit while the log's time is in doubt, unless it has judged anything by that.
 // So access can still be revoked, though a deletion may then count a match that expires meanwhile.
-func (w *Writer) waiveTime(a *attempt) {
-	if a.proposal.DependsOnExpiry() && !a.judgesByTime && w.log.CheckTime(w.graph.Head().Time) != nil && w.graph.Fresh() {
+// The leader then cannot refuse the call for being late, so the node must know that it is not.
+func (w *Writer) waiveTime(a *attempt, lateAt tuple.Time) {
+	if !a.proposal.DependsOnExpiry() || a.judgesByTime || w.log.CheckTime(w.graph.Head().Time) == nil {
+		return
+	}
+	if latest, known := w.latestTime(); known && (lateAt == 0 || latest < lateAt) {
 		a.proposal.Until = 0
 	}
+}
+
+// latestTime returns a time that the log had not passed at the call, if the node can prove one.
+func (w *Writer) latestTime() (_ tuple.Time, known bool) {
+	const maxStaleness = 5 * time.Second
+	known = w.graph.Fresh()
+	return w.graph.Head().Time + tuple.Time(maxStaleness.Microseconds()), known
 }

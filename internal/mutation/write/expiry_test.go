@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -50,5 +51,40 @@ func TestWhatGoesByExpiryIsRefusedWhileTheTimeIsInDoubt(t *testing.T) {
 				t.Errorf("creating a row that may have expired gave %v", err)
 			}
 		})
+	}
+}
+
+// lateCall may commit only before a time.
+type lateCall struct {
+	node  *node
+	until tuple.Time
+}
+
+var errLate = errors.New("late")
+
+func (lateCall) KeyName() string     { return "" }
+func (c lateCall) Until() tuple.Time { return c.until }
+
+func (c lateCall) Permitted() error {
+	if c.node.Head().Time >= c.until {
+		return errLate
+	}
+	return nil
+}
+
+func TestALateTryThatReadsIsRefusedWhileTheTimeIsInDoubt(t *testing.T) {
+	const second = 1_000_000
+	for left, want := range map[tuple.Time]error{-second: errLate, 50 * second: nil} {
+		w := newWorld(t, "definition user {}\ndefinition doc {\n relation viewer: user\n}", "doc:a#viewer@user:eve")
+		n := w.node()
+		w.now += 4 * second // The node trails, and is still fresh.
+		w.step(w.sequencer.Tick)
+		w.sequencer.DoubtTime(true)
+		n.timeDoubt, n.meanwhile = errors.New("in doubt"), func() { n.stale = w.latest() }
+		req := request("doc:b#viewer@user:bo")
+		req.Preconditions = []Precondition{{Filter: tuple.Filter{ResourceType: "doc", ResourceID: "b"}}}
+		if _, err := n.writer.Write(change.WithAuthor(t.Context(), lateCall{n, w.now + left}), req); !errors.Is(err, want) {
+			t.Errorf("with %d µs left, a try gave %v, want %v", left, err, want)
+		}
 	}
 }

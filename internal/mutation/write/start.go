@@ -17,7 +17,7 @@ type Caller interface {
 
 // started is what Start leaves for the attempts after its own. It is zero for a request that Start has not seen.
 type started struct {
-	at time.Time
+	at moment
 	// measure is set if the request was picked to have its objects measured. A second draw would seldom pick it again.
 	measure bool
 	// rejection is the log's, if it has had an attempt.
@@ -33,7 +33,7 @@ var firstAttempts = sync.Pool{New: func() any { return new(attempt) }}
 // Start reports false, and tells the caller nothing, if the request needs Write: it must read, or it may be refused.
 // Nor is the caller told an error that Start returns.
 func (w *Writer) Start(req *Request, deadline time.Time, caller Caller) (ok bool, _ error) {
-	req.started.at = time.Now()
+	req.started.at = w.now(req.IdempotencyKey.Key != "")
 	if len(req.Creates)+len(req.Preconditions)+len(req.IdempotencyKey.Former) > 0 || !w.graph.KnowsRoom() {
 		return false, nil
 	}

@@ -13,7 +13,6 @@
 package write
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -108,7 +107,10 @@ func (w *Writer) commit(ctx context.Context, key IdempotencyKey, describe func(*
 
 // resume is commit, for a request that Start may have begun.
 func (w *Writer) resume(ctx context.Context, from started, key IdempotencyKey, describe func(*digest), prepare func(*attempt) error) (change.Receipt, error) {
-	arrived, snap := cmp.Or(from.at, time.Now()), w.graph.Head()
+	if from.at == (moment{}) {
+		from.at = w.now(key.Key != "")
+	}
+	snap := w.graph.Head()
 	named, err := w.Inherited(ctx, key, key.of(describe))
 	if err != nil {
 		return change.Receipt{}, err
@@ -116,13 +118,13 @@ func (w *Writer) resume(ctx context.Context, from started, key IdempotencyKey, d
 	began := snap.Time
 	var ticket uint64 // that the log has been shown
 	current := false
-	grace := w.graceOf(ctx, named, arrived)
+	grace := w.graceOf(ctx, named, from.at)
 	defer grace.end()
 	try, err := 0, from.rejection
 	if err != nil {
 		try++
 	}
-	for ; try < minAttempts || time.Since(arrived) < contendTime; try++ {
+	for ; try < minAttempts || time.Since(from.at.monotonic) < contendTime; try++ {
 		if try > 0 {
 			conflict, _ := errors.AsType[change.ConflictError](err)
 			current = conflict.Revision == 0
@@ -130,7 +132,7 @@ func (w *Writer) resume(ctx context.Context, from started, key IdempotencyKey, d
 				return change.Receipt{}, err
 			}
 		}
-		if grace.over() {
+		if grace.over(snap) {
 			return change.Receipt{}, fault.Unavailable("the log has not been asked about the request for over %v, and may have forgotten its Idempotency-Key meanwhile", change.KeyGrace)
 		}
 		a := newAttempt(snap, named)
@@ -147,8 +149,9 @@ func (w *Writer) resume(ctx context.Context, from started, key IdempotencyKey, d
 				ticket = rand.Uint64() | 1
 			}
 			a.proposal.Ticket, a.proposal.Author = ticket, change.AuthorOf(ctx, snap.Format)
-			a.commitBefore(change.AuthorIn(ctx).Until())
-			w.waiveTime(&a)
+			lateAt := change.AuthorIn(ctx).Until()
+			a.commitBefore(lateAt)
+			w.waiveTime(&a, lateAt)
 			var receipt change.Receipt
 			receipt, err = w.offer(ctx, &a)
 			switch noRoom := errors.Is(err, change.ErrNoRoom); {

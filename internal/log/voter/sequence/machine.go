@@ -69,6 +69,7 @@ const batchBytes, recordBytes = 100, 44
 type Machine struct {
 	State
 	window window
+	ages   ages
 	keys   keys
 	// fewerSpans is for the resolver of a sequencer that continues from the machine.
 	fewerSpans int
@@ -78,6 +79,9 @@ type Machine struct {
 func NewMachine(from State) *Machine {
 	m := &Machine{State: from}
 	m.window.turn(&m.Checkpoint)
+	if from.Revision > 0 {
+		m.ages.add(mark{first: from.Revision, time: from.Time})
+	}
 	return m
 }
 
@@ -103,6 +107,10 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 	m.window.add(b)
 	m.Horizon, m.Trimmed = b.Horizon, b.Trimmed
 	m.window.forget(m.Horizon)
+	if len(b.IDs) > 0 {
+		m.ages.add(markAfter(b.After, b.Time, 0))
+	}
+	m.ages.forget(m.Horizon)
 	m.Uptime = b.Uptime
 	for _, keyed := range b.Keys {
 		m.keys.add(keyed, m.Uptime)

@@ -31,7 +31,11 @@ type Sequencer struct {
 	keyOrder      []Keyed
 	batch         Batch
 	// now is the time of the batch's records.
-	now tuple.Time
+	now  tuple.Time
+	ages ages
+	// led is the time from the first batch to the last, once one has been begun.
+	led   time.Duration
+	begun bool
 	// timeInDoubt is set while that may be far from the true time.
 	timeInDoubt bool
 	// owedEpoch, if set, is to begin with the next placement whose format allows it. It doubts so many records.
@@ -46,7 +50,7 @@ type Sequencer struct {
 // NewSequencer returns a sequencer that continues from a machine that has applied the leader's whole log.
 func NewSequencer(m *Machine) *Sequencer {
 	return &Sequencer{
-		machine: m, state: m.State, resolver: resolver{floor: m.Revision, fewerSpans: m.fewerSpans},
+		machine: m, state: m.State, ages: slices.Clone(m.ages), resolver: resolver{floor: m.Revision, fewerSpans: m.fewerSpans},
 		reserved: reservations{lapsed: map[uint64]*reservation{}}, schemaChanged: m.SchemaRevision,
 		unappliedKeys: map[change.IdempotencyKey]Keyed{},
 	}
@@ -65,10 +69,11 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 	if s.state.Uptime != 0 {
 		s.state.Uptime += elapsed
 	}
-	s.state.Horizon = max(s.state.Horizon, s.machine.window.horizon(s.now))
-	if s.state.Revision > 0 && elapsedTime(s.state.Time, s.now) > windowAge { // The log has stood still, so even its head is too old.
-		s.state.Horizon = s.state.Revision + 1
+	if s.timeInDoubt && !s.begun { // Nothing says for how long the log has been without a leader.
+		s.ages = nil
 	}
+	s.begun, s.led = true, s.led+elapsed
+	s.state.Horizon = max(s.state.Horizon, s.machine.window.horizon(s.now), s.ages.horizon(markAfter(s.state.Revision, s.now, s.led)))
 	s.resolver.forget(s.state.Horizon)
 	if s.olderThrough <= s.machine.Revision {
 		s.olderIDs, s.newerIDs, s.olderThrough = s.newerIDs, idIndex{}, s.state.Revision
@@ -89,6 +94,9 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 func (s *Sequencer) Finish() []byte {
 	if s.state.Horizon > s.state.Revision {
 		s.Tick()
+	}
+	if s.state.Revision > s.batch.After {
+		s.ages.add(markAfter(s.batch.After, s.now, s.led))
 	}
 	s.batch.Time, s.batch.Horizon, s.batch.Trimmed, s.batch.Uptime = s.state.Time, s.state.Horizon, s.state.Trimmed, s.state.Uptime
 	s.batch.Format = s.state.Format()

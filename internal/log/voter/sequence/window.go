@@ -66,16 +66,15 @@ func (w *window) forget(through tuple.Revision) {
 	}
 }
 
-// horizon returns the revision through which the window should be forgotten.
+// horizon returns the revision through which the window must be forgotten for its size.
 func (w window) horizon(now tuple.Time) (through tuple.Revision) {
 	size := 0
 	for _, g := range w {
 		size += g.size
 	}
 	for _, g := range w[:len(w)-1] {
-		age := elapsedTime(g.ended, now)
-		worthItsRoom := size <= usualSize || age < busyAge
-		if age < windowAge && worthItsRoom && size <= maxSize {
+		worthItsRoom := size <= usualSize || elapsedTime(g.ended, now) < busyAge
+		if worthItsRoom && size <= maxSize {
 			break
 		}
 		through, size = g.last, size-g.size

@@ -1,0 +1,65 @@
+package sequence
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// accepts proposes a write that was prepared at a snapshot.
+func (l *pipeline) accepts(readAt tuple.Revision) bool {
+	p := &change.Proposal{ReadAt: readAt, Body: change.Body{Kind: change.Write}}
+	binary.BigEndian.PutUint64(p.ID[:], uint64(l.sequencer.Revision())+1)
+	return len(l.propose(p).Verdicts) == 0
+}
+
+func TestASnapshotIsAcceptedForAMinuteWhateverOutagesFollow(t *testing.T) {
+	for seed := range uint64(20) {
+		random, l := rand.New(rand.NewPCG(seed, 0)), newPipeline(t)
+		times := []tuple.Time{0}
+		for range 2000 {
+			gap := time.Duration(random.IntN(500)) * time.Millisecond
+			if random.IntN(100) == 0 {
+				gap = time.Duration(random.IntN(70)) * time.Second
+				l.applyAllBut(0)
+				l.sequencer = NewSequencer(l.machine)
+			}
+			l.now += tuple.Time(gap.Microseconds())
+			l.applyAllBut(random.IntN(4))
+			readAt := max(l.sequencer.Revision(), 400) - tuple.Revision(random.IntN(400))
+			if readAt > l.sequencer.Revision() {
+				l.accepts(l.sequencer.Revision())
+			} else if age, accepted := elapsedTime(times[readAt], l.now), l.accepts(readAt); accepted && age > windowAge || !accepted && age < windowAge-markSpan {
+				t.Fatalf("seed %d: a snapshot that is %v old is accepted: %v", seed, age, accepted)
+			}
+			for len(times) <= int(l.sequencer.Revision()) {
+				times = append(times, l.now)
+			}
+		}
+	}
+}
+
+func TestASnapshotGrowsTooOldWhileTheLogsTimeStandsStill(t *testing.T) {
+	l := newPipeline(t)
+	l.now, l.elapsed = tuple.Time(time.Hour.Microseconds()), time.Second
+	l.sequencer.DoubtTime(true)
+	l.accepts(0)
+	for age := time.Second; age < 2*windowAge; age += time.Second {
+		if accepted := l.accepts(1); accepted != (age <= windowAge) {
+			t.Fatalf("a snapshot that is %v old is accepted: %v", age, accepted)
+		}
+	}
+	l.applyAllBut(0)
+	l.sequencer = NewSequencer(l.machine)
+	l.sequencer.DoubtTime(true)
+	if l.accepts(l.machine.Revision) {
+		t.Error("a new leader accepts a snapshot from before an outage whose length it cannot know")
+	}
+	if !l.accepts(l.sequencer.Revision()) {
+		t.Error("it does not accept the next")
+	}
+}
