@@ -51,6 +51,7 @@ const (
 type call struct {
 	node       string
 	sent, done time.Time
+	timeout    time.Duration
 	token      *v1.ZedToken
 	err        error
 	// logAtDone is at least the head of the log when the reply was made.
@@ -71,7 +72,14 @@ type write struct {
 	imported        bool
 	// load names an import of many parts, whose rows are the updates.
 	load loading.ID
+	// required must allow just before a Change, which also deletes the other matches of clears.
+	required *reference.Query
+	clears   []tuple.Filter
+	// keyed is set if the call sums up the tries of a repeated request.
+	keyed bool
 }
+
+func (op *write) isImport() bool { return op.imported || op.load != loading.ID{} }
 
 type check struct {
 	call
@@ -86,6 +94,8 @@ type clientRecord struct {
 	writes   []*write
 	checks   []*check
 	listings []*listing
+	readings []*read
+	undos    []*undo
 	repeated []*repeated
 	tokens   []*v1.ZedToken
 }
@@ -118,6 +128,9 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 		running.Go(func() { w.loadInBursts(ctx) })
 		running.Go(func() { w.reshape(ctx) })
 	}
+	if w.clocks != nil {
+		w.startOtherClients(ctx, running)
+	}
 	if w.mesh != nil {
 		w.startMeshClients(ctx, running)
 	}
@@ -135,7 +148,7 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 func (w *world) timed(c *call, client *testcluster.Client, timeout time.Duration, send func(context.Context) (*v1.ZedToken, error)) {
 	ctx, cancel := context.WithTimeout(w.Context(), timeout)
 	defer cancel()
-	c.node, c.sent = client.Conn.Target(), time.Now()
+	c.node, c.sent, c.timeout = client.Conn.Target(), time.Now(), timeout
 	c.token, c.err = send(ctx)
 	c.done = time.Now()
 	// What a node has seen, a voter has committed, and the record of the log is at most one retry behind.
@@ -162,6 +175,9 @@ func (w *world) writeSchema(client *testcluster.Client, n int) error {
 	}
 	if w.mesh != nil {
 		text += withAides(w.mesh.schema())
+	}
+	if w.clocks != nil {
+		text += vaultSchema
 	}
 	return w.sendSchema(client, &write{schema: text})
 }
@@ -197,6 +213,10 @@ func (w *world) deleteAll(client *testcluster.Client, filter *tuple.Filter) erro
 
 func (w *world) writeRelationships(random *rand.Rand, client *testcluster.Client, n int) {
 	op, request := w.randomWrite(random, n)
+	w.sendWrite(op, client, request)
+}
+
+func (w *world) sendWrite(op *write, client *testcluster.Client, request *v1.WriteRelationshipsRequest) {
 	w.send(op, client, callTimeout, func(ctx context.Context) (*v1.ZedToken, error) {
 		reply, err := client.WriteRelationships(ctx, request)
 		return reply.GetWrittenAt(), err
@@ -265,18 +285,22 @@ func (w *world) importDocuments(client *testcluster.Client) {
 }
 
 func (w *world) checkSomething(random *rand.Rand, client *testcluster.Client) {
-	op := &check{query: randomQuery(random)}
+	op := &check{query: randomQuery(random), consistency: w.randomConsistency(random)}
+	w.check(op, client, pick(random, 200*time.Millisecond, time.Second, 6*time.Second)) // The last outlasts the service's own limits.
+}
+
+func (w *world) randomConsistency(random *rand.Rand) *v1.Consistency {
 	switch kind := random.IntN(10); {
 	case kind < 4:
-		op.consistency = wire.AtLeast(w.record.token(random, 1))
+		return wire.AtLeast(w.record.token(random, 1))
 	case kind < 5:
-		op.consistency = wire.AtLeast(w.record.token(random, 1000))
+		return wire.AtLeast(w.record.token(random, 1000))
 	case kind < 6:
-		op.consistency = wire.Exactly(w.record.token(random, 1000))
+		return wire.Exactly(w.record.token(random, 1000))
 	case kind < 7:
-		op.consistency = wire.Latest()
+		return wire.Latest()
 	}
-	w.check(op, client, pick(random, 200*time.Millisecond, time.Second, 6*time.Second)) // The last outlasts the service's own limits.
+	return nil
 }
 
 // checkEveryDocument makes many checks at one snapshot, since few of an owner's answers would be

@@ -123,11 +123,11 @@ func (w *world) slowDisks(delay time.Duration, these ...*testcluster.Process) (m
 	for _, p := range these {
 		p.SyncDelay.Store(int64(delay))
 	}
-	return func() {
+	return both(w.disturb(these...), func() {
 		for _, p := range these {
 			p.SyncDelay.Store(0)
 		}
-	}
+	})
 }
 
 func (w *world) hangLeadersDisk() func() {

@@ -8,6 +8,7 @@
 // TestStorageSeeds runs it once more, with stores that merge all the time and faults that are aimed at them.
 // TestSkeletonSeeds runs the even seeds with a mesh of groups that takes the skeleton through all its paths.
 // TestVoterSeeds replaces voters, overrides them, and gives them old disks.
+// TestClockSeeds gives a minority of the voters wrong clocks, beside demotions, swaps and restarts, and makes every kind of call.
 // TestTermSeeds puts back copies of all disks from around a change of leader, and tries every token.
 // TestCopySeeds moves voters, and runs copies of the whole cluster beside it.
 //

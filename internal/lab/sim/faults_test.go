@@ -126,6 +126,7 @@ func (w *world) crash(these ...*testcluster.Process) (restart func()) {
 			w.Errorf("%s had failed by itself", p.Name)
 		}
 		p.Crash()
+		w.noteCrash(p)
 	}
 	return func() {
 		for _, p := range w.some(len(these), these) {
@@ -133,6 +134,7 @@ func (w *world) crash(these ...*testcluster.Process) (restart func()) {
 			if p.Start(); p.Voter != nil {
 				w.log.follow(p)
 			}
+			w.noteStart(p)
 		}
 	}
 }
@@ -150,7 +152,8 @@ func links(from, to processes, change func(from, to *testcluster.Process)) {
 
 func (w *world) cutFrom(from, to processes) (heal func()) {
 	links(from, to, func(a, b *testcluster.Process) { w.Network.Cut(a.Name, b.Name) })
-	return func() { links(from, to, func(a, b *testcluster.Process) { w.Network.Heal(a.Name, b.Name) }) }
+	fewer := slices.MinFunc([]processes{from, to}, func(a, b processes) int { return len(a) - len(b) })
+	return both(w.disturb(fewer...), func() { links(from, to, func(a, b *testcluster.Process) { w.Network.Heal(a.Name, b.Name) }) })
 }
 
 // isolate cuts some processes from the rest. Clients still reach them all.
@@ -235,10 +238,14 @@ func (w *world) lag() func() {
 		})
 	}
 	delay(300 * time.Millisecond)
-	return func() { delay(0) }
+	return both(w.disturb(slow...), func() { delay(0) })
 }
 
 func (w *world) jumpClock() func() {
+	if w.clocks != nil {
+		w.upsetClocks(w.anyMinority())
+		return func() {}
+	}
 	p, by := pick(w.random, w.leader(), pick(w.random, w.Voters...)), pick(w.random, time.Hour, -time.Hour, 10*time.Second)
 	w.note("%s is off by %v", p.Name, by)
 	p.Skew.Store(int64(by))
@@ -301,6 +308,7 @@ func (w *world) destroyTwoRegions() func() {
 
 func (w *world) fillDisk() func() {
 	p := pick(w.random, w.Nodes...)
+	defer w.disturb(p)()
 	w.fullDisk.Store(&p.Name)
 	w.Await(p.Name+" to stop for its full disk", func() bool { return p.Node.Err() != nil })
 	restart := w.crash(p)

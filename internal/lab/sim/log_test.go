@@ -19,9 +19,12 @@ type logRecord struct {
 	t       *testing.T
 	readers sync.WaitGroup
 
-	mu      sync.Mutex // guards records and head
+	mu      sync.Mutex // guards the fields below
 	records map[tuple.Revision]change.Record
 	head    tuple.Revision
+	// Until aheadUntil, the log's time may be ahead by so much, since most clocks have been.
+	ahead      time.Duration
+	aheadUntil time.Time
 }
 
 func newLogRecord(t *testing.T) *logRecord {
@@ -69,11 +72,18 @@ func (l *logRecord) add(voter string, encoded []byte) {
 			l.t.Errorf("P1: %s has committed %+v in place of %+v", voter, r, known)
 		}
 		// A voter reads another's clock only to within half of their round trip.
-		if ahead := time.Until(r.Time.UTC()); ahead > time.Second && !l.t.Failed() {
+		ahead := time.Until(r.Time.UTC())
+		if excused := time.Now().Before(l.aheadUntil) && ahead < l.ahead+time.Second; ahead > time.Second && !excused && !l.t.Failed() {
 			l.t.Errorf("expiry: the time of revision %d is %v ahead", r.Revision, ahead)
 		}
 		l.records[r.Revision], l.head = r, max(l.head, r.Revision)
 	}
+}
+
+func (l *logRecord) allowTimeAhead(by time.Duration, until time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ahead, l.aheadUntil = by, until
 }
 
 func (l *logRecord) last() tuple.Revision {

@@ -18,7 +18,7 @@ func TestOutageSeeds(t *testing.T) {
 		if seed%3 == 0 {
 			shape.Regions = 5
 		}
-		run(t, fmt.Sprint(seed), &world{seed: seed, voterFaults: outageFaults, shape: shape})
+		run(t, fmt.Sprint(seed), &world{seed: seed, voterFaults: outageFaults, shape: shape, judgesRefusals: true})
 	}
 }
 

@@ -117,7 +117,7 @@ func (r *repeated) summarize() {
 			r.call = this.call
 		}
 	}
-	r.sent = r.tries[0].sent
+	r.sent, r.keyed = r.tries[0].sent, true
 }
 
 func (t *truth) verifyRepeats() {

@@ -14,8 +14,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/grpc"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
 )
 
@@ -29,7 +32,7 @@ var (
 // copied, and owners are seldom asked a question. So in the second run, checks copy no lists.
 func TestSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		run(t, fmt.Sprint(seed), &world{seed: seed})
+		run(t, fmt.Sprint(seed), &world{seed: seed, judgesRefusals: true})
 		run(t, fmt.Sprint(seed, "-asking"), &world{seed: seed, alwaysAsks: true})
 	}
 }
@@ -73,9 +76,16 @@ type world struct {
 	voterFaults []fault
 	// shape, unless it is nil, gives the numbers of regions, nodes and cells.
 	shape *testcluster.Options
+	// clocks is nil unless some of the voters' clocks are wrong throughout. The clients then make every kind of call.
+	clocks *clocks
+	// judgesRefusals is set if all of the run's faults are among its disturbances.
+	judgesRefusals bool
+	disturbances   []*disturbance
+	// down has what ends the disturbance of each process that has crashed.
+	down map[*testcluster.Process]func()
 
-	// clients has one for each of the first nodes.
-	clients []*testcluster.Client
+	// clients has one for each of the first nodes, and so does assumers, with another key.
+	clients, assumers []*testcluster.Client
 	// proxied calls through a proxy in the first region.
 	proxied *testcluster.Client
 	log     *logRecord
@@ -112,6 +122,9 @@ func (w *world) simulate(t *testing.T) {
 	}
 	stopClients()
 	clients.Wait()
+	if w.clocks != nil {
+		defer w.correctClocks()
+	}
 
 	w.verify()
 }
@@ -129,7 +142,11 @@ func (w *world) startCluster() {
 	if w.shape != nil {
 		shape.Regions, shape.Nodes, shape.Cells = w.shape.Regions, w.shape.Nodes, w.shape.Cells
 	}
+	keys := w.keyFile()
 	shape.Configure = func(c *node.Config) {
+		if w.clocks != nil {
+			c.Keys = must.Get(auth.NewKeyring(testcluster.Key, keys))
+		}
 		c.LogTail = 2 * time.Second
 		c.Thresholds.AlwaysAsk, c.Thresholds.NoSubjects = w.alwaysAsks, w.alwaysAsks
 		c.FS = w.fillable(c.FS, c.Self.Name)
@@ -140,10 +157,11 @@ func (w *world) startCluster() {
 			w.mesh.configure(c)
 		}
 	}
-	w.Cluster = testcluster.Start(w.T, shape)
+	w.Cluster, w.down = testcluster.Start(w.T, shape), map[*testcluster.Process]func(){}
 	w.note("%d nodes a region, in %d cells", shape.Nodes, shape.Cells)
 	for _, p := range w.Nodes {
 		w.clients = append(w.clients, p.Client())
+		w.assumers = append(w.assumers, testcluster.Connect(w.T, p.API, assumingKey, grpc.WithContextDialer(p.Dial)))
 	}
 	w.proxied = w.StartProxy("proxy", w.Nodes[0], "").Client(testcluster.Key)
 	for i, p := range w.Voters {

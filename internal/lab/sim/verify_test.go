@@ -52,6 +52,7 @@ func (w *world) verify() {
 	}
 	acknowledged, answers := t.verifyWrites(), t.verifyChecks()
 	t.verifyRepeats()
+	t.verifyReadings()
 	for _, op := range w.record.listings {
 		if !refusal(op.err) {
 			t.verifyListing(op)
@@ -65,6 +66,9 @@ func (w *world) verify() {
 		len(t.records)-1, acknowledged, len(w.record.writes), len(w.record.checks), answers[reference.Yes], answers[reference.No])
 	if acknowledged == 0 || answers[reference.Yes] == 0 || answers[reference.No] == 0 {
 		w.Error("the workload showed nothing")
+	}
+	if w.judgesRefusals {
+		w.verifyRefusals()
 	}
 }
 
@@ -112,7 +116,8 @@ func (t *truth) conditionHolds(op *write, at tuple.Revision) bool {
 	if f := op.deletes; f != nil && f.Relation != "" && t.history.At(at, t.records[at].Time).Schema.Definition(f.ResourceType).Relation(f.Relation) == nil {
 		return false
 	}
-	return (op.absent == nil || !t.matches(op.absent, at)) && (op.present == nil || t.matches(op.present, at))
+	return (op.absent == nil || !t.matches(op.absent, at)) && (op.present == nil || t.matches(op.present, at)) &&
+		(op.required == nil || t.allows(op.required, at, t.records[at].Time))
 }
 
 // acknowledgedBefore returns the highest revision that a client had been given for a write before an instant.
@@ -135,13 +140,15 @@ func (op *write) made(r change.Record) bool {
 	case op.schema != "":
 		retained := change.UnmarkSchema(r.Text).Retained // The node that proposed it chose those.
 		return r.Text == change.MarkSchema(change.WithRetained(op.schema, retained), format.Newest)
+	case op.clears != nil:
+		return len(r.Updates) >= len(op.updates) && slices.Equal(r.Updates[:len(op.updates)], op.updates)
 	default:
 		return len(op.updates) > 0 && slices.Equal(r.Updates, op.updates)
 	}
 }
 
 func (t *truth) verifyWrites() (acknowledged int) {
-	explained := map[tuple.Revision]bool{}
+	explained := t.verifyUndos()
 	for _, op := range t.record.writes {
 		var at []tuple.Revision
 		for _, r := range t.records {
@@ -153,8 +160,8 @@ func (t *truth) verifyWrites() (acknowledged int) {
 			acknowledged++
 		}
 		if broken := t.judgeWrite(op, at); broken != "" {
-			t.Fatalf("%s: the write through %s from %s to %s, at revisions %v, of %v unless %+v, if %+v, deleting %+v, gave %v",
-				broken, op.node, t.clock(op.sent), t.clock(op.done), at, op.updates, op.absent, op.present, op.deletes, op.err)
+			t.Fatalf("%s: the write through %s from %s to %s, at revisions %v, of %v unless %+v, if %+v and %v, deleting %+v, gave %v",
+				broken, op.node, t.clock(op.sent), t.clock(op.done), at, op.updates, op.absent, op.present, op.required, op.deletes, op.err)
 		}
 	}
 	for _, r := range t.records {
@@ -174,10 +181,14 @@ func (t *truth) judgeWrite(op *write, at []tuple.Revision) string {
 		return "P1: applied twice"
 	case len(at) == 1 && (at[0] <= floor || !t.conditionHolds(op, at[0]-1)):
 		return "applied out of order, or although its condition did not hold"
-	case len(at) == 1 && op.sent.Sub(t.records[at[0]].Time.UTC()) > clockError:
+	case len(at) == 1 && op.sent.Sub(t.records[at[0]].Time.UTC()) > clockError && !t.mayBearDisputedTime(op):
 		return "expiry: given a time from before it was sent"
 	case len(at) == 1 && op.present != nil && !t.matchesAt(op.present, at[0]-1, t.records[at[0]].Time):
 		return "expiry: applied although what it needs had expired"
+	case len(at) == 1 && op.required != nil && !t.allows(op.required, at[0]-1, t.records[at[0]].Time):
+		return "expiry: applied although the permission that it needs had expired"
+	case len(at) == 1 && op.clears != nil && !t.clearedJustItsFilters(op, t.records[at[0]]):
+		return "a change left something behind, or removed too much"
 	case refusal(op.err):
 		return ""
 	case code == codes.OK && op.deletes != nil:
@@ -192,7 +203,7 @@ func (t *truth) judgeWrite(op *write, at []tuple.Revision) string {
 		return "P1: refused, but applied"
 	case code == codes.AlreadyExists || code == codes.FailedPrecondition || code == codes.InvalidArgument && op.schema != "":
 		for revision := floor; revision <= op.logAtDone; revision++ {
-			if !t.conditionHolds(op, revision) {
+			if isRecent := op.sent.Sub(t.records[revision].Time.UTC()) <= maxStaleness; !t.conditionHolds(op, revision) && (isRecent || code != codes.FailedPrecondition) {
 				return ""
 			}
 		}
@@ -201,6 +212,11 @@ func (t *truth) judgeWrite(op *write, at []tuple.Revision) string {
 		return "an unexpected error"
 	}
 	return ""
+}
+
+// mayBearDisputedTime reports whether the voters may have lost the time, and a write needs nothing that can expire.
+func (t *truth) mayBearDisputedTime(op *write) bool {
+	return t.clocks != nil && !t.hadMajority(&op.call) && op.present == nil && op.required == nil
 }
 
 func (t *truth) verifyChecks() map[reference.Answer]int {
@@ -218,24 +234,35 @@ func (t *truth) verifyChecks() map[reference.Answer]int {
 }
 
 func (t *truth) judgeCheck(op *check) string {
+	if broken := t.judgeSnapshot(&op.call, op.consistency); broken != "" {
+		return broken
+	}
+	at := op.revision()
+	if want, err := t.history.At(at, t.records[at].Time).Check(op.query); err != nil || want.Answer != op.result.Answer {
+		return fmt.Sprintf("P3, P5: the reference answers %v (%v) at revision %d", want.Answer, err, at)
+	}
+	return ""
+}
+
+// judgeSnapshot says which promise is broken by the snapshot that a call was answered at. The test's clock is the true one.
+func (t *truth) judgeSnapshot(op *call, consistency *v1.Consistency) string {
 	if op.err != nil {
 		return "P5: an error that is not a refusal"
 	}
-	at, exact, least := op.revision(), op.consistency.GetAtExactSnapshot(), op.consistency.GetAtLeastAsFresh()
+	at, exact, least := op.revision(), consistency.GetAtExactSnapshot(), consistency.GetAtLeastAsFresh()
 	switch {
 	case int(at) >= len(t.records):
 		return "P3: a snapshot that the log does not have"
 	case exact != nil && at != testcluster.Revision(exact), least != nil && at < testcluster.Revision(least):
 		return "P2: the token was not honoured"
-	case op.consistency.GetFullyConsistent() && at < t.acknowledgedBefore(op.sent):
+	case consistency.GetFullyConsistent() && at < t.acknowledgedBefore(op.sent):
 		return "P2: a fully consistent check missed a write"
 	case exact == nil && at < t.acknowledgedBefore(op.sent.Add(-maxStaleness)):
 		return "P4: more than 5 s stale"
 	case exact == nil && op.sent.Sub(t.records[at].Time.UTC()) > maxStaleness:
 		return "P4: expiry is judged by a time that is more than 5 s old"
-	}
-	if want, err := t.history.At(at, t.records[at].Time).Check(op.query); err != nil || want.Answer != op.result.Answer {
-		return fmt.Sprintf("P3, P5: the reference answers %v (%v) at revision %d", want.Answer, err, at)
+	case exact == nil && t.records[at].Time.UTC().Sub(op.done) > maxStaleness+clockError && !t.clocks.excuses(op):
+		return "expiry is judged by a time that has yet to come"
 	}
 	return ""
 }

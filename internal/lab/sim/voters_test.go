@@ -44,6 +44,7 @@ func (w *world) listVoter(old *testcluster.Process, keepsName bool) *testcluster
 func (w *world) startVoter(p *testcluster.Process) {
 	p.Start()
 	w.log.follow(p)
+	w.noteStart(p)
 }
 
 func (w *world) reseat(r voter.MemberChange) {
@@ -85,6 +86,7 @@ func (w *world) swapVoter() func() {
 	w.settle()
 	old := pick(w.random, w.leader(), pick(w.random, w.Voters...))
 	restarts := pick(w.random, without(w.Voters, processes{old})...)
+	defer w.disturb(old)()
 	fresh := w.listVoter(old, false)
 	if w.random.IntN(2) == 0 {
 		old.Crash()
