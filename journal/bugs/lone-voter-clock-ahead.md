@@ -1,6 +1,6 @@
 # A lone voter's clock was set ahead and corrected, and a banned user was allowed
 
-State: fixed. It had no number. A clock that is wrong at the start is outside [the promises](../../docs/promises.md#what-they-assume).
+State: fixed for steps, for many short steps, and for a restart of the process. It is open for a clock that is wrong at the first start after a boot, or that gains under 0.1%, and no fix is possible for those.
 
 Found by an independent tester (a model), working on the log's time.
 
@@ -8,7 +8,7 @@ Found by an independent tester (a model), working on the log's time.
 
 **Cause.** The log's time followed any step ahead, never goes back, and was never compared with the clocks again. Two voters with one wrong clock were already safe, and a test now says so.
 
-**Fix.** There are two rules, in `voter/clock.go`.
+**Fix.** There are two rules, in `voter/lone.go` and `voter/clock.go`.
 
 1. A running lone voter does not follow a step ahead of over 5 s. The log's time runs on by the monotonic clock, so nothing expires or leaves the history, and a correction leaves no trace.
    A suspension is no step: Linux counts it in `CLOCK_BOOTTIME`, and macOS in `CLOCK_MONOTONIC_RAW`. If the step was right, `pemba accept-clock` follows it. That goes through a node's port for clients, since `pemba serve` has no other.
@@ -27,10 +27,24 @@ And once a step is accepted, a call may still hold a snapshot from before it, so
 A review found that the bound also caught a clock that was set back and then corrected, so checks stayed refused after the operator had done as status said.
 While the log's time stands still, the voter now remembers how its clock ran before (`TestALoneVoterFollowsAClockThatReturnsFromAStepBack`).
 
-**What is assumed.** A start with a wrong clock gives the voter the same readings as a long outage, and many short steps the same as ordinary corrections. Only another clock tells them apart, and that is what three voters are for.
+**Short steps, and restarts.** Both used to pass, so a supervisor that restarted the unhealthy process made a wrong step final.
+Steps now add up, less a microsecond in each millisecond, and a step back takes as much away. The voter also keeps a file `clock`, which ties the log's time to the machine's boot and the time since. Nobody can set that clock, so a start on the same boot knows how long it was down.
 Once the log has followed, the service refuses until the true time catches up. If that is too long, the only way back is a new cluster, from an earlier backup. One that is made with the clock set ahead again has the later writes, but lacks what had expired by that clock.
 
-**Cost.** The refusals above, also when the clock was only set back by over 5 s. A lone voter whose virtual machine is resumed, or whose slow clock is corrected by a step, needs the command.
+**Cost.** The refusals above, also when the clock was only set back by over 5 s. A lone voter whose virtual machine is resumed, or whose slow clock is corrected by a step, needs the command. A restart of the process no longer does instead, and a machine that was paused while the process was down needs it too.
 
 **Tests.** `TestNoBanIsIgnoredOnceAClockThatWasAheadIsCorrected`, `TestAClockThatIsAYearAheadForAWhileExpiresNothing` and `TestALoneVoterFollowsALongStepOnlyAfterASuspensionOrARestart` fail without the fix. `TestAWrongClockRefusesNothingIfNothingCanExpire` bounds the cost.
 `TestNoBanIsIgnoredWhileALoneVotersClockIsAhead` and `TestALoneVoterFollowsAStepOfOverFiveSecondsOnlyOnceItIsAccepted` fail with the bound at 48 hours, and `TestNoCheckIsJudgedAtTheOldTimeAroundAStepThatIsAccepted` fails with the first gap open. The code for macOS was compiled, and not run. The real programs were run with the voter's own setting for a wrong clock. No machine's clock was changed, and no machine was suspended.
+`TestALoneVoterThatRestartsFollowsNoStepOfItsClock` and `TestALoneVoterFollowsNoClockThatCreepsAhead` fail without the later fix, and `TestALoneVoterFollowsOrdinaryCorrections` bounds its cost.
+
+## Why no fix is possible for the rest
+
+In one history the machine is off for an hour, and boots with a right clock. In another it is off for a minute, and boots with a clock that is 59 minutes ahead. The disk and every reading of every clock are the same.
+A grant that had half an hour left must be denied in the first, and a ban like it must hold in the second. The first must also resume with no operator. `TestALoneVoterFollowsNoWrongClockAfterItsMachineRestarts` is expected to fail.
+Likewise a clock that gains slowly reads the same as a right one that corrects a slow oscillator.
+
+| Design | How it fails |
+|---|---|
+| Refuse after every boot until the operator accepts the clock | No power cut would end by itself. A threshold only moves the two histories below it |
+| Ask the kernel whether the clock is synchronized | A machine without a time service never is, and one with a wrong server is |
+| Compare with the nodes' or the clients' clocks | `pemba serve` has one machine, and standard clients send no time. Three voters are the form of this that works |

@@ -74,5 +74,5 @@ func (w *world) loseDiskAsVoteChanges() func() {
 	survivor.Disk = lesserDisk
 	heal := w.isolate(w.some(1, w.Voters))
 	w.startVoter(survivor)
-	return both(end, heal)
+	return both(both(end, heal), w.disturb(survivor)) // It may need those that are away to vouch for it.
 }

@@ -13,11 +13,11 @@ import (
 const (
 	// jumpTime is the least gain of the wall clock on the monotonic one that counts as a jump.
 	jumpTime = 100 * time.Millisecond
+	// stepGap is the least time between two jumps that count, unless the system says that it was suspended. A leader
+	// can do nothing for a trip after each, so a clock that kept jumping would stop the log.
+	stepGap = 5 * time.Second
 	// unknownLag is the lag of a log that this voter has not given a time which it can vouch for.
 	unknownLag = time.Hour
-	// maxStep is the longest step ahead of a lone voter's clock that the log's time follows, since it can never return.
-	// Only the operator can say that a longer one is right. See acceptClock.
-	maxStep = maxOffset
 )
 
 // timing relates the wall clock and the log's time to the voter's monotonic clock.
@@ -28,9 +28,12 @@ type timing struct {
 	// jumpedAt is when the wall clock last jumped ahead. The machine may have been suspended, which stops the
 	// monotonic clock, so the age of all that came before is unknown.
 	jumpedAt time.Time
+	// steppedAt is the last jumpedAt for which the system told of no suspension. It tells of none in a virtual machine.
+	steppedAt time.Time
 	// logAtStart is the time that the voter keeps for the log, less the uptime.
 	logAtStart tuple.Time
 	reckoning  reckoning
+	lone       loneClock
 	// suspendedTime returns how long the machine has been suspended in all, and suspended is its last reading.
 	suspendedTime func() time.Duration
 	suspended     time.Duration
@@ -56,7 +59,12 @@ func (c *core) readClock() tuple.Time {
 	if atStart-c.wallAtStart > micros(jumpTime) {
 		suspended := c.suspendedTime()
 		c.logAtStart += micros(suspended - c.suspended)
-		c.jumpedAt, c.suspended = time.Now(), suspended
+		if suspended-c.suspended > jumpTime/2 || c.wallAtStart == 0 {
+			c.jumpedAt = time.Now()
+		} else if time.Since(c.steppedAt) > stepGap {
+			c.jumpedAt, c.steppedAt = time.Now(), time.Now()
+		}
+		c.suspended = suspended
 	}
 	c.wallAtStart = atStart
 	return now
@@ -81,23 +89,6 @@ func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
 	return now, Offset(max(c.machine.Time-now, 0)), true
 }
 
-// loneTime is logTime for a voter that has no other clock to compare its own with.
-func (c *core) loneTime(clock tuple.Time) (now tuple.Time, off Offset) {
-	now = clock
-	// Until it is warm, a voter cannot tell a step from the time for which it was down.
-	if steady := c.steadyTime(); c.life.Warm() && clock-max(steady, c.machine.Time) > micros(maxStep) {
-		now = steady
-	}
-	off = Offset(max(now, c.machine.Time) - clock)
-	c.reckoning = reckoning{settled: c.life.Warm() && !off.TooLarge()}
-	if standsStill := now < c.machine.Time; standsStill && c.life.Warm() {
-		c.setTime(max(now, c.steadyTime())) // The clock has been set back, and to undo that is no step ahead.
-	} else {
-		c.setTime(now)
-	}
-	return now, off
-}
-
 // acceptClock has the log's time follow the step that a lone voter's clock has made, and returns the step, or zero if
 // there is none.
 func (c *core) acceptClock() (step Offset, _ error) {
@@ -112,9 +103,10 @@ func (c *core) acceptClock() (step Offset, _ error) {
 	case off > 0:
 		return 0, fault.New(codes.FailedPrecondition, "", "the log's time cannot go back: %s", off.Problem())
 	}
-	c.config.Logger.Warn("at the operator's command, the log's time follows the clock ahead", "from", now.UTC(), "by", off.String())
-	c.logAtStart, c.jumpedAt = c.wallAtStart, time.Now()
-	return -off, nil
+	step = Offset(c.wallAtStart - c.logAtStart)
+	c.config.Logger.Warn("at the operator's command, the log's time follows the clock ahead", "from", now.UTC(), "by", step.String())
+	c.logAtStart, c.jumpedAt, c.lone.stepped = c.wallAtStart, time.Now(), 0
+	return step, nil
 }
 
 // AcceptClock takes the operator's word that the clock of this voter, which must lead, is right. It returns how far

@@ -1,13 +1,16 @@
 package voter
 
 import (
+	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // pause holds up the voters' cores, as SIGSTOP would, and returns just before they wake. Reports that were on their
@@ -164,6 +167,7 @@ func TestOneClockOfTwoThatIsAheadDoesNotMoveTheTime(t *testing.T) {
 		g.start(g.hosts...)
 		g.awaitServing(g.hosts...)
 		// Two that have both restarted cannot tell this from an hour's outage and a slow clock.
+		g.wantDispute(leader)
 		if ahead := time.Until(g.records(leader, g.write(leader, "restarted")-1)[0].Time.UTC()); ahead.Abs() > maxOffset {
 			g.Errorf("after a restart, the log's time is %v ahead", ahead)
 		}
@@ -218,5 +222,33 @@ func TestALoneVoterFollowsAClockThatReturnsFromAStepBack(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		h.skew.Store(0)
 		g.wantTime(h, "late", -time.Minute, -time.Minute)
+	})
+}
+
+func TestALeaderWhoseClockKeepsJumpingStillProvesItsTime(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		time.Sleep(10 * time.Second)
+		leader, others := g.split()
+		for _, h := range others {
+			g.network.Delay(h.machine(), leader.machine(), 100*time.Millisecond)
+		}
+		ctx, stop := context.WithCancel(g.Context())
+		var jumping sync.WaitGroup
+		defer jumping.Wait()
+		defer stop()
+		jumping.Go(func() {
+			for pause.For(ctx, 90*time.Millisecond) {
+				leader.skew.Add(int64(time.Second))
+			}
+		})
+		for proved, began := time.Now(), time.Now(); time.Since(began) < 30*time.Second; time.Sleep(50 * time.Millisecond) {
+			if head, err := leader.Confirm(g.within(time.Second)); err == nil && head.Lag < time.Second {
+				proved = time.Now()
+			}
+			if time.Since(proved) > time.Second {
+				g.Fatalf("after %v, the leader has proved nothing for a second", time.Since(began))
+			}
+		}
+		g.wantTime(leader, "later", 0, 0)
 	})
 }

@@ -36,6 +36,7 @@ type host struct {
 	disk     *vfs.MemFS
 	wrap     func(vfs.FS) vfs.FS
 	private  bool
+	boot     func() Boot
 	history  time.Duration
 	memory   int
 	endpoint *mesh.Endpoint
@@ -97,7 +98,7 @@ func (g *group) start(hosts ...*host) {
 		}
 		config := Config{
 			Name: h.member.Name, Members: members, FS: h.disk, Dir: "log", Endpoint: h.endpoint, History: h.history, MemoryBytes: h.memory, Private: h.private,
-			Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
+			Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) }, Boot: h.boot,
 		}
 		if h.wrap != nil {
 			config.FS = h.wrap(h.disk)

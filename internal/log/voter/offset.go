@@ -39,7 +39,7 @@ func (o Offset) Problem() string {
 	}
 	if o < 0 {
 		return fmt.Sprintf("the voter's clock has jumped %s ahead of the log's time, which has not followed it. "+
-			"If the clock is wrong, correct it before the voter next starts. If it is right, run `pemba accept-clock`", o)
+			"If the clock is wrong, correct it before the machine next restarts. If it is right, run `pemba accept-clock`", o)
 	}
 	return fmt.Sprintf("the log's time is %s ahead of the voters' clocks, and stands still until they reach it. If they are wrong, correct them. "+
 		"If they are right, wait that long, or restore a backup from before they were wrong into a new cluster", o)

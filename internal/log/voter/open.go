@@ -31,6 +31,11 @@ func (c Config) complete() (Config, Member, error) {
 	if c.Clock == nil {
 		c.Clock = time.Now
 	}
+	if c.Boot == nil && vfs.Root(c.FS) == vfs.Default {
+		c.Boot = machineBoot
+	} else if c.Boot == nil { // A disk that is simulated belongs to no machine.
+		c.Boot = func() Boot { return Boot{} }
+	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
@@ -83,6 +88,7 @@ func (v *Voter) load(self Member) (c *core, err error) {
 	}
 	c = newCore(v, self)
 	c.timing = newTiming()
+	c.recallAnchor()
 	if err := c.replay(); err != nil {
 		v.closeKeys()
 		v.log.Close()

@@ -16,3 +16,11 @@ func suspendedTime() time.Duration {
 	}
 	return time.Duration(all.Nano() - awake.Nano())
 }
+
+func machineBoot() Boot {
+	var age unix.Timespec
+	if unix.ClockGettime(bootClock, &age) != nil {
+		return Boot{}
+	}
+	return Boot{bootID(), time.Duration(age.Nano())}
+}

@@ -1,6 +1,16 @@
 package voter
 
-import "golang.org/x/sys/unix"
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
 
 // awakeClock stops while the machine is suspended, as Go's monotonic clock does, and bootClock runs on.
 const awakeClock, bootClock = unix.CLOCK_MONOTONIC, unix.CLOCK_BOOTTIME
+
+// bootID is "" without /proc.
+func bootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+}

@@ -46,7 +46,9 @@ type Config struct {
 	// History is how long records stay on disk after they are trimmed, for ReadArchive. See archive.go.
 	History time.Duration
 	// Clock is the wall clock. The default is time.Now.
-	Clock  func() time.Time
+	Clock func() time.Time
+	// Boot reads the time since the machine started. Only tests set it.
+	Boot   func() Boot
 	Format format.Limit
 	// MemoryBytes is about what the voter holds under heavy writes. The default is FullMemoryBytes.
 	MemoryBytes int
@@ -115,6 +117,7 @@ func Open(config Config) (*Voter, error) {
 	c.start()
 	v.workers.Go(func() { v.stop(c.run()) })
 	v.workers.Go(func() { v.writeDisk(c.toDisk) })
+	v.workers.Go(func() { v.saveAnchors(c.lone.anchors) })
 	v.startKeys()
 	v.startTrail()
 	if v.diskBytes != 0 {

@@ -1,0 +1,127 @@
+package voter
+
+import (
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
+)
+
+// onOneBoot has a host's processes share a machine that is not restarted, until what it returns is called.
+func (g *group) onOneBoot(h *host) (reboot func()) {
+	reboot = func() {
+		booted := time.Now()
+		h.boot = func() Boot { return Boot{booted.String(), time.Since(booted)} }
+	}
+	reboot()
+	g.restartAfter(h, 0)
+	return reboot
+}
+
+func (g *group) restartAfter(h *host, outage time.Duration) {
+	time.Sleep(time.Second)
+	h.Close()
+	h.endpoint.Close()
+	time.Sleep(outage)
+	g.start(h)
+	g.awaitServing(h)
+}
+
+func TestALoneVoterThatRestartsFollowsNoStepOfItsClock(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		h := g.hosts[0]
+		g.onOneBoot(h)
+		g.restartAfter(h, 24*time.Hour)
+		g.wantTime(h, "after-an-outage", 0, 0)
+
+		h.skew.Store(int64(time.Hour))
+		for _, id := range []string{"stepped", "still-stepped"} {
+			g.restartAfter(h, time.Minute)
+			g.wantTime(h, id, 0, -time.Hour)
+		}
+		h.skew.Store(0)
+		g.wantTime(h, "corrected", 0, 0)
+
+		h.skew.Store(int64(-time.Hour))
+		g.restartAfter(h, time.Minute)
+		h.skew.Store(0)
+		g.wantTime(h, "back-from-a-step-back", 0, 0)
+
+		h.skew.Store(int64(time.Hour))
+		_, err := h.AcceptClock(g.Context())
+		g.must(err)
+		g.restartAfter(h, time.Minute)
+		g.wantTime(h, "accepted", time.Hour, 0)
+	})
+}
+
+func TestALoneVoterFollowsNoClockThatCreepsAhead(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		withGroup(t, 1, func(g *group) {
+			h := g.hosts[0]
+			g.onOneBoot(h)
+			for range 30 {
+				if h.skew.Add(int64(2 * time.Second)); restarts {
+					g.restartAfter(h, 0)
+				}
+				time.Sleep(time.Second)
+			}
+			g.wantTime(h, "crept", 0, -time.Minute)
+		})
+	}
+}
+
+func TestALoneVoterFollowsOrdinaryCorrections(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		h := g.hosts[0]
+		for range 21 { // A clock that is set to and fro gains nothing.
+			h.skew.Store(int64(-3*time.Second) - h.skew.Load())
+			time.Sleep(5 * time.Second)
+		}
+		g.wantTime(h, "to-and-fro", 0, 0)
+		for range 60 {
+			h.skew.Add(int64(100 * time.Millisecond))
+			time.Sleep(30 * time.Second) // So the first 1.8 s are forgiven by the end.
+		}
+		g.wantTime(h, "drifted", 3*time.Second, 0)
+		if off := h.Status().Offset; off != 0 {
+			g.Errorf("the offset is %v", off)
+		}
+	})
+}
+
+func TestALoneVoterFollowsNoWrongClockAfterItsMachineRestarts(t *testing.T) {
+	knownbug.Expect(t, "lone-voter-clock-ahead", "rebooted, the log's time is 1h", func(t *testing.T) {
+		withGroup(t, 1, func(g *group) {
+			h := g.hosts[0]
+			reboot := g.onOneBoot(h)
+			time.Sleep(time.Second)
+			reboot()
+			h.skew.Store(int64(time.Hour + time.Minute))
+			g.restartAfter(h, time.Minute)
+			g.wantTime(h, "rebooted", 0, -time.Hour-time.Minute)
+		})
+	})
+}
+
+// Both of the machine's clocks stood still for an hour, and the wall clock has just been put right.
+func TestALoneVoterWhoseMachineWasPausedResumesByItself(t *testing.T) {
+	knownbug.Expect(t, "resumed-vm-refuses-checks", "resumed, the offset is", func(t *testing.T) {
+		withGroup(t, 1, func(g *group) {
+			g.write(g.hosts[0], "before")
+			g.hosts[0].skew.Store(int64(time.Hour))
+			g.wantTime(g.hosts[0], "resumed", time.Hour, 0)
+		})
+	})
+}
+
+func TestTheBootClockRunsOnOneBoot(t *testing.T) {
+	first := machineBoot()
+	if first.ID == "" {
+		t.Skip("this system does not name its boots")
+	}
+	time.Sleep(time.Millisecond)
+	if next := machineBoot(); next.ID != first.ID || next.Age <= first.Age {
+		t.Errorf("%+v was followed by %+v", first, next)
+	}
+}
