@@ -2,7 +2,7 @@
 
 State: fixed.
 
-**Found by** `TestClockSeeds`, in three of its first 120 fresh seeds, once it judged refusals.
+**Found by** `TestClockSeeds`, in four of its first 120 fresh seeds, once it judged refusals.
 
 **How it showed.** The leader's wall clock stepped ahead several times a second, and the other clocks were right. No node could prove that it was fresh, and the leader was not replaced. No answer was wrong.
 

@@ -1,13 +1,19 @@
-# Grants that keep expiring starve a change that does not need them
+# Grants that kept expiring starved a change that did not need them
 
-State: open.
+State: fixed, unless the lasting grant has a condition, or lies in one operand of a union that is itself an exclusion or an intersection.
 
 **Found by** an independent tester (a model), working on changes.
 
-**How it shows.** A folder's permanent owner also holds grants on it, of which one expires every 25 ms. A change that requires the owner's permission is tried for two minutes, and then gets `ABORTED`. No answer is wrong.
+**How it showed.** A folder's permanent owner also held grants on it, of which one expired every 25 ms. A change that required the owner's permission was tried for two minutes, and then got `ABORTED`. No answer was wrong.
 
-**Cause.** The grounds of a permission are all the grants that hold, needed or not. The earliest of their expiries has passed before each proposal reaches the leader.
+**Cause.** The grounds of a permission are all the grants that hold, needed or not. The earliest of their expiries had passed before each proposal reached the leader.
 
-**Considered.** Proving the permission at a later time would leave out the short grants, but also the short bans, so a write that added the subject to one of those would go unnoticed. A sound fix needs a check that leaves out only the rows that help. Nobody has built that yet.
+**Fix.** The grounds stay as they are, but their end is worked out from the proof (`grants/lasting.go`). Every claim holds until the first expiry. One then holds for as long as all that it rests on does, or as one grant without a condition that is enough for it. Each step uses only what earlier ones have shown, so a cycle cannot hold itself up.
 
-**Test.** `TestALastingPermissionIsEnoughForAChangeBesideGrantsThatKeepExpiring` is expected to fail.
+**Considered.** Proving the permission at a later time would leave out the short grants, but also the short bans. It would also have checks cache results under a time that no snapshot has.
+
+**What is left.** The proof knows which named relations and permissions hold, but not which conditions or nested expressions do. In `(owner - banned) + job`, or with an owner under a condition, the first expiry still ends the grounds. `TestGroundsOutlastAShortGrantBesideOneWithACondition` is expected to fail.
+
+**Cost.** A proof keeps about 100 bytes more for each relationship and claim.
+
+**Tests.** `TestALastingPermissionIsEnoughForAChangeBesideGrantsThatKeepExpiring` and `TestGroundsEndOnlyWithWhatThePermissionNeeds` fail without the fix. `TestAPermissionHoldsAtEveryMomentBeforeItsGroundsEnd` holds it to the reference on random graphs.

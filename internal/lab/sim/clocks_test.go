@@ -167,7 +167,7 @@ func (w *world) swapAnyVoter() func() {
 
 // outlastRightClocks loses as many regions as may be lost, for so long that a voter is demoted. Their clocks were right.
 func (w *world) outlastRightClocks() (survivors processes, end func()) {
-	if w.random.IntN(3) != 0 {
+	if w.random.IntN(3) != 0 || int(w.seed) < len(w.voterFaults)/2 { // The seeds that always run have the hardest case.
 		w.stepClocks(-time.Hour, w.anyMinority()...)
 	}
 	for _, p := range w.Voters {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -39,7 +40,8 @@ type claim struct {
 // lead is a claim that another may rest on, if a check bears it out. If it then needs a relationship to stay, that is by.
 type lead struct {
 	claim
-	by *tuple.Tuple
+	by   *tuple.Tuple
+	from part
 }
 
 // reading is a filter whose matches a claim may rest on. They lead on to target or, without one, name the subject.
@@ -49,6 +51,7 @@ type reading struct {
 	in     bool
 	// isAll is set for an arrow whose every relationship counts.
 	isAll bool
+	from  part
 }
 
 // proof collects the grounds of one subject's permission.
@@ -67,11 +70,20 @@ type proof struct {
 	kept     map[tuple.Filter]bool
 	leads    []lead
 	readings []reading
+
+	// order lists the claims as they were proved, and supports has what each was found to rest on.
+	order    []claim
+	supports map[part][]support
+	// firstExpiry is zero if none of those relationships expires.
+	firstExpiry tuple.Time
 }
 
 // Add adds the grounds of a check that allows at the snapshot.
 func (g *Grounds) Add(ctx context.Context, graph Graph, checker lookup.Checker, at *replica.Snapshot, allowed check.Request) error {
-	p := &proof{reader: newReader(ctx, graph, at), Grounds: g, checker: checker, request: allowed, proved: map[claim]bool{}, kept: map[tuple.Filter]bool{}}
+	p := &proof{
+		reader: newReader(ctx, graph, at), Grounds: g, checker: checker, request: allowed,
+		proved: map[claim]bool{}, kept: map[tuple.Filter]bool{}, supports: map[part][]support{},
+	}
 	defer p.memory.Release()
 	for _, f := range g.Filters {
 		p.kept[f] = true
@@ -87,6 +99,7 @@ func (g *Grounds) Add(ctx context.Context, graph Graph, checker lookup.Checker, 
 		case len(p.leads) > 0:
 			err = p.followLeads(ctx)
 		default:
+			g.Until = Terms{Expires: g.Until}.and(tuple.Payload{Expires: p.lasts()}).Expires
 			return nil
 		}
 	}
@@ -103,7 +116,7 @@ func (p *proof) prove(c claim) {
 	if p.proved[c] || c.set == p.request.Subject { // A userset is in itself.
 		return
 	}
-	p.proved[c] = true
+	p.proved[c], p.order = true, append(p.order, c)
 	definition := p.definitionOf(c.set)
 	if definition.Expr == nil {
 		p.proveRelation(c, definition.Allowed)
@@ -115,9 +128,9 @@ func (p *proof) prove(c claim) {
 		switch leaf.Op {
 		case schema.OpSelf:
 		case schema.OpRef:
-			p.leads = append(p.leads, lead{claim: claim{tuple.Subject{Object: c.set.Object, Relation: leaf.Name}, in}})
+			p.leads = append(p.leads, lead{claim: claim{tuple.Subject{Object: c.set.Object, Relation: leaf.Name}, in}, from: part{c, leaf}})
 		default:
-			p.consult(reading{rowsOf(c.set.Object, leaf.Name), leaf.Target, in, leaf.Op == schema.OpArrowAll})
+			p.consult(reading{rowsOf(c.set.Object, leaf.Name), leaf.Target, in, leaf.Op == schema.OpArrowAll, part{c, leaf}})
 		}
 	})
 }
@@ -139,7 +152,7 @@ func (p *proof) proveRelation(c claim, forms []schema.Allowed) {
 		}
 		if !seen[f] {
 			seen[f] = true
-			p.consult(reading{filter: f, target: form.Relation, in: c.in})
+			p.consult(reading{filter: f, target: form.Relation, in: c.in, from: part{claim: c}})
 		}
 	}
 }
@@ -159,12 +172,16 @@ func (p *proof) keep(f tuple.Filter) {
 	}
 }
 
-func (p *proof) restOn(t *tuple.Tuple) {
-	p.keep(t.Filter())
-	p.endWith(t)
+// restOn adds a support of a part: a relationship unless that is nil, and a claim unless that is zero.
+func (p *proof) restOn(from part, t *tuple.Tuple, next claim) {
+	isAll := from.leaf != nil && from.leaf.Op == schema.OpArrowAll
+	s := support{ends: change.Forever, next: next, suffices: !isAll && (next.in || next == claim{})}
+	if t != nil {
+		s.ends, s.suffices = Terms{Expires: t.Expires}.end(), s.suffices && t.Caveat == ""
+		p.firstExpiry = Terms{Expires: p.firstExpiry}.and(t.Payload).Expires
+	}
+	p.supports[from] = append(p.supports[from], s)
 }
-
-func (p *proof) endWith(t *tuple.Tuple) { p.Until = Terms{Expires: p.Until}.and(t.Payload).Expires }
 
 func (p *proof) readSome(ctx context.Context) error {
 	some := p.readings[:min(len(p.readings), concurrentReads)]
@@ -187,16 +204,17 @@ func (p *proof) readSome(ctx context.Context) error {
 
 func (p *proof) take(r *reading, t *tuple.Tuple) {
 	if r.isAll { // Without a parent that lacks the subject, it may hold. Without any, it does not.
-		p.endWith(t)
+		p.restOn(r.from, t, claim{})
 	}
 	switch next := (claim{tuple.Subject{Object: t.Subject.Object, Relation: r.target}, r.in}); {
 	case r.target == "":
-		p.restOn(t)
+		p.keep(t.Filter())
+		p.restOn(r.from, t, claim{})
 	case p.definitionOf(next.set) == nil:
 	case r.in:
-		p.leads = append(p.leads, lead{next, t})
+		p.leads = append(p.leads, lead{next, t, r.from})
 	default:
-		p.leads = append(p.leads, lead{claim: next})
+		p.leads = append(p.leads, lead{claim: next, from: r.from})
 	}
 }
 
@@ -216,8 +234,9 @@ func (p *proof) followLeads(ctx context.Context) error {
 		truth, err = lookup.TruthOf(outcomes[i])
 		if l := &leads[i]; truth != lookup.Unknown && l.in == (truth == lookup.True) {
 			if p.prove(l.claim); l.by != nil {
-				p.restOn(l.by)
+				p.keep(l.by.Filter())
 			}
+			p.restOn(l.from, l.by, l.claim)
 		}
 	}
 	return err

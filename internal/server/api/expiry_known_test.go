@@ -16,27 +16,25 @@ import (
 )
 
 func TestALastingPermissionIsEnoughForAChangeBesideGrantsThatKeepExpiring(t *testing.T) {
-	knownbug.Expect(t, "required-starved-by-expiry", "the owner's change gave", func(t *testing.T) {
-		simulate(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
-			c.MustWriteSchema(documents + "\ndefinition job { relation runner: user }\ndefinition folder { relation editor: user | job#runner with expiration }")
-			const owns = "folder:f#editor@user:ana"
-			rows := []string{owns}
-			for i := range 300 {
-				expiry := time.Now().Add(time.Duration(i) * 20 * time.Millisecond).UTC().Format(time.RFC3339Nano)
-				rows = append(rows, fmt.Sprintf("job:j%d#runner@user:ana", i), fmt.Sprintf("folder:f#editor@job:j%d#runner[expiration:%s]", i, expiry))
-			}
-			c.MustWrite(testcluster.Touch(rows...))
-			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-			defer cancel()
-			r := relationship(owns)
-			_, err := changing.NewChangeServiceClient(c.Conn).Change(ctx, &changing.ChangeRequest{
-				Updates:             touchRequest(anaViews).GetUpdates(),
-				RequiredPermissions: []*v1.CheckBulkPermissionsRequestItem{{Resource: r.Resource, Permission: r.Relation, Subject: r.Subject}},
-			})
-			if err != nil {
-				t.Errorf("the owner's change gave %v", err)
-			}
+	simulate(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWriteSchema(documents + "\ndefinition job { relation runner: user }\ndefinition folder { relation editor: user | job#runner with expiration }")
+		const owns = "folder:f#editor@user:ana"
+		rows := []string{owns}
+		for i := range 300 {
+			expiry := time.Now().Add(time.Duration(i) * 20 * time.Millisecond).UTC().Format(time.RFC3339Nano)
+			rows = append(rows, fmt.Sprintf("job:j%d#runner@user:ana", i), fmt.Sprintf("folder:f#editor@job:j%d#runner[expiration:%s]", i, expiry))
+		}
+		c.MustWrite(testcluster.Touch(rows...))
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		r := relationship(owns)
+		_, err := changing.NewChangeServiceClient(c.Conn).Change(ctx, &changing.ChangeRequest{
+			Updates:             touchRequest(anaViews).GetUpdates(),
+			RequiredPermissions: []*v1.CheckBulkPermissionsRequestItem{{Resource: r.Resource, Permission: r.Relation, Subject: r.Subject}},
 		})
+		if err != nil {
+			t.Errorf("the owner's change gave %v", err)
+		}
 	})
 }
 
