@@ -12,7 +12,7 @@ State: fixed for writes and imports. Open for a new arrow, and for extreme races
 
 - An owner knows an object's size without reading it, from the index of each segment and the delta's edits (`store/size.go`). Deleted rows count until they are merged, so a measure near the limit asks for that merge.
 - The node that proposes a write asks the owners at random, once in about 64 KiB that it adds, and always about an object that it last found full (`replica/size.go`). So each run of each node may pass the limit by about 64 KiB.
-- A write that adds 256 KiB to one object conflicts with other additions to it, [unless it has room for 64 more](large-writes-starve-one-object.md), so large writes in flight cannot pass the limit together.
+- A write that adds 256 KiB to one object conflicts with others like it, [unless it has room for 64 more](large-writes-starve-one-object.md), so large writes in flight cannot pass the limit together.
 - The nodes that verify an import add up its rows for each object. A restore is not held to the limit.
 - Direct subjects have a share of a list to themselves, 96 MiB, past which they are probed. They used to be able to crowd out the groups.
 

@@ -18,3 +18,15 @@ func sentinel(name string) tuple.Filter {
 	nothing := tuple.Object{Type: "no such type", ID: "none"}
 	return tuple.Key{Resource: nothing, Relation: name, Subject: tuple.Subject{Object: nothing}}.Filter()
 }
+
+// crowding is the name of no caveat.
+const crowding = "\x00crowds"
+
+// Crowds returns the claim of a write that adds so much to an object that a few like it would fill that. Among writes,
+// only another with this claim falsifies it, so it holds up no small ones. It needs format.Level5.
+func Crowds(object tuple.Object) Absent {
+	return Absent{Filter: tuple.Filter{ResourceType: object.Type, ResourceID: object.ID}, Variant: &Variant{Caveat: crowding}}
+}
+
+// IsCrowding reports whether a claim is one that Crowds returns.
+func (a Absent) IsCrowding() bool { return a.Variant != nil && a.Variant.Caveat == crowding }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -17,7 +18,7 @@ import (
 // at random, once in about 64 KiB that its writes add, and always about an object that it has last found full. An object
 // thus passes its limit by about that much for each node, of the 128 MiB that it has to spare before checks fail.
 //
-// Writes that are in flight do not see each other. So one that crowds an object (list.Crowds) conflicts with any other that adds to it.
+// Writes that are in flight do not see each other. So one that crowds an object (list.Crowds) conflicts with any other that does.
 const (
 	sizesMethod = "replica.sizes"
 	// sampleShare is that size, as a part of the limit.
@@ -51,7 +52,11 @@ func (r *Replica) LimitGrowth(ctx context.Context, snapshot *Snapshot, p *change
 		}
 		r.fullObjects.Delete(object)
 		if list.Crowds(stored[object], added[object], limit, roomyWrites) {
-			p.Absent = append(p.Absent, change.Absent{Filter: tuple.Filter{ResourceType: object.Type, ResourceID: object.ID}})
+			claim := change.Crowds(object)
+			if snapshot.Format < format.Level5 { // An earlier leader can only have it conflict with every addition.
+				claim.Variant = nil
+			}
+			p.Absent = append(p.Absent, claim)
 		}
 	}
 	return nil

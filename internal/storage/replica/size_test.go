@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"sync"
@@ -12,7 +13,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
@@ -137,14 +137,29 @@ func TestAWriteClaimsAnObjectOnlyIfAFewLikeItWouldFillThat(t *testing.T) {
 }
 
 func TestALargeWriteHoldsUpNoOtherToAnEmptyObject(t *testing.T) {
-	knownbug.Expect(t, "large-writes-starve-one-object", "it claims the whole object", func(t *testing.T) {
-		withSmallObjects(t, func(t *testing.T, c *testcluster.Cluster) {
-			time.Sleep(time.Second)
-			r, p := c.Nodes[0].Node.Replica, change.Proposal{Body: change.Body{Updates: grants("big", 0, 1000)}}
-			if must.Do(r.LimitGrowth(t.Context(), r.Head(), &p)); len(p.Absent) > 0 {
-				t.Error("it claims the whole object")
+	withSmallObjects(t, func(t *testing.T, c *testcluster.Cluster) {
+		time.Sleep(time.Second)
+		n, client := c.Nodes[0].Node, c.Nodes[1].Client()
+		prepare := func(doc string, from int) change.Proposal {
+			head := n.Replica.Head()
+			p := change.Proposal{ReadAt: head.Revision, Ticket: uint64(from), Body: change.Body{Kind: change.Write, Updates: grants(doc, from, 1000)}}
+			must.Do(n.Replica.LimitGrowth(t.Context(), head, &p))
+			return p
+		}
+		first, second, elsewhere := prepare("big", 1000), prepare("big", 2000), prepare("other", 3000)
+		client.MustWrite(grants("big", 0, 1))
+		for _, p := range []change.Proposal{first, elsewhere} {
+			if _, err := n.Feed.Commit(t.Context(), p); err != nil {
+				t.Errorf("beside a small write, a large one gave %v", err)
 			}
-		})
+		}
+		if _, err := n.Feed.Commit(t.Context(), second); !errors.Is(err, change.ErrConflict) {
+			t.Errorf("a large write that had not seen another gave %v", err)
+		}
+		began := time.Now() // The log now keeps that write's turn for it.
+		if client.MustWrite(grants("big", 1, 1)); time.Since(began) > time.Second/2 {
+			t.Errorf("a small write waited for %v", time.Since(began))
+		}
 	})
 }
 

@@ -15,6 +15,8 @@ const (
 	deletes effect = 1 << iota
 	setsLasting
 	setsExpiring
+	// crowds is no update's. It stands for a proposal's claim of change.Crowds.
+	crowds
 	sets      = setsLasting | setsExpiring
 	anyEffect = deletes | sets
 )
@@ -72,6 +74,11 @@ func (p *Prepared) Reset(to *change.Proposal) {
 	for i := range to.Updates {
 		p.touches = append(p.touches, touchOf(&to.Updates[i]))
 	}
+	for i := range p.claims {
+		if c := &p.claims[i]; c.effects == crowds {
+			p.touches = append(p.touches, touch{shape: c.shape, effect: crowds})
+		}
+	}
 }
 
 func touchOf(u *tuple.Update) touch {
@@ -107,7 +114,9 @@ func claimsOf(p *change.Proposal) []claim {
 	}
 	for _, a := range p.Absent {
 		c := claimOf(a.Filter, sets)
-		if a.Variant != nil {
+		if a.IsCrowding() {
+			c.effects = crowds
+		} else if a.Variant != nil {
 			c.shape[caveat], c.effects = hash(a.Variant.Caveat), setsLasting
 			if a.Variant.Expiring {
 				c.effects = setsExpiring
