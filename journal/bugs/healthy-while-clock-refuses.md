@@ -10,6 +10,8 @@ State: fixed.
 
 **Fix.** Health asks for the same [proved snapshot](../proved-snapshots.md) as a check. The streams of the Go client and the proxy stay open, since writes go on and no other node would do better.
 
-**Cost.** A balancer that follows health then sends no node any write either, and `pemba accept-clock` needs a node's own address.
+**What that caused.** A balancer that followed health then sent no node any write either, so nobody could revoke access through it. Health for the service `pemba.v1.ChangeService` now ignores the doubt, and the shipped files for HAProxy and Kubernetes ask for that. The fifth release does not know that name.
+
+**Cost.** A balancer that asks for plain `/healthz` must be changed, or it stops writes while the time is in doubt.
 
 **Test.** `TestNoBanIsIgnoredWhileALoneVotersClockIsAhead` now asks about health too, and fails without the fix.

@@ -31,7 +31,7 @@ spec:
             httpGet: {path: /livez, port: 50051, scheme: HTTPS}
             timeoutSeconds: 5
           readinessProbe:
-            httpGet: {path: /healthz, port: 50051, scheme: HTTPS}
+            httpGet: {path: "/healthz?service=pemba.v1.ChangeService", port: 50051, scheme: HTTPS}
             periodSeconds: 1
             failureThreshold: 2
   volumeClaimTemplates:

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/server/front"
@@ -38,7 +39,8 @@ func (s *Server) ready() bool {
 }
 
 // health implements gRPC's health service. All services share one status, except that a check of the import
-// service ignores an unfinished restore, which needs it.
+// service ignores an unfinished restore, which needs it. It ignores a doubt about the log's time too, as does a check of the
+// change service, which is for balancers: every node has that doubt, and access must still be revocable.
 type health struct {
 	healthpb.UnimplementedHealthServer
 	server *Server
@@ -132,8 +134,11 @@ func (h health) Check(ctx context.Context, req *healthpb.HealthCheckRequest) (*h
 		return nil, err
 	}
 	status := statusFor(req.GetService(), h.server.Serving())
-	if req.GetService() == loading.Service {
+	switch req.GetService() {
+	case loading.Service:
 		status = statusFor("", h.server.ready())
+	case changing.ChangeService_ServiceDesc.ServiceName:
+		status = statusFor("", h.server.draining.Err() == nil && h.server.canAnswer())
 	}
 	if status == healthpb.HealthCheckResponse_SERVICE_UNKNOWN {
 		return nil, fault.New(codes.NotFound, "", "unknown service")

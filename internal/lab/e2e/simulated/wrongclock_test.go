@@ -2,6 +2,8 @@ package simulated
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -63,6 +65,12 @@ func wantTimeRefused(t *testing.T, cluster *testcluster.Cluster, c *testcluster.
 	_, errs["a schema without expiry"] = c.WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: strings.Replace(bansThatExpire, " with expiration", "", 1)})
 	if cluster.Nodes[0].Node.API.Serving() {
 		t.Error("the node passes its health check")
+	}
+	for path, want := range map[string]int{"/healthz": http.StatusServiceUnavailable, "/healthz?service=pemba.v1.ChangeService": http.StatusOK} {
+		reply := httptest.NewRecorder()
+		if cluster.Nodes[0].Node.HTTP.ServeHTTP(reply, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil)); reply.Code != want {
+			t.Errorf("%s gave %d, want %d", path, reply.Code, want)
+		}
 	}
 	for call, err := range errs {
 		if status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), reason) {
