@@ -1,6 +1,6 @@
 # A removed key could write for as long as it kept a call open
 
-State: fixed. X82.
+State: fixed, but for a write that has already left its node, for which no fix is possible. X82.
 
 **Found by** an independent tester (a model), working on the clients and keys.
 
@@ -12,8 +12,22 @@ State: fixed. X82.
 
 In de224f49 a proposal could still wait on its node for up to a minute, for a voter or for its turn, and then be sent. The node now asks again about any that has waited for 100 ms, and sends no further copy once its key is withdrawn (`TestAWriteThatWaitsOnItsNodeIsNotSentForARemovedKey`).
 
-**What is left.** A copy that a voter already has may commit, as the manual says, and its caller is told that it may. Each node has its own key file and voters have none, so the log has no moment at which a key is removed. A message to take the copy back would only race with it.
+**What is left.** A copy that a voter already has may commit, as the manual says, and its caller is told that it may. Each node has its own key file and voters have none, so the log has no moment at which a key is removed. Such a copy is rejected once its snapshot is [60 s old](old-write-lands-after-outage.md).
 
 **Cost.** A write has one more allocation, and looks its key up once more.
 
 **Test.** `TestACallThatIsKeptOpenIsJudgedByItsSecretAsThatIsNow`, `TestAChangeThatWaitsForTheLogIsNotProposedForARemovedKey` and `TestAQuietWatchEndsWhenItsKeyLosesTheType` fail without the fix. The script passes.
+`TestAWriteThatIsWithTheLogIsNotSavedForARemovedKey` is expected to fail.
+
+## Why no fix is possible for the rest
+
+Whatever the protocol, the node sends some last message after which the write can be committed without it. In one history its key file changes just after that message has left, and the node is then cut off. In another the file never changes, and the node is cut off at the same moment.
+The voters receive the same in both. If they commit in neither, that message was not the last. So in the first they commit after the key was removed.
+
+The write was sent, and permitted, before the removal, and its call had not ended. So the outcome is the same as if it had been committed at once.
+
+| Design | How it fails |
+|---|---|
+| Send a message that takes the copy back | It races with the copy, and a node that is cut off cannot send it |
+| Have the leader ask the node again before it commits | The answer is then the last message, and each write takes another trip |
+| Keep the keys in the log | A removal would then have a revision, but it is an edit of a file on each node, which nothing acknowledges. The write could still be ordered between the edit and that revision. And no key could be removed while the log is down |

@@ -1,6 +1,6 @@
 # A node whose clock stops or runs slow answers from old data
 
-State: open, and `TestANodeThatHasJustWokenIsNotFresh` is expected to fail. It had been closed as: fixed for the Go client and the proxy, and otherwise as far as a node can tell. The rest is an [assumption](../../docs/promises.md#what-they-assume). X9.
+State: open, and `TestANodeThatHasJustWokenIsNotFresh` is expected to fail. No fix is possible while a check is answered within its region. It had been closed as: fixed for the Go client and the proxy, and otherwise as far as a node can tell. The rest is an [assumption](../../docs/promises.md#what-they-assume). X9.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -19,3 +19,20 @@ Until a message arrives, such a node is in exactly the state of one that was nev
 
 **Tests.** `TestANodeWhoseClockRunsSlowShortensItsProofs` and `TestANodeThatWasFrozenTrustsNoOldProofOnceItHasProbed` fail with the fix taken out. `TestANodeThatHasJustWokenTrustsItsProofButProbesPastIt` shows the rest.
 They speed up the voters' clocks, which a node cannot tell from its own being slow. No real process's clock was changed, and no test steps a node's wall clock alone.
+
+## Why no fix is possible
+
+1. A node is fresh at noon. A check arrives a millisecond later.
+2. The same node is frozen at noon, with all of its clocks, for a minute in which a revocation is acknowledged. It wakes, and the same check arrives before any other message.
+
+Its memory, its clocks and its input are the same in both. So it must answer both or neither, and P4 forbids the second. To answer neither, it must wait, for every check, for a message that some machine which was not frozen sent after the check arrived.
+Any machines may be frozen together, as the guests of one host or zone are. The only ones that a write needs to be awake are a majority of the voters, so the message must come from such a majority, which is in other regions. That is `fully_consistent`.
+
+| Design | How it fails |
+|---|---|
+| Probe the log for every check | Sound. Every check then takes a trip to a majority of regions, which is over 60 ms where the service is for 10, and none is answered during an election. Callers can have this now, by `fully_consistent` |
+| Ask one other process of the region for its clock, for each batch of checks | Not built. It covers one frozen machine, but not a host or a zone. Every check would wait for a second process, where the promises have the loss of a voter or a node cost others nothing |
+| Hold each acknowledgement until every node has the write or its proof has lapsed | The frozen node's proof lapses by every clock but its own |
+| Drop the proofs when a connection to the voter is found closed | The check can come first, a node that is also cut off is told nothing, and every voter's crash would refuse checks |
+| Take the time from the caller | Built, for the Go client and the proxy. Standard gRPC and HTTP requests carry none |
+| Read a clock of the host | Not built. It depends on the hypervisor, a check would have to leave the guest to read it, and nothing here can test it |

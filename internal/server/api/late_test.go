@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
@@ -113,6 +115,26 @@ func TestAWriteThatWaitsOnItsNodeIsNotSentForARemovedKey(t *testing.T) {
 			v1.SchemaService_WriteSchema_FullMethodName:              &v1.WriteSchemaRequest{Schema: documents + "\ndefinition note { relation viewer: user }"},
 		})
 		wantSame(r.T, everything(r.T, r.admin), []string{kept})
+	})
+}
+
+func TestAWriteThatIsWithTheLogIsNotSavedForARemovedKey(t *testing.T) {
+	knownbug.Expect(t, "revoked-key-still-writes", "the removed key's write was saved", func(t *testing.T) {
+		withKeyFile(t, testcluster.Options{}, "job read-write secret", func(r rekeyed) {
+			job := r.as("secret")
+			must.Get(job.WriteRelationships(r.Context(), touchRequest("doc:plan#banned@user:bo")))
+			r.Network.Delay(r.Nodes[0].Name, r.Voters[0].Name, 3*time.Second)
+			var writing sync.WaitGroup
+			writing.Go(func() { _, _ = job.WriteRelationships(r.Context(), touchRequest(anaViews)) })
+			time.Sleep(100 * time.Millisecond)
+			r.change("")
+			r.Network.Delay(r.Nodes[0].Name, r.Voters[0].Name, 0)
+			writing.Wait()
+			time.Sleep(5 * time.Second)
+			if slices.Contains(everything(r.T, r.admin), anaViews) {
+				r.Error("the removed key's write was saved")
+			}
+		})
 	})
 }
 
