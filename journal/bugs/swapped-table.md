@@ -1,6 +1,6 @@
 # A Pebble table replaced by another of the same size went unnoticed
 
-State: fixed for files that this release has opened. The rest is an [assumption](../../docs/promises.md#what-they-assume). X10.
+State: fixed for files that the fourth release or a later one has opened. For the rest no fix is possible. X10.
 
 **Found by** earlier tests and a reading of the journal and documents.
 
@@ -12,8 +12,20 @@ State: fixed for files that this release has opened. The rest is an [assumption]
 
 **Cost.** A start reads up to 32 KiB of each table.
 
-**No fix is possible** for files that an earlier release wrote and that were swapped before the first start of a release that lists them: nothing recorded which file was meant. That is Pebble's tables before this release, and the segments of the second release. For those segments the store still checks the slots and revisions of the rows that it can see cheaply. An old table is listed at that first start, and has no random number until Pebble rewrites it.
+**Tests.** `TestAnotherTableOfTheSameSizeIsCorruption` fails without the fix. `TestASoundSegmentInTheWrongPlaceIsNotBelieved` shows that every swap of the second release's segments is noticed once they have been opened. The script passes.
 
-**Tests.** `TestAnotherTableOfTheSameSizeIsCorruption` fails without the fix. `TestASoundSegmentInTheWrongPlaceIsNotBelieved` shows that every swap of the second release's segments is noticed once they have been opened.
+## Why no fix is possible
 
-The script passes.
+What is left is a file that an earlier release wrote, and that was swapped before the first start of a release that lists files: Pebble's tables before the fourth release, and the segments of the second.
+Take two lone nodes that began as copies of one directory, and got the same writes but for one value: a ban in the first, and a grant of the same length in the second. Their tables have the same number, size, bounds and sequence numbers, which is all that was recorded of them.
+Put the second's table in the first's place, and the directory is, in all that tells of its rows, the second's own. The second must open and allow. The first must not, and no program that reads it can tell which it has.
+
+| Design | How it fails |
+|---|---|
+| Compare each old table with all that Pebble's manifest has on it | We compared those fields for such a pair, and they are equal. The test below still does |
+| Compare an old segment's slots and revisions with its layer's | Built, and it [catches some swaps](../segment-identity.md#files-of-version-1), but not one of two imports' shares |
+| Replay the log over the old files | The log keeps an hour or a day, and never had an import's rows |
+| Take no old file on trust, and copy the slots from other nodes | A lone node has no other. In a cluster, every copy is as old, and a refill may have spread the swap already. If two differ, nothing says which is right |
+| Refuse old directories | Stored data must open |
+
+An old table is listed at the first start, and has no random number until Pebble rewrites it. `TestATableThatWasSwappedBeforeAnySealListedItIsCorruption` is expected to fail.

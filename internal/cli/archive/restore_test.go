@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -380,4 +381,16 @@ func TestARestoreIsAsOfItsBackupAndRefusesLaterTokens(t *testing.T) {
 	if restored.client.MustAllow(wire.AtLeast(restored.client.MustWrite(testcluster.Delete(grant))), grant) {
 		t.Error("the revocation could not be made again")
 	}
+}
+
+func TestARestoreAllowsNobodyWhoWasRevokedSinceItsBackup(t *testing.T) {
+	knownbug.Expect(t, "restore-loses-later-writes", "is allowed again", func(t *testing.T) {
+		old := start(t, testSchema)
+		old.client.MustWrite(testcluster.Touch(eve))
+		dir := old.backup()
+		old.client.MustWrite(testcluster.Delete(eve))
+		if start(t, "").mustRestore(dir).client.MustAllow(wire.Latest(), eve) {
+			t.Error("the revoked user is allowed again")
+		}
+	})
 }

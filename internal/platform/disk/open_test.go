@@ -2,6 +2,7 @@ package disk_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/platform/disk"
 )
@@ -132,4 +134,29 @@ func TestADatabaseThatIsOpenIsNotJudged(t *testing.T) {
 	if _, err := open(fs); err == nil || disk.IsCorrupt(err) {
 		t.Errorf("opening it again gave %v", err)
 	}
+}
+
+func TestATableThatWasSwappedBeforeAnySealListedItIsCorruption(t *testing.T) {
+	fs, others := withTable("deny"), withTable("pass")
+	path, own := find(fs, ".sst")
+	for _, other := find(others, ".sst"); len(other) != len(own); _, other = find(others, ".sst") {
+		others = withTable("pass")
+	}
+	recorded := func(fs vfs.FS) string {
+		db := must.Get(open(fs))
+		defer db.Close()
+		table := must.Get(db.SSTables())[0][0]
+		return fmt.Sprint(table.FileNum, table.Size, table.Smallest, table.Largest, table.SmallestSeqNum, table.LargestSeqNum)
+	}
+	if ours, theirs := recorded(fs), recorded(others); ours != theirs {
+		t.Fatalf("Pebble's manifest tells the tables apart, as %s and %s", ours, theirs)
+	}
+	knownbug.Expect(t, "swapped-table", "went unnoticed", func(t *testing.T) {
+		_, other := find(others, ".sst")
+		must.Do(fs.Remove("db/seal"))
+		overwrite(fs, path, other)
+		if db, err := open(fs); !disk.IsCorrupt(err) {
+			t.Errorf("the swap went unnoticed: %v", errors.Join(err, db.Close()))
+		}
+	})
 }

@@ -1,0 +1,24 @@
+# Leads on the store and on loads
+
+## The problem
+
+Testers of the fifth release left leads that they had read in the code and had no time to show. Each could have lost data or answered wrongly. This is what became of them.
+
+## Verdicts
+
+| Lead | Verdict | Test |
+|---|---|---|
+| `Drop` and `installBase` may remove a share's file before that is durable | [True, and fixed](bugs/kill-after-import-drops-share.md) | `TestNoFileGoesWhileACrashWouldLeaveItNamed` |
+| A stray file in `piles/` may stop a node from starting | True, and fixed with that | `TestAStrayFileAmongThePilesIsLeftAlone` |
+| `lastLoad` may ignore a hole in the timeline | [True, and fixed](bugs/refilled-node-forgets-names.md). The mark of a hole is read through the same iterator as the names | `TestLoadsAreUnknownFromAResetUntilAWholeTimelineHasCome` |
+| An import may commit during `leave --region` | [True, and fixed](bugs/leave-region-loses-import.md). The log rejects the removal | `TestTheLogRejectsARemovalThatAnImportOrATrimHasOvertaken` |
+| `--part` skips the check of a load's name | True, and fixed. The first machine makes it, with the sum of all the rows | `TestMachinesCannotGiveANameToARunThatHadNone` |
+| Imports at once may together pass an object's limit | [True, and fixed](bugs/object-past-its-limit.md). It took only twelve | `TestSmallImportsHeedOneThatHasFilledTheirObject` |
+| Parts may be committed after their key is revoked | True only for a secret that is withdrawn during the commit, while the first machine has another of the same key. An offer counts only while its secret is valid, and the committer's own is checked again just before its proposal. The first machine then names the parts itself, as its valid secret may | `TestAnOfferGoesWithTheSecretThatMadeIt`, and none for that window |
+| The inheriting of keys asks about neither the key nor the room again | [True, and fixed](bugs/abandoned-restore-swallows-retry.md) | `TestAnAbandonedRestoreIsNotReplacedThoughItsTrailIsGone` |
+| The follower can skip its check for a snapshot with no time | True, if the cluster had no schema at its start. Every base is now checked | `TestAnOldNodeGivesNoBaseThoughItHadNoSchemaAtFirst` |
+
+## The two tests that cover the kind
+
+`TestRowsTokensKeysAndTrailOutliveKillsPruningDamageAndRestores` holds three generations of backups and restores to a model.
+`TestNoFileGoesWhileACrashWouldLeaveItNamed` and `TestASyncThatFailsOnceStopsTheStoreAndCostsNoShare` take the store through every step that removes a file, with a fault at each write or sync.
