@@ -1,6 +1,6 @@
 # Grants that kept expiring starved a change that did not need them
 
-State: fixed, unless the lasting grant has a condition, or lies in one operand of a union that is itself an exclusion or an intersection.
+State: fixed, unless the lasting grant has a condition and shares its relation with the short ones, or lies in one operand of a union that is itself an exclusion or an intersection.
 
 **Found by** an independent tester (a model), working on changes.
 
@@ -12,7 +12,7 @@ State: fixed, unless the lasting grant has a condition, or lies in one operand o
 
 **Considered.** Proving the permission at a later time would leave out the short grants, but also the short bans. It would also have checks cache results under a time that no snapshot has.
 
-**What is left.** The proof knows which named relations and permissions hold, but not which conditions or nested expressions do. In `(owner - banned) + job`, or with an owner under a condition, the first expiry still ends the grounds. `TestGroundsOutlastAShortGrantBesideOneWithACondition` is expected to fail.
+**What is left.** The proof knows which named relations and permissions hold, but not which conditions or nested expressions do. In `(owner - banned) + job`, or if the lasting grant has a condition and shares its relation with the short ones, the first expiry still ends the grounds. `TestGroundsOutlastAShortGrantBesideOneWithACondition` is expected to fail.
 
 **Cost.** A proof keeps about 100 bytes more for each relationship and claim.
 

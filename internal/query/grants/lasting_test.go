@@ -66,7 +66,7 @@ func TestAPermissionHoldsAtEveryMomentBeforeItsGroundsEnd(t *testing.T) {
 func TestGroundsOutlastAShortGrantBesideOneWithACondition(t *testing.T) {
 	knownbug.Expect(t, "required-starved-by-expiry", "the grounds end", func(t *testing.T) {
 		var g Grounds
-		w := officeWith(`folder:a#viewer@user:ana[open:{"door":true}]`, "folder:a#parent@folder:b[expiration:2030-01-01T00:00:00Z]", "folder:b#viewer@user:ana")
+		w := officeWith(`folder:a#viewer@user:ana[open:{"door":true}]`, "folder:a#viewer@group:g#member[expiration:2030-01-01T00:00:00Z]", "group:g#member@user:ana")
 		key := tuple.MustParse("folder:a#view@user:ana")
 		if must.Do(g.Add(t.Context(), w, w, w.at, requestOf(reference.Query{Resource: key.Resource, Permission: key.Relation, Subject: key.Subject}))); g.Until != 0 {
 			t.Errorf("the grounds end at %v", g.Until.UTC())
