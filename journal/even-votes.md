@@ -32,7 +32,7 @@ An epoch now also begins when exactly half of the voters have restarted. If such
 - So does a voter with an out-of-date config file, or one that restarts in the half second before the log has recorded another's new address.
 - With two votes, or three of four up, each restart begins an epoch, which adds 12 bytes to the placement and 24 to each report.
 
-[Two processes that answer at one address](bugs/two-voters-at-one-address.md) are still not told apart.
+[Two processes that answer at one address](bugs/two-voters-at-one-address.md) were later told apart by what each holds alone.
 
 ## Why the search missed it
 

@@ -18,7 +18,6 @@ So a voter still stops when it hears of a later disk under its name, and voters 
 
 **The declaration.** `pemba voter rollback` writes the first record of the present epoch in each voter's note. Greetings and refusals now name their sender's history, and one that parted before that record is not heard.
 The first version was broken by its own test: a voter with an empty disk heard both histories, and passed on the discarded one's claims. Such a voter is now refused until it has taken the declaration, and dropped what it had heard.
-Two kinds of disk are still heard: one that a release before format 4 runs, and one that had applied nothing past the copy.
 
 **What the search found.** An empty voter that had heard the stray first refused the real voter of that name, and the refusal stopped it. A voter now ignores the refusals of an empty one that lacks its declaration.
 `TestAnEmptyVoterThatHasHeardAStrayStopsNoOther` fails without that.
@@ -39,11 +38,26 @@ The price is a wait. An old disk that too few peers can tell, as when the log ha
 
 **What the search says now.** Without the second round, three voters with a stray and an old disk lose a write in 9 moves. With it, they break no promise in 598,000 states.
 A first version let a stray take the declaration on trust if its log ended before the declared record: see `TestAShortStrayTakesNoDeclarationOnTrust`.
-Among five voters, the search found a stop that stays. A stray that had applied nothing past the copy is vouched for as any old copy is, and replaces the voter of its name while that is out of reach.
-`TestAStrayThatAppliedNothingPastTheCopyStopsNoVoter` is expected to fail. No search gives such a stray unapplied entries of a term that the kept history used again.
+Among five voters, the search found another stop. A stray that had applied nothing past the copy was vouched for as any old copy is, and replaced the voter of its name while that was out of reach.
+A disk that lacks the declaration now takes it only in the [seat](two-voters-at-one-address.md) where its name last ran, so it can replace no process that lives. Anywhere else it must be emptied.
+`TestAStrayThatAppliedNothingPastTheCopyStopsNoVoter` was expected to fail, and now passes, and finds the stop again with seats taken out. No search gives such a stray unapplied entries of a term that the kept history used again.
 Where every stray has applied a later write, five voters break no promise in 84 states. With an election too, that search was stopped after 270 s, with nothing found.
 
 **Cost.** 12 bytes in each report for each cold start that the log has had.
 
 **Tests.** `TestAVoterOfADiscardedHistoryGivesTheLogNoMembers` fails without the fix. `TestAVoterOfADiscardedHistoryStopsNoOther` makes no declaration, and is expected to fail. `TestAfterADeclaredRollbackNoLaterDiskStopsAVoter` makes one. The script passes, but for its mode with new disks.
 `TestAVoterThatMissedTheDeclarationPassesOnNoStrayClaim`, `TestAVoterThatForgotARollbackRejoinsAndStopsNoOther` and `TestARollbackIsNotDeclaredUntilEveryVoterHasNotedIt` cover the second round.
+
+## Why no fix is possible
+
+This is of the time before the declaration. The voters a, b and c run from copies. A stray d then tells a of a later disk under a's name.
+
+1. The operator put every disk back on purpose, and d is a machine that was forgotten. The right answer is to go on.
+2. The log is really a's later disk, b's and d's, and the first two are out of reach. Somebody has started three [old disks](grown-old-disk.md). Each check that a, b and c answer may ignore a revocation, and each write will be lost. The right answer is to stop, as the promises say that they do.
+
+The four disks and all their messages are the same in both. Only the operator's intention differs, and `pemba voter rollback` is how it is told.
+Three other designs were considered, and none was built:
+
+- Ignoring a stray that nobody has vouched for fails in the second history, where d has only restarted.
+- Noticing that a folder is a copy, by its seat, says that a disk was put back, but not that this was meant. That is so in both.
+- Having every cold start declare a rollback by itself would make the second history permanent.

@@ -1,6 +1,7 @@
 # A copy of the cluster that has its credentials can stop a real voter, or take its nodes
 
-State: fixed, in two steps. The first stopped the loss of writes that was shown, and the second keeps a copy from calling the real voters at all.
+State: fixed in three steps, but for a copy whose config file is the real one with a minority of addresses changed, and for a copy's nodes and empty voters that are given a real address.
+The first step stopped the loss of writes that was shown, the second keeps a copy from calling an address that only its log has, and the third has a real voter refuse a copy that does call.
 
 **Found by** an independent tester (a model), working on changes of the voters. The loss was shown afterwards, with a variant of its script.
 
@@ -27,8 +28,22 @@ Nothing on the disks says which the operator meant. So [each disk is now bound t
 
 A node had a route of the same kind. One that was added by `pemba join` keeps the voters' addresses on its disk, for when its seed is gone, so its copy called the real voters if it started before its own seed. That file is now bound to the node's address too.
 
-**What is assumed.** The two clusters' config files share no address, or else their credentials differ. A copied disk that is given a real voter's address to call is a moved voter by every test that can be made.
+**A file with one address left in it.** If that real voter could not hear the others, it took the copies' claims. `pemba voter move` then made it a member of the copy, and the other real voters stopped as replaced. If the copy had run alone first, the real voter stopped as diverged.
+A voter whose disk has moved now shows its config file's list in its greeting. One that knows none of those addresses for half of the voters or more refuses it, before it takes any claim (`fromACopy`). In a real move of so many, every voter restarts with the new file.
+`TestACopyOfMostVotersTakesNoRealOne` fails in both ways without that. The cost is that a voter which is left running with its old file through such a move must be restarted.
+
+**What is assumed.** The two clusters' config files share no address, or else their credentials differ.
 
 **Tests.** These fail without the second fix: `TestASwapInACopyOfTheClusterStopsNoRealVoter`, `TestACopyNeverCallsAnAddressFromItsLog`, `TestAMovedMajorityWaitsForTheCommandOnce`, `TestACopyOfAJoinedNodeDoesNotFallBackOnTheRealVoters`, and the simulation's `TestCopySeeds`.
 `TestANodeDoesNotWriteToACopyOfItsLog` was written for the first, and `TestAVoterThatWaitsToRecoverNamesNoMembers` fails without that one.
 `TestACopyThatIsGivenTheRealAddressesStopsNoRealVoter` shows the assumed case, and is expected to fail.
+
+## Why no fix is possible
+
+This is of one copied voter whose file has the real addresses of the rest. The real voter of that name stops answering, and its disk then calls from a new address.
+
+1. The operator has moved its folder, as the manual says, and the log must take it.
+2. It is a copy, and the real one is cut off. The log takes it, and the real one stops when it returns. No write is lost, since the copy is now a voter like any other.
+
+A move to another machine is a copy and a deletion, and the deletion is out of sight. So only a further word from the operator can tell the two apart, at every move and every replacement, since an empty disk under that name does the same.
+The staging procedure would give that word too, with the same wrong file. A process that has the cluster's credentials, a member's name and the members' addresses has all that the real one has.

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -41,12 +43,15 @@ type host struct {
 	memory   int
 	endpoint *mesh.Endpoint
 	skew     atomic.Int64
+	// bind is where it listens, if that is not its address. Resolves maps the addresses that it calls to those that it reaches.
+	bind     string
+	resolves sync.Map
 	// sent counts the bytes that it has sent to the other voters.
 	sent atomic.Int64
 }
 
 // machine is the host's name on the network, which is its voter's unless it has replaced another.
-func (h *host) machine() string { return strings.TrimSuffix(h.member.Addr, ":1") }
+func (h *host) machine() string { return strings.Split(cmp.Or(h.bind, h.member.Addr), ":")[0] }
 
 // withGroup runs a test against n voters that have elected a leader.
 func withGroup(t *testing.T, n int, test func(*group)) {
@@ -90,7 +95,7 @@ func (g *group) start(hosts ...*host) {
 	g.Helper()
 	for _, h := range hosts {
 		var err error
-		h.endpoint, err = mesh.Listen(metered{g.network.Host(h.machine()), &h.sent}, h.member.Addr, nil)
+		h.endpoint, err = mesh.Listen(metered{resolving{g.network.Host(h.machine()), h}, &h.sent}, cmp.Or(h.bind, h.member.Addr), nil)
 		g.must(err)
 		members := slices.Clone(g.members)
 		if i := slices.IndexFunc(members, func(m Member) bool { return m.Name == h.member.Name }); i >= 0 {

@@ -1,12 +1,11 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
-
-	"quillhouse.example/pemba/internal/model/format"
 )
 
 // moveMethod declares a move to one voter. Its request lists the addresses that the displaced disks have for the voters.
@@ -31,10 +30,9 @@ func (a Admin) Move(ctx context.Context) (moved []string, err error) {
 		return nil, fmt.Errorf("voter %s at %s belongs to a log that is running, which a moved voter rejoins with no command. "+
 			"If you are starting a copy, take that address out of its config file", voters[i].Name, voters[i].Addr)
 	}
+	// A displaced voter refuses if it is a copy beside real ones, so those are told last.
+	slices.SortStableFunc(voters, func(a, b Status) int { return cmp.Compare(len(b.FormerAddrs), len(a.FormerAddrs)) })
 	for _, s := range voters {
-		if s.Format < format.Level4 {
-			continue // It binds no disk, and does not know the call.
-		}
 		if _, err := adminCall[struct{}](ctx, a, s.Addr, moveMethod, former); err != nil {
 			return nil, err
 		}

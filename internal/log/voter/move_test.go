@@ -254,3 +254,45 @@ func TestAPrivateVoterIsBoundToNoAddress(t *testing.T) {
 		g.mustHold(moved, revision, "kept")
 	})
 }
+
+// The real voters are starting, or the real one that the copy lists cannot hear the others, so none of them knows that those live.
+func TestACopyOfMostVotersTakesNoRealOne(t *testing.T) {
+	for _, declared := range []bool{false, true} {
+		t.Run(fmt.Sprint("declared=", declared), func(t *testing.T) {
+			withGroup(t, 3, func(g *group) {
+				originals, listed := slices.Clone(g.hosts), slices.Clone(g.members)
+				shared := originals[2]
+				g.write(shared, "early")
+				copies := g.copyHosts(originals[:2]...)
+				if declared {
+					heal := g.cut(copies, originals)
+					g.network.Cut("operator", shared.machine())
+					g.start(copies...)
+					_, _ = g.admin().Move(g.within(time.Minute)) // It is recorded, though the log has no leader.
+					g.overrideAmong(copies...)
+					g.write(copies[0], "staged")
+					defer g.cut(copies, originals[:2])()
+					heal()
+				}
+				revision := g.write(shared, "kept")
+				heal := g.cut(originals[:2], originals[2:])
+				time.Sleep(5 * time.Second)
+				if !declared {
+					g.start(copies...)
+					time.Sleep(2 * time.Second)
+					if _, err := g.admin().Move(g.within(time.Minute)); err == nil {
+						g.Error("the copy has moved, with a real voter")
+					}
+				}
+				time.Sleep(15 * time.Second)
+				g.members = listed
+				heal()
+				time.Sleep(10 * time.Second)
+				for _, h := range originals {
+					g.must(h.Err())
+					g.mustHold(h, revision, "kept")
+				}
+			})
+		})
+	}
+}

@@ -62,6 +62,25 @@ func (b binding) HasLeft(addr string) bool { return slices.Contains(b.Left, addr
 
 func (m *Machine) displaced() bool { return m.note.Binding.displaced(m.config.Self) }
 
+func (m *Machine) listedAfterMove() []Member {
+	if m.displaced() || len(m.note.Binding.Left) > 0 {
+		return m.config.Listed
+	}
+	return nil
+}
+
+// fromACopy reports whether a caller has moved together with half of the voters or more, to addresses of which this voter
+// knows nothing. In a real move every voter restarts with the new file, so the caller's must name this one by mistake.
+func (m *Machine) fromACopy(h Hello) bool {
+	unknown := func(other Member) bool {
+		s, isMember := m.membership.Find(other.ID())
+		p := m.peer(other.ID())
+		return isMember && p != nil && !slices.Contains([]string{s.Addr, p.Addr, m.listing(other.Name).Addr}, other.Addr)
+	}
+	elsewhere := len(slices.DeleteFunc(slices.Clone(h.Listed), func(other Member) bool { return !unknown(other) }))
+	return unknown(h.From) && elsewhere > 1 && 2*elsewhere >= m.membership.Restored().Voters()
+}
+
 func (m *Machine) bind(b binding) {
 	if m.displaced() {
 		m.say(slog.LevelInfo, "the voter has moved", "from", m.note.Binding.Addr, "to", b.Addr)
@@ -71,9 +90,10 @@ func (m *Machine) bind(b binding) {
 
 func (e Move) happen(m *Machine) {
 	if m.hasRival() {
-		m.refuse("%s: stop it, or if this is a copy, take the real voters' addresses out of its config file", m.rival)
+		m.refuse("%s. If this is a copy, take the real voters' addresses out of its config file", m.rival)
 		return
 	}
+	m.note.Seats = nil
 	m.bind(m.note.Binding.declared(m.config.Self, m.config.Listed, e.Former))
 }
 

@@ -11,6 +11,7 @@ type Event interface{ happen(*Machine) }
 // Config is what a process is started with.
 type Config struct {
 	Self Member
+	Seat Seat
 	// Listed are the voters in its config file.
 	Listed []Member
 	// Reachable says that other voters could call it, and Private that its disk belongs at any address.

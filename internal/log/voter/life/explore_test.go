@@ -214,6 +214,11 @@ func (f *fingerprint) addLog(log []entry) {
 	}
 }
 
+// hasTwin reports whether a host's name has a second host, or may get one. Otherwise its seat decides nothing.
+func (f *fingerprint) hasTwin(h *host) bool {
+	return f.left.Twins+f.left.Strays > 0 || f.hostsWhere(func(other *host) bool { return other.Name == h.Name }).size() > 1
+}
+
 func (f *fingerprint) addHost(h *host) {
 	m := &h.machine
 	f.addLog(h.log)
@@ -230,6 +235,8 @@ func (f *fingerprint) addHost(h *host) {
 			f.add(int(c.Disk), int(c.Generation), int(c.Used))
 			f.addRun(c.Run)
 		}
+		seat := m.note.Seats.of(other.machine.id)
+		f.add(bit(seat == severalSeats), bit(seat != Seat{} && f.hasTwin(other)), bit(seat == other.seat && f.hasTwin(other)))
 		p := m.peer(other.machine.id)
 		f.add(bit(p != nil), bit(m.lists(other.Name)), bit(m.listing(other.Name).Addr == other.Addr), max(h.match[i], h.commit)*bit(h.leads))
 		if p == nil {

@@ -60,6 +60,8 @@ type Identity struct {
 	Cluster Cluster
 	Claims  Claims
 	Hearsay hearsay `cbor:",omitempty"`
+	// Seat is the sender's, while it takes part in Raft.
+	Seat Seat `cbor:",omitzero"`
 }
 
 // Hello opens a stream. The sender waits for an empty frame in reply before it sends envelopes, so all of
@@ -70,6 +72,9 @@ type Hello struct {
 	Incarnation uint64
 	// Disk and Generation are those of the sender's claim.
 	Disk, Generation uint64
+	Seat             Seat `cbor:",omitzero"`
+	// Listed are the voters in its config file, if its disk is or has been displaced.
+	Listed []Member `cbor:",omitempty"`
 	Origin
 	Awareness
 }
@@ -80,12 +85,12 @@ func (h Hello) claim() Claim {
 
 func (h Hello) happen(m *Machine) {
 	m.hearDeclaration(h.From.ID(), h.Cluster, Declaration{})
-	m.hearMissed(h.From.ID(), h.history(), h.Declaration)
 	if refused := m.judge(h); refused != nil {
 		m.do(Refuse{refused})
 		return
 	}
 	p := m.connect(h.From)
+	m.hearSeat(p.id, h.Seat)
 	m.hearClaim(h.Cluster, h.claim())
 	m.hearOf(p, h.Incarnation)
 }
@@ -94,8 +99,8 @@ func (h Hello) happen(m *Machine) {
 func (m *Machine) Hello(to string) Hello {
 	own := m.Claim()
 	return Hello{
-		From: m.config.Self, To: to, Incarnation: own.Run, Disk: own.Disk, Generation: own.Generation,
-		Origin: m.view.History.Origin(), Awareness: m.Awareness(),
+		From: m.config.Self, To: to, Incarnation: own.Run, Disk: own.Disk, Generation: own.Generation, Seat: m.config.Seat,
+		Listed: m.listedAfterMove(), Origin: m.view.History.Origin(), Awareness: m.Awareness(),
 	}
 }
 
@@ -107,6 +112,8 @@ type Refusal struct {
 	// Later is set if another run has a later claim to the name, and Running if another is being heard from.
 	Later   *Claim
 	Running bool
+	// Stranger is set if the caller may be a copy beside the real voter, and will be refused until the operator acts.
+	Stranger bool `cbor:",omitempty"`
 	Origin
 	Awareness
 }
@@ -123,10 +130,20 @@ func (m *Machine) judge(h Hello) *Refusal {
 	switch {
 	case h.To != m.config.Self.Name || h.From.Name == m.config.Self.Name || m.Foreign(h.Cluster):
 		return refuse("voter %s, looking for %s, has the wrong address or the data of another cluster", h.From.Name, h.To)
+	case m.fromACopy(h):
+		r := refuse("voter %s at %s has a config file that gives most voters new addresses, but voter %s at %s still has the old ones. "+
+			"If the cluster has moved, restart %[3]s with the new file", h.From.Name, h.From.Addr, m.config.Self.Name, m.config.Self.Addr)
+		r.Stranger = true
+		return r
 	case m.discarded(h.history()):
 		return refuse("voter %s at %s has a disk from a history that `pemba voter rollback` has discarded: start it with an empty one", h.From.Name, h.From.Addr)
 	case m.uninformed(h.Cluster, h.Rollback):
 		return refuse("voter %s has an empty disk, and must first hear that the log was put back", h.From.Name)
+	case h.forgot(m.note.Declaration) && !h.Seat.follows(m.note.Seats.of(h.From.ID())):
+		r := refuse("voter %s at %s has a disk from before `pemba voter rollback`, and another process has had that name since. "+
+			"Stop this one, or if it is to take the other's place, start it with an empty disk", h.From.Name, h.From.Addr)
+		r.Stranger = true
+		return r
 	case h.forgot(m.note.Declaration):
 		return refuse("voter %s has a disk from before `pemba voter rollback`. It rejoins by itself once it reaches most of the other voters, "+
 			"so start or reconnect those. If it still waits, start it with an empty disk", h.From.Name)
@@ -149,6 +166,10 @@ func (m *Machine) judge(h Hello) *Refusal {
 
 func (r *Refusal) happen(m *Machine) {
 	m.hearDeclaration(r.From, r.Cluster, r.Declaration)
+	if r.Stranger {
+		m.rival, m.rivalAt = r.Reason, m.view.Now
+		return
+	}
 	m.hearMissed(r.From, r.history(), r.Declaration)
 	if m.discarded(r.history()) || m.uninformed(r.Cluster, r.Rollback) || r.forgot(m.note.Declaration) {
 		return

@@ -113,8 +113,9 @@ func (m *Machine) Step(v View, e Event) []Action {
 	m.settleHearsay()
 	m.settleRollback()
 	m.useDisk()
-	if m.noteChanged || m.shared.Cluster != v.History.Cluster {
-		m.shared = &Identity{Cluster: v.History.Cluster, Claims: m.note.Claims, Hearsay: m.note.Hearsay}
+	m.setSeat(m.id, m.takenSeat())
+	if m.noteChanged || m.shared.Cluster != v.History.Cluster || m.shared.Seat != m.takenSeat() {
+		m.shared = &Identity{Cluster: v.History.Cluster, Claims: m.note.Claims, Hearsay: m.note.Hearsay, Seat: m.takenSeat()}
 	}
 	if m.noteChanged {
 		m.noteChanged = false

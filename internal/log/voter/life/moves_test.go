@@ -153,6 +153,9 @@ func (w *world) attempt(m move) bool {
 		return spend(&w.left.Losses) && w.forget(m.who, m)
 	case "doubles":
 		twin := *h
+		if twin.seat = seatOf(len(w.hosts)); w.clones {
+			twin.seat.Folder = h.seat.Folder
+		}
 		if !w.oneAddress {
 			twin.Addr = hostSet(1 << len(w.hosts)).String()
 		}

@@ -31,6 +31,8 @@ type Testimony struct {
 	recovery.Report
 	// Displaced is set while its disk belongs at another address.
 	Displaced bool `cbor:",omitempty"`
+	// Stranger is set if another process under the asker's name may live on. See Seat.
+	Stranger bool `cbor:",omitempty"`
 	// Saw is how far the asker's log reached when it was last seen to be sound.
 	Saw recovery.Position
 	// Epochs are those of its history. A release before format.Level5 does not say.
@@ -169,6 +171,7 @@ func (m *Machine) dropNonMembers() {
 
 func (e Received) happen(m *Machine) {
 	if e.Identity != nil {
+		m.setSeat(e.From.Voter, e.Identity.Seat)
 		m.hearIdentity(e.Identity)
 	}
 	p := m.peer(e.From.Voter)
@@ -225,7 +228,7 @@ func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level)
 	return Testimony{
 		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads, Epochs: []byte(m.view.History.Epochs),
 		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Membership: told, Unapplied: slices.Clone(m.view.Unapplied),
-		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
+		Stranger: m.note.Seats.of(asker) == severalSeats, Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
 	}
 }
 

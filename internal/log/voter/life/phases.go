@@ -11,6 +11,7 @@ type Note struct {
 	Claims  Claims
 	Hearsay hearsay `cbor:",omitempty"`
 	Binding binding
+	Seats   seats `cbor:",omitempty"`
 	Declaration
 }
 
@@ -24,6 +25,7 @@ func (e Started) happen(m *Machine) {
 		m.note.Binding.Addr = m.config.Self.Addr
 	}
 	m.note.Binding = m.note.Binding.completed(m.config.Self, m.view.Members)
+	m.hearSeat(m.id, m.config.Seat)
 	m.claimAbove(m.Claim())
 	m.adoptMembership(m.view.Members)
 	m.adoptMembership(MembershipOf(m.config.Listed))

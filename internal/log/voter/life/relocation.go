@@ -12,11 +12,12 @@ import (
 //
 // So a survey of an even number that has a voter at an unexpected address needs all of them. A claim is then on more
 // disks than can be lost. Two have no disk to spare, so they need the operator's word that the old process has stopped.
-// See journal/even-votes.md.
+// A stranger at the expected address is treated alike: see Seat, and journal/even-votes.md.
 
-// relocation is a voter that answers from another address than the expected one, where an earlier run may live on.
+// relocation is a voter that answers from another place than the expected one, where an earlier run may live on.
 type relocation struct {
 	Member
+	// expected is the address of that place.
 	expected string
 	// missing names the voters whose answers would end the doubt. It is empty if only the operator can.
 	missing []string
@@ -32,7 +33,11 @@ func (m *Machine) doubtfulRelocation() (_ relocation, found bool) {
 		if r.Voters() > 2 && m.gather(r).Present() == r.Voters() {
 			continue
 		}
-		if moved, found := m.relocationIn(r, possible); found {
+		moved, found := m.relocationIn(r, possible)
+		if !found && m.stranger(r) && !m.gather(r).unfounded() {
+			moved, found = relocation{Member: m.config.Self, expected: m.config.Self.Addr}, true
+		}
+		if found {
 			moved.missing = m.missingFrom(r)
 			return moved, true
 		}
@@ -65,6 +70,10 @@ func (r relocation) advice() string {
 	remedy := "Make"
 	if len(r.missing) > 0 {
 		remedy = "Start or reconnect " + strings.Join(r.missing, ", ") + ". If you cannot, make"
+	}
+	if r.expected == r.Addr {
+		return fmt.Sprintf("waits because it has neither the folder nor the running machine of the last process at %s, which could still be counted. "+
+			"%s sure that that process has stopped and will never start again, and run `pemba voter override`", r.Addr, remedy)
 	}
 	return fmt.Sprintf("waits because %s is at %s, and the log or the config file has it at %s, where a process could still be counted. "+
 		"%s sure that none runs there or ever will, give every voter the present config file, and run `pemba voter override`",

@@ -15,11 +15,11 @@ var deep = flag.Bool("deep", false, "also run the searches that take minutes")
 
 // search is every order of moves that a budget allows, from a healthy log and after some first moves.
 type search struct {
-	name                                           string
-	voters, learners                               int
-	first                                          string
-	gossip                                         gossip
-	coarse, epochs, onlyEmpty, replays, oneAddress bool
+	name                                                   string
+	voters, learners                                       int
+	first                                                  string
+	gossip                                                 gossip
+	coarse, epochs, onlyEmpty, replays, oneAddress, clones bool
 	// deciding, if set, takes the place of Membership.Deciding.
 	deciding func(applied, last Membership, self uint64) Membership
 	budget
@@ -28,7 +28,7 @@ type search struct {
 func (s search) run(t *testing.T, without flaw) (counterexample string) {
 	t.Helper()
 	w := newWorld(s.voters, s.learners)
-	w.epochs, w.onlyEmpty, w.oneAddress = s.epochs, s.onlyEmpty, s.oneAddress
+	w.epochs, w.onlyEmpty, w.oneAddress, w.clones = s.epochs, s.onlyEmpty, s.oneAddress, s.clones
 	for line := range strings.SplitSeq(s.first, ",") {
 		if line != "" && !w.play(parseMove(line)) {
 			t.Fatalf("the move %q is not possible", line)
@@ -204,18 +204,27 @@ func TestAShortStrayTakesNoDeclarationOnTrust(t *testing.T) {
 }
 
 func TestAStrayThatAppliedNothingPastTheCopyStopsNoVoter(t *testing.T) {
-	knownbug.Expect(t, "diverged-voter-poisons-the-log", "stops after the rollback was declared", func(t *testing.T) {
-		lagging := search{voters: 5, coarse: true, epochs: true, first: fiveGoOn + fiveRolledBack + ", a forgets 2 2, a hears bcd, d strays, f hears abc"}
-		if lagging.run(t, nil) != "" {
-			t.Error("those moves break a promise")
-		}
-	})
+	lagging := search{voters: 5, coarse: true, epochs: true, first: fiveGoOn + fiveRolledBack + ", a forgets 2 2, a hears bcd, d strays"}
+	if lagging.run(t, nil) != "" {
+		t.Error("those moves break a promise")
+	}
+	if !strings.Contains(lagging.run(t, withoutSeats), "stops after the rollback was declared") {
+		t.Error("no voter stops without the fix either")
+	}
 }
 
 func TestTwoProcessesAtOneAddressNeverSplitAnEvenNumber(t *testing.T) {
+	for _, shared := range []search{demotedAndDoubled, fourAndDoubled} {
+		if shared.oneAddress = true; shared.run(t, nil) != "" {
+			t.Error("those moves break a promise")
+		}
+	}
+}
+
+func TestTheCloneOfAWholeDeviceAtOneAddressNeverSplitsAnEvenNumber(t *testing.T) {
 	knownbug.Expect(t, "two-voters-at-one-address", "those moves break a promise", func(t *testing.T) {
 		shared := demotedAndDoubled
-		if shared.oneAddress = true; shared.run(t, nil) != "" {
+		if shared.oneAddress, shared.clones = true, true; shared.run(t, nil) != "" {
 			t.Error("those moves break a promise")
 		}
 	})
@@ -287,10 +296,28 @@ func withoutUnanimity(_ *View, e Event) Event {
 }
 
 // withoutAddresses has no witness say where the log has the voters, so that an empty one does not know that it is elsewhere.
-func withoutAddresses(_ *View, e Event) Event {
+// Seats would show that too, so they are also taken out.
+func withoutAddresses(v *View, e Event) Event {
+	e = withoutSeats(v, e)
 	if answered, ok := e.(Answered); ok {
 		answered.Testimony.Membership = binding{}.usable(Member{Addr: "elsewhere"}, answered.Testimony.Membership)
 		return answered
+	}
+	return e
+}
+
+// withoutSeats has no voter hear of a stranger, itself included.
+func withoutSeats(_ *View, e Event) Event {
+	switch e := e.(type) {
+	case Started:
+		e.Config.Seat = Seat{}
+		return e
+	case Hello:
+		e.Seat = Seat{}
+		return e
+	case Answered:
+		e.Testimony.Stranger = false
+		return e
 	}
 	return e
 }

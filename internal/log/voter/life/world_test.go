@@ -30,6 +30,8 @@ type world struct {
 	onlyEmpty bool
 	// oneAddress has a second host under a name answer at the address of the first.
 	oneAddress bool
+	// clones has its disk be a clone of the first's whole device.
+	clones bool
 	// replays has a search go on once no entry can be lost, for what a voter tells Raft as it catches up.
 	replays bool
 	histories
@@ -76,6 +78,7 @@ type disk struct {
 type host struct {
 	Member
 	disk
+	seat    Seat
 	machine Machine
 	now     time.Duration
 	// starts counts the runs under the host's name.
@@ -99,7 +102,7 @@ func newWorld(voters, learners int) *world {
 	for i := range voters + learners {
 		name := string(rune('a' + i))
 		members = append(members, Member{Name: name, Region: name, Addr: name})
-		w.hosts = append(w.hosts, &host{Member: members[i]})
+		w.hosts = append(w.hosts, &host{Member: members[i], seat: seatOf(i)})
 	}
 	all := hostSet(1<<len(members) - 1)
 	for i := range members {
@@ -124,6 +127,9 @@ func newWorld(voters, learners int) *world {
 	}
 	return w
 }
+
+// seatOf returns the seat of the host with an index.
+func seatOf(i int) Seat { return Seat{Folder: uint64(i + 1), Socket: uint64(i + 1)} }
 
 func (w *world) clone() *world {
 	next := *w
@@ -274,7 +280,7 @@ func (w *world) start(i int, listed []Member) {
 	h.machine, h.now, h.leads = Machine{}, 0, false
 	h.starts++
 	listed = append(slices.DeleteFunc(slices.Clone(listed), func(m Member) bool { return m.Name == h.Name }), h.Member)
-	config := Config{Self: h.Member, Listed: listed, Reachable: true}
+	config := Config{Self: h.Member, Seat: h.seat, Listed: listed, Reachable: true}
 	started := Started{Config: config, Note: h.note, Seed: uint64(h.starts)}
 	if h.starts == 1 { // Later runs have clocks that are behind, which do not help to order their claims.
 		started.Clock = time.UnixMicro(10)

@@ -1,0 +1,76 @@
+package life
+
+import (
+	"math"
+	"slices"
+)
+
+// An address is not an identity: a host name may lead to a replacement from one side of a cut, and to the process that it
+// replaced from the other. So each run also says what it holds that no second process can. If it holds the same as the
+// run before it, that one has ended. Otherwise it is a *stranger*, which counts as a relocation, and which takes no
+// declaration of a rollback on trust.
+//
+// Every voter notes the seat of each name, its own included, so one lost disk does not hide a stranger.
+
+// Seat is what a process holds alone for as long as it runs. A part that is not known is zero.
+type Seat struct {
+	_ struct{} `cbor:",toarray"`
+	// Folder stands for the folder that it has locked. A copy of the files is another folder, but a clone of the whole device is not.
+	Folder uint64
+	// Socket stands for the one at which it listens, until its machine next boots.
+	Socket uint64
+}
+
+// severalSeats is noted for a name from when a stranger has claimed it, until a run of that name takes part in Raft.
+var severalSeats = Seat{Folder: math.MaxUint64}
+
+// follows reports whether a run shows that an earlier one has ended. If either names no seat, their addresses must do.
+func (s Seat) follows(earlier Seat) bool {
+	unknown := s == Seat{} || earlier == Seat{}
+	return unknown || (s.Folder != 0 && s.Folder == earlier.Folder) || (s.Socket != 0 && s.Socket == earlier.Socket)
+}
+
+type seated struct {
+	_     struct{} `cbor:",toarray"`
+	Voter uint64
+	Seat  Seat
+}
+
+// seats holds the seat of each name. It is replaced, never changed.
+type seats []seated
+
+func (all seats) of(voter uint64) Seat {
+	if i := slices.IndexFunc(all, func(s seated) bool { return s.Voter == voter }); i >= 0 {
+		return all[i].Seat
+	}
+	return Seat{}
+}
+
+// hearSeat notes where a run has claimed a name.
+func (m *Machine) hearSeat(voter uint64, seat Seat) {
+	if !seat.follows(m.note.Seats.of(voter)) {
+		seat = severalSeats
+	}
+	m.setSeat(voter, seat)
+}
+
+func (m *Machine) setSeat(voter uint64, seat Seat) {
+	if seat != (Seat{}) && seat != m.note.Seats.of(voter) {
+		others := slices.DeleteFunc(slices.Clone(m.note.Seats), func(s seated) bool { return s.Voter == voter })
+		m.note.Seats, m.noteChanged = append(others, seated{Voter: voter, Seat: seat}), true
+	}
+}
+
+// takenSeat returns this run's seat once it takes part in Raft. Whatever ran before it has then been dealt with.
+func (m *Machine) takenSeat() Seat {
+	if !m.phase.InRaft() {
+		return Seat{}
+	}
+	return m.config.Seat
+}
+
+// stranger reports whether this voter's disk, or a witness, knows of a run under its name that may live on.
+func (m *Machine) stranger(r Membership) bool {
+	doubts := func(p *peer) bool { return p.said.Stranger && m.believes(p) }
+	return m.note.Seats.of(m.id) == severalSeats || slices.ContainsFunc(m.witnesses(r), doubts)
+}
