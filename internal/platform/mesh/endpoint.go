@@ -174,7 +174,7 @@ func (e *Endpoint) track(raw net.Conn, opener bool) *Stream {
 }
 
 func (e *Endpoint) accept() {
-	greeting := make(chan struct{}, min(maxGreeting, config.MaxOpenFiles()/8))
+	greeting := &lobby{limit: min(maxGreeting, config.MaxOpenFiles()/8)}
 	for e.ctx.Err() == nil {
 		raw, err := e.listener.Accept()
 		switch {
@@ -183,20 +183,27 @@ func (e *Endpoint) accept() {
 		case err != nil:
 			slog.Warn("cannot accept a connection from a peer", "error", err)
 			time.Sleep(acceptPause)
-		case tryAcquire(greeting):
-			s := e.track(raw, false)
-			e.spawn(func() {
-				handler := e.greet(s)
-				release(greeting)
-				if handler != nil {
-					handler(s.ctx, s)
-				}
-				s.Finish()
-			})
 		default:
-			_ = raw.Close()
+			e.welcome(raw, greeting)
 		}
 	}
+}
+
+func (e *Endpoint) welcome(raw net.Conn, greeting *lobby) {
+	g := greeting.enter(raw)
+	if g == nil {
+		_ = raw.Close()
+		return
+	}
+	s := e.track(g, false)
+	e.spawn(func() {
+		handler := e.greet(s)
+		greeting.leave(g)
+		if handler != nil {
+			handler(s.ctx, s)
+		}
+		s.Finish()
+	})
 }
 
 // greet returns the handler of the service that a new stream asks for, or nil.
