@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"quillhouse.example/pemba/internal/platform/config"
 )
 
 // Open is pebble.Open, except that a file which is lost or has the wrong size is ErrCorrupt. Its tables are made so that Seal can tell them apart.
@@ -18,6 +20,7 @@ func Open(dir string, o *pebble.Options) (*pebble.DB, error) {
 	}
 	o.EnsureDefaults()
 	keepWithinDisk(dir, o)
+	o.MaxOpenFiles = min(o.MaxOpenFiles, config.MaxOpenFiles()/8) // A voter has two databases.
 	if err := removeUnsoundOptions(dir, names, o); err != nil {
 		return nil, err
 	}
