@@ -10,7 +10,10 @@ State: fixed.
 
 **Fix.** The index is sealed, so the voter discards a damaged one and copies another's. A journal without a manifest, which a kill during that discarding can leave, now counts as damage too.
 
-**What is left.** The seal begins at the first start of this version, so it cannot show what was lost before. Removing a stopped voter's folder `keys` has it copied again.
+**At the upgrade.** The first seal was made of whatever was found. Pebble reads its manifest only as it opens, so damage from any time since the last start would have taken effect at just that moment.
+An index with no seal is now opened only if its manifest is whole records to its end. `TestADamagedManifestIsNotSealedAsFound` damages each byte, and failed before. A manifest that a power cut tore just before the upgrade counts as damaged too.
+
+**What is left.** Nothing can show what an earlier release had lost already. Removing a stopped voter's folder `keys` has it copied again.
 
 **Cost.** A few more syncs for each of the index's journals and manifests.
 

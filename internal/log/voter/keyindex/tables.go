@@ -21,6 +21,8 @@ import (
 
 const (
 	version = 1
+	// sealName is a file that the fifth release did not keep.
+	sealName = "seal"
 	// pageRows is how many rows one Page looks at.
 	pageRows = 1 << 15
 	// tableBytes is small, since a lookup may have to read a table's whole filter.
@@ -102,7 +104,12 @@ func (t *tables) open(config Config, guard *disk.Guard) error {
 		return err
 	}
 	options.ErrorIfNotExists = slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".log") })
-	sealed, err := disk.Seal(config.FS, config.Dir, config.FS.PathJoin(config.Dir, "seal"))
+	if options.ErrorIfNotExists && !slices.Contains(names, sealName) {
+		if err := disk.CheckManifest(config.FS, config.Dir); err != nil {
+			return err
+		}
+	}
+	sealed, err := disk.Seal(config.FS, config.Dir, config.FS.PathJoin(config.Dir, sealName))
 	if err != nil {
 		return err
 	}
