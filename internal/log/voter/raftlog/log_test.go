@@ -1,19 +1,23 @@
 package raftlog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/storefault"
 )
 
 // storage makes a Log a whole raft.Storage.
@@ -104,5 +108,48 @@ func TestCutsTakeMemoryInProportion(t *testing.T) {
 	}
 	if bytes := after.TotalAlloc - before.TotalAlloc; bytes > 4<<20 {
 		t.Errorf("a read after %d cuts took %d MiB", cuts, bytes>>20)
+	}
+}
+
+// The disk is too full for any compaction, and the log's tables are larger than what is free.
+func TestAFullDiskGetsBackTheSpaceOfWhatIsCut(t *testing.T) {
+	const diskBytes = 64 << 20
+	memory := vfs.NewCrashableMem()
+	fs := storefault.Sized{FS: memory, TotalBytes: diskBytes, Overfull: new(atomic.Bool)}
+	log := must.Get(Open(fs, "log", 8<<20, slog.New(slog.DiscardHandler)))
+	defer func() { log.Close() }()
+	commit := func(w Write) {
+		must.Do(log.Commit(w))
+		log.Committed(w)
+	}
+	commit(Write{Replace: true, Mark: &Mark{Index: 1, Term: 1}})
+	random, last := rand.NewChaCha8([32]byte{}), uint64(1)
+	appendUntil := func(freeBytes int64) {
+		for diskBytes-storefault.UsedBytes(memory, "/") > freeBytes {
+			data := make([]byte, 64<<10)
+			_, _ = random.Read(data) // It never fails.
+			last++
+			commit(Write{Entries: []*raftpb.Entry{{Index: new(last), Term: new(uint64(1)), Data: data}}, HardState: &raftpb.HardState{Commit: new(last)}})
+		}
+	}
+	appendUntil(20 << 20)
+	must.Do(log.db.Compact(t.Context(), key(entryKey, 0), key(versionKey, 1), false))
+	mark := Mark{Index: last - 40, Term: 1, Revision: 1}
+	commit(Write{Mark: &mark})
+	appendUntil(4 << 20)
+	cut, _ := log.Cut(mark, mark.Index)
+	commit(cut)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	must.Do(log.Reclaim(ctx))
+
+	crashed := memory.CrashClone(vfs.CrashCloneCfg{})
+	log.Close() // That waits for the files to be removed.
+	if used := storefault.UsedBytes(memory, "/"); used > diskBytes/2 {
+		t.Errorf("%d MiB are still in use", used>>20)
+	}
+	log = must.Get(Open(crashed, "log", 8<<20, slog.New(slog.DiscardHandler)))
+	if first := must.Get(log.FirstIndex()); first != mark.Index+1 || len(must.Get(log.Entries(first, last+1, math.MaxUint64))) != int(last-mark.Index) {
+		t.Errorf("after a power cut, the log begins at %d, or lacks entries", first)
 	}
 }

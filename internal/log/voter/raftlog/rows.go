@@ -111,7 +111,8 @@ func (d *rows) SizeFrom(index uint64) (uint64, error) {
 	return d.db.EstimateDiskUsage(key(entryKey, index), key(entryKey, math.MaxUint64))
 }
 
-// Reclaim frees the space of the entries that have been cut.
+// Reclaim frees the space of the entries that have been cut. It first drops the tables that hold nothing else, which takes no
+// room: a compaction must write what it keeps before it frees anything.
 func (d *rows) Reclaim(ctx context.Context) error {
 	first := uint64(math.MaxUint64)
 	err := d.each(entryKey, 0, first, func(index uint64, _ []byte) bool {
@@ -123,7 +124,17 @@ func (d *rows) Reclaim(ctx context.Context) error {
 	if err != nil || d.db == nil || first == 0 {
 		return err
 	}
-	return d.Check(disk.Compact(ctx, d.db, key(entryKey, 0), key(entryKey, first)))
+	cut := pebble.KeyRange{Start: key(entryKey, 0), End: key(entryKey, first)}
+	if first != math.MaxUint64 { // Otherwise the next entry may be in that range.
+		// The cut must be durable first, or a restart would look for the entries.
+		if err := d.db.LogData(nil, pebble.Sync); err != nil {
+			return d.Check(err)
+		}
+		if err := d.db.Excise(context.WithoutCancel(ctx), cut); err != nil {
+			return d.Check(err)
+		}
+	}
+	return d.Check(disk.Compact(ctx, d.db, cut.Start, cut.End))
 }
 
 // Close releases the log. Nothing that was synced depends on it.
