@@ -1,6 +1,6 @@
 # An old disk from a log of one voter led alone
 
-State: fixed. X49. A whole earlier membership that is put back and cut off is outside [the promises](../../docs/promises.md#what-they-assume).
+State: fixed. X49. A whole earlier membership that is put back and cut off, from the other voters and for a lone voter from its running nodes too, is outside [the promises](../../docs/promises.md#what-they-assume).
 
 Found by an independent tester (a model), working on the voters and their recovery.
 
@@ -18,6 +18,11 @@ The log now refuses to grow while a voter is down, and gives the new one its vot
 A voter's report already listed the changes that it had not applied, and now keeps each there until that sync, so no message has changed. A voter of 0388a78 drops it up to one write sooner.
 A swap does not wait, or no dead voter could be replaced. A voter that was removed and is added again counts as new, since the one that is down may have stored the removal.
 
+**A third fix: nodes as witnesses.** A lone voter's old disk, with its old config file, still led if no other voter could reach it. A running node refused its history, but said nothing, so a node that was started empty beside it had writes acknowledged.
+A node now tells a nearer voter that confirms nothing which members it knows. A lone voter commits every change itself, so a node that knows of a later one shows that its disk is old (`voter/life/witness.go`). It then waits, or stops if it has led already.
+The rule is not sound for more voters: after a power cut, all of them can lack the commit of a change that a node knows of. The cost is that a cluster which is put back on purpose to when it had one voter waits until its running nodes are stopped, or for an override.
+`TestNodesKeepALoneVotersOldDiskFromLeadingAGrownLog` fails without it, in both cases.
+
 **What is assumed.** If every voter of an earlier membership is put back with its config file, and cut off from the others, nothing tells that from a restart. They lead until they reach the real log. A lone one then stops.
 
 **Cost.** A cluster's lone voter takes a second longer to restart, though `pemba serve` does not. One whose config lists a voter that is down waits for it, a corrected file, or an override.
@@ -26,3 +31,13 @@ A swap does not wait, or no dead voter could be replaced. A voter that was remov
 `TestOldDisksWithOldConfigsFindNoVoterThatMissedTheGrowth` and `TestANewcomerVotesOnlyOnceEveryVoterHasStoredItsName` failed before the second fix. Three older tests grow a log while a voter is down, and now do so past the rule, as earlier releases could.
 `TestAWholeMembershipThatIsPutBackAndCutOffLeadsUntilItReachesTheLog` holds the assumed case to what the promises say of it, and `TestAWholeMembershipThatIsPutBackAcknowledgesNothing` is expected to fail.
 With this fix taken out, the simulation's `TestVoterSeeds` finds the loss in its first four seeds. The script now passes.
+
+## Why no fix is possible
+
+The disks of a whole membership start with their config files, and nothing that knows of a later membership reaches them.
+
+1. They were stopped by a power cut when those disks were current. The promises say that they resume.
+2. The log went on and changed its voters, and these are copies from before. They must not resume.
+
+No message arrives in either. A copy of the files can be told by its [seat](two-voters-at-one-address.md), but a snapshot of the device cannot, and the manual's own way to put a whole cluster back is a copy that must resume.
+A limit on the time since the last record would refuse the first history after a long outage, and would rest safety on clocks. Waiting for the operator at every cold start moves the question to somebody who has just started the wrong disks.

@@ -13,7 +13,13 @@ State: fixed.
 
 **Tried.** Mending only the empty voter's report, which was the cause as read from the code, left the script failing. A trace showed the old report.
 
-**What is left.** A disk that is lost after a removal has been proposed counts as lost after the removal, which a log of one voter does not survive.
+**A third way.** The voter that was to stay could be emptied just after the removal was proposed. It committed the removal as it caught up, found itself alone, and gave the keys up.
+It now goes on asking the voter that has left, under the history's name as of then, and waits for it or for `pemba voter skip-copy` if that is down (`voter/departed.go`).
+Holding the removal back until the copy was done was rejected: a refilled voter learns what it lacks from its next batch, which may be behind the removal. `TestAVoterThatIsEmptiedAsTheOtherLeavesTakesItsKeys` commits a retry twice without the fix.
+
+**What is left.** That voter is forgotten if the one that stays restarts after the removal has left the part of its log that a start replays, which is some minutes.
+
+**A lead that was false.** `skip-copy` was thought to report success on a learner, and do nothing. A learner never waits for a voter that is down, so the command gives up no keys there, and does not say so: `TestALearnerThatLacksKeysSkipsNoCopyInVain`.
 
 **Cost.** `pemba voter add` takes as long as the copy.
 

@@ -10,7 +10,8 @@ State: fixed. It came with epochs in tokens, and was never released.
 
 **Fix.** A proposal says which format its node reads, in a field that earlier releases leave at zero. From format 3 on, a voter refuses one from a node that cannot read the log.
 
-**Not covered.** A proposal that a voter has passed on just as the format rises can still follow the rise. That takes an old node which is started in that very moment, since the format rises only once every node has been upgraded.
+**A proposal that was passed on as the format rose** was thought to be able to follow the rise. It cannot. The leader rejects any whose snapshot is from before the rise, and a node that is too old never has a later one.
+`TestAWriteThatWasPassedOnAsTheFormatRoseIsRejected` shows that, for the rise's own batch and for the next leader.
 
 **Cost.** One byte in each proposal. The old node's callers wait until it stops, and are then told that the write may be saved.
 

@@ -38,8 +38,25 @@ From format 4, a token [also names the term of its record's leader](../token-ter
 A review then found that nodes still compared only epochs where the log no longer had their last record, so a node of the lost term could serve its rows. They now compare terms too.
 `TestANodeOfALostTermStopsThoughTheLogIsTrimmedToItsLastRecord` and `TestANodeTakesAnEpochOnlyFromALogThatHasItsLastTerm` fail without that.
 
+**The third part: voters that are put back with their memory.** They begin no epoch, so running nodes went on as if nothing had happened: they skipped the new records up to their own heads, and answered from a mix of both histories.
+A node now holds each probe's answer to what it knew when it asked (`feed/forgotten.go`), and stops if the confirmed head is below a revision that it had been told of.
+That misses a node that was away until the log had passed it. So from format 5 a probe also bears the mark of an earlier record, which the voter compares with its own.
+The newest record would not do, since the put-back log pushes records before it is asked. A check at each new subscription was rejected too, since a relay would have passed such records on by then.
+`TestANodeStopsIfTheLogForgetsRecordsInOneEpoch` fails without each half. Its voter is put back in a log that is too young for epochs, which a node cannot tell from a snapshot of memory. No real snapshot of a machine was tried.
+The cost is one look in the voter's memory for each probe. A token of a forgotten write can pass at such a node for as long as one probe takes.
+
 **Not covered.**
 
-- A snapshot of a machine that includes its memory, put back on most voters. The voters are then in exactly the state that they were in when it was taken, in which they had to go on in their epoch. Their wall clocks may jump, but perhaps only after revisions have been used again, so an epoch at each jump would prove nothing.
+- A snapshot of a machine that includes its memory, put back on most voters, at a node that was put back too or started later. `TestVotersThatArePutBackWithTheirMemoryGiveNoTokenTwice` is expected to fail. The voters are then in exactly the state that they were in when it was taken, in which they had to go on in their epoch. Their wall clocks may jump, but perhaps only after revisions have been used again, so an epoch at each jump would prove nothing.
 - A token that a copy issued for a record which it inherited, shown to the real log over 64 elections later. [The design](../token-terms.md#what-is-left) says why.
 - A loss before the format is raised. An epoch then begins with the raise, and only later revisions are told apart. Until then an earlier release must read every token, so the lost write's is the same, byte for byte, as its replacement's.
+
+## Why no fix is possible
+
+This is of voters and nodes that are all put back with their memory. A client shows the token of revision 100 of the present term.
+
+1. Nothing was put back, and the token is that of the log's record 100. It must pass.
+2. The token is that of a record 100 which was forgotten. It must be refused.
+
+Every process is in the same state in both, and the two tokens are the same bytes. Only a token that named its record's contents would differ, and released clients read tokens of exactly 25 bytes, all of which are in use.
+So this holds for the released form of a token, and not for every form.

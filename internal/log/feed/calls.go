@@ -15,10 +15,14 @@ import (
 // SetFormat gives the client a way to tell the cluster's format. Until then it assumes the newest.
 func (c *Client) SetFormat(inForce func() format.Level) { c.format.Store(&inForce) }
 
-func (c *Client) takesStreams() bool {
-	inForce := c.format.Load()
-	return inForce == nil || (*inForce)() >= format.Level4
+func (c *Client) formatInForce() format.Level {
+	if inForce := c.format.Load(); inForce != nil {
+		return (*inForce)()
+	}
+	return format.Newest
 }
+
+func (c *Client) takesStreams() bool { return c.formatInForce() >= format.Level4 }
 
 func (c *Client) proposeByCall(ctx context.Context, addr string, p *proposal) (change.Receipt, error) {
 	ctx, cancel := context.WithDeadline(ctx, p.expiry)

@@ -187,8 +187,13 @@ func (c *Client) exchange(ctx context.Context, addr, method string, req message.
 	case message.ReadMethod, message.ArchiveMethod:
 		r, err = mesh.Call[message.ReadRequest, message.Reply](ctx, c.endpoint, addr, method, message.ReadRequest(req))
 	case message.ProbeMethod:
-		req.Proposal = c.window.Mark()
-		r, err = mesh.Call[message.ProbeRequest, message.Reply](ctx, c.endpoint, addr, method, message.ProbeRequest(req))
+		known := c.recollect()
+		if req.Proposal = known.newest; c.formatInForce() >= format.Level5 {
+			req.Proposal = message.WithAnchor(known.newest, known.anchor)
+		}
+		if r, err = mesh.Call[message.ProbeRequest, message.Reply](ctx, c.endpoint, addr, method, message.ProbeRequest(req)); err == nil {
+			err = c.following.holdTo(known, r)
+		}
 	default:
 		r, err = mesh.Call[message.Request, message.Reply](ctx, c.endpoint, addr, method, req)
 	}

@@ -61,7 +61,7 @@ func TestANodeDoesNotWriteToACopyOfItsLog(t *testing.T) {
 }
 
 // startVoter runs a voter on a disk, until c.kill is called for its address.
-func (c *cluster) startVoter(m voter.Member, members []voter.Member, disk vfs.FS) {
+func (c *cluster) startVoter(m voter.Member, members []voter.Member, disk vfs.FS) *voter.Voter {
 	endpoint := c.listen(m.Addr, m.Region)
 	v, err := voter.Open(voter.Config{
 		Name: m.Name, Members: members, FS: disk, Dir: "log",
@@ -74,4 +74,5 @@ func (c *cluster) startVoter(m voter.Member, members []voter.Member, disk vfs.FS
 		server.Close()
 		v.Close()
 	})
+	return v
 }

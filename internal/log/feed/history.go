@@ -45,6 +45,8 @@ type following struct {
 	mu sync.Mutex // guards the fields below, and changes of current and terms
 	// told is the highest revision that the node has been told of.
 	told tuple.Revision
+	// anchor is that of the next recollection.
+	anchor []byte
 	// estranged holds the voters that have confirmed such a history, since any last confirmed the node's.
 	estranged []string
 }

@@ -80,7 +80,7 @@ func (c *Client) startCalls(r round, hasTurn bool) {
 		if r.searching {
 			c.running.Go(func() { c.ping(addr) })
 		}
-		if asksAll {
+		if asksAll || c.voters.isPassedOver(addr) {
 			c.running.Go(func() { c.askForMembers(addr) })
 		}
 	}

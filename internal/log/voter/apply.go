@@ -127,6 +127,7 @@ func (c *core) applyMembers(e *raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
+	c.noteDeparture(next)
 	c.members = next
 	if c.raft != nil {
 		c.committed = next

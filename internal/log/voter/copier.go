@@ -79,10 +79,13 @@ func (f *copier) cause() string {
 	return ""
 }
 
-// askInTurn asks the other voters, the least impaired first and of those the nearest, until one has what is wanted. If none
+func (v *Voter) otherMembers() []Peer {
+	return slices.DeleteFunc(slices.Clone(v.Status().Peers), func(p Peer) bool { return p.Learner || p.Name == v.config.Name })
+}
+
+// askInTurn asks some voters, the least impaired first and of those the nearest, until one has what is wanted. If none
 // has, it returns the errors of those that might have: the ones that are down, and the ones that are up.
-func (v *Voter) askInTurn(ask func(Peer) (has bool, _ error)) (down, failed error) {
-	peers := slices.DeleteFunc(slices.Clone(v.Status().Peers), func(p Peer) bool { return p.Learner || p.Name == v.config.Name })
+func askInTurn(peers []Peer, ask func(Peer) (has bool, _ error)) (down, failed error) {
 	slices.SortStableFunc(peers, func(a, b Peer) int {
 		return cmp.Or(cmp.Compare(a.Impairment, b.Impairment), cmp.Compare(a.RoundTrip, b.RoundTrip))
 	})

@@ -177,7 +177,7 @@ func (v *Voter) findKey(ctx context.Context, named change.Idempotency, readAt tu
 
 // findKeyElsewhere is findKey on any other voter that has all the keys. It reports whether one answered.
 func (v *Voter) findKeyElsewhere(ctx context.Context, q keyQuestion) (receipt change.Receipt, known bool, refusal error) {
-	_, _ = v.askInTurn(func(p Peer) (bool, error) { // The caller tries again, whatever has failed.
+	_, _ = askInTurn(v.keepers(), func(p Peer) (bool, error) { // The caller tries again, whatever has failed.
 		a, err := v.askForKey(ctx, p.Addr, q)
 		receipt, refusal = a.Receipt, change.Restore(err)
 		known = errors.Is(refusal, change.ErrKeyReused) || (err == nil && !a.Incomplete)
@@ -187,7 +187,7 @@ func (v *Voter) findKeyElsewhere(ctx context.Context, q keyQuestion) (receipt ch
 }
 
 func (v *Voter) askForKey(ctx context.Context, addr string, q keyQuestion) (keyAnswer, error) {
-	q.Lineage = v.Lineage()
+	q.Lineage = v.lineageAt(addr)
 	return callWithin[keyAnswer](ctx, keySurveyTimeout, v.config.Endpoint, addr, findKeyMethod, q)
 }
 
@@ -218,6 +218,7 @@ func (v *Voter) completeKeys() {
 			v.config.Logger.Debug("the idempotency keys were not copied", "cause", err)
 		} else {
 			v.keys.Complete(missed)
+			v.departed.Store(nil)
 		}
 		return down
 	})
@@ -237,7 +238,7 @@ func (v *Voter) copyKeys(through tuple.Revision) (down, failed error) {
 		whole   string
 		partial []string
 	)
-	down, failed = v.askInTurn(func(p Peer) (bool, error) {
+	down, failed = askInTurn(v.keepers(), func(p Peer) (bool, error) {
 		a, err := v.askForKey(v.running, p.Addr, keyQuestion{AsOf: through})
 		if err == nil && a.Incomplete {
 			partial = append(partial, p.Addr)
@@ -270,7 +271,7 @@ func (v *Voter) copyKeysFrom(addr string, through tuple.Revision, whole bool) er
 		if v.shortOfRoom() {
 			return errShortOfRoom
 		}
-		q.Lineage = v.Lineage()
+		q.Lineage = v.lineageAt(addr)
 		a, err := callWithin[keyAnswer](v.running, pageTimeout, v.config.Endpoint, addr, keyPageMethod, q)
 		if err != nil {
 			return err

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"context"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -72,6 +73,13 @@ func (c *core) ask(e life.Event) (refusal error) {
 
 // tell is ask for an event that cannot be refused.
 func (c *core) tell(e life.Event) { _ = c.ask(e) }
+
+// HearOfMembers takes a node's word that its cluster's log has had several voters since the entry at an index.
+func (v *Voter) HearOfMembers(ctx context.Context, cluster [8]byte, index uint64) {
+	if s := v.Status(); cluster == s.Cluster && index > s.MembershipIndex {
+		v.post(ctx, func(c *core) { c.tell(life.LaterMembers{Index: index}) })
+	}
+}
 
 func (c *core) tickLife() {
 	tick := life.Tick{DiskBusy: c.diskBusy, Idle: c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()}

@@ -329,3 +329,52 @@ func TestVotersThatAreMostlyShortOfSpaceStoreTheKeysOfRevocations(t *testing.T) 
 		})
 	}
 }
+
+// The removal is proposed while the other's last report still counts, and commits once that has been refilled.
+func TestAVoterThatIsEmptiedAsTheOtherLeavesTakesItsKeys(t *testing.T) {
+	for _, leaverStops := range []bool{false, true} {
+		withForgottenKey(t, 2, func(g *group, wantKept func(...*host)) {
+			leaver, others := g.split()
+			stayer := others[0]
+			heal := g.cut([]*host{leaver}, others)
+			_, err := leaver.await(g.Context(), func(c *core, w waiter) { w.answer(0, c.changeMembers(MemberChange{Remove: leaver.member.Name})) })
+			g.must(err)
+			g.kill(stayer)
+			wipe(stayer)
+			stayer.wrap = slowKeys
+			heal()
+			g.start(stayer)
+			g.eventually("the removal", func() bool { return len(stayer.Status().Peers) == 1 && stayer.Status().Serving })
+			if leaverStops {
+				g.kill(leaver, stayer)
+				g.start(stayer)
+				g.eventually("status names the leaver", func() bool { return strings.Contains(stayer.Status().StuckCopy, leaver.member.Name) })
+				g.start(leaver)
+			} else {
+				heal = g.cut([]*host{leaver}, others)
+				time.Sleep(time.Minute)
+				heal()
+			}
+			wantKept(stayer)
+		})
+	}
+}
+
+func TestALearnerThatLacksKeysSkipsNoCopyInVain(t *testing.T) {
+	withForgottenKey(t, 3, func(g *group, wantKept func(...*host)) {
+		fresh := g.addHost("fresh", netem.Regions()[3])
+		fresh.wrap = slowKeys
+		g.members = append(g.members, fresh.member)
+		g.start(fresh)
+		go func() { _ = g.admin().ChangeMembers(g.within(time.Second), MemberChange{Add: &fresh.member}) }()
+		g.eventually("the learner lacks keys", func() bool { return fresh.keys.Incomplete() != 0 })
+		heal := g.cut(g.hosts[:3], g.hosts[3:])
+		time.Sleep(time.Minute)
+		if outcome, err := fresh.skipCopy(); err == nil && strings.Contains(outcome, "idempotency") {
+			g.Fatalf("the command said: %s", outcome)
+		}
+		heal()
+		g.eventually("its vote", func() bool { return fresh.Status().Ready() })
+		wantKept(fresh)
+	})
+}

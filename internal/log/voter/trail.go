@@ -186,7 +186,7 @@ func (v *Voter) copiedRoom() (uint64, error) {
 // askForTrail returns a page from the nearest voter that has it. It fails if one that might have it gave no answer.
 func (v *Voter) askForTrail(next trailcopy.Link) ([]byte, error) {
 	var a trailAnswer
-	down, failed := v.askInTurn(func(p Peer) (_ bool, err error) {
+	down, failed := askInTurn(v.otherMembers(), func(p Peer) (_ bool, err error) {
 		if p.Impairment > Slow {
 			return false, errors.New("it was not asked")
 		}

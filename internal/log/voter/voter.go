@@ -82,6 +82,8 @@ type Voter struct {
 	majorityLeast atomic.Uint32
 	// keysCopy fails only for silent voters that may alone have keys which this one lacks.
 	keysCopy copier
+	// departed is nil unless a voter that has left may alone have keys.
+	departed atomic.Pointer[departed]
 	// leavesKeys is set while new idempotency keys are not stored. See tickKeys.
 	leavesKeys atomic.Bool
 	// diskBytes is the size of the disk at the start, or zero if it cannot be measured.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -15,6 +16,21 @@ import (
 // MarkOf returns the mark of an encoded record.
 func MarkOf(revision tuple.Revision, record []byte) []byte {
 	return binary.BigEndian.AppendUint32(binary.AppendUvarint(nil, uint64(revision)), crc32.ChecksumIEEE(record))
+}
+
+// WithAnchor adds to a mark that of an earlier record, which a voter compares even if it has no epoch to tell of. It needs format.Level5.
+func WithAnchor(mark, anchor []byte) []byte {
+	if mark == nil {
+		mark = MarkOf(0, nil)
+	}
+	return slices.Concat(mark, anchor)
+}
+
+// SplitMarks undoes WithAnchor. Either part may be empty.
+func SplitMarks(both []byte) (mark, anchor []byte) {
+	_, size := binary.Uvarint(both)
+	end := min(max(size, 0)+crc32.Size, len(both))
+	return both[:end], both[end:]
 }
 
 // Disowned stands in place of a reply's numbers, and has one more than any reply.

@@ -12,4 +12,6 @@ type MembersRequest struct {
 	Cluster [8]byte
 	// MembershipIndex is the voter.Status.MembershipIndex of the members that it knows.
 	MembershipIndex uint64 `cbor:"SeatedAt"`
+	// Several is set if those are more than one. A lone voter that has never heard of them then has an old disk.
+	Several bool `cbor:",omitempty"`
 }

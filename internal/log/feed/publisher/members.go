@@ -10,7 +10,10 @@ import (
 
 // members tells nothing while the voter waits to recover: it may then have taken its members from a copy of the log.
 // A node with no cluster yet could be led to any, so it is told only by a voter that has left.
-func (s *Server) members(_ context.Context, req message.MembersRequest) ([]string, error) {
+func (s *Server) members(ctx context.Context, req message.MembersRequest) ([]string, error) {
+	if req.Several {
+		s.log.HearOfMembers(ctx, req.Cluster, req.MembershipIndex)
+	}
 	status := s.log.Status()
 	tell := req.Cluster == status.Cluster && req.MembershipIndex < status.MembershipIndex
 	if req.Cluster == [8]byte{} {

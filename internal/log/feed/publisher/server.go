@@ -120,8 +120,11 @@ func (s *Server) handle(method string, answer func(context.Context, message.Requ
 			confirmed.SchemaText = ""
 			r.Cluster, r.Checkpoint = name, &confirmed
 		}
-		if r.Checkpoint != nil {
-			err = s.compare(ctx, req.Proposal, &r)
+		switch mark, anchor := message.SplitMarks(req.Proposal); {
+		case r.Checkpoint != nil:
+			err = s.compare(ctx, mark, r.Checkpoint.Revision, &r)
+		case method == message.ProbeMethod && err == nil:
+			err = s.compare(ctx, anchor, r.Revision, &r)
 		}
 		return r, err
 	})
@@ -286,11 +289,11 @@ func (s *Server) trim(ctx context.Context, req message.Request) (message.Reply, 
 	return message.Reply{}, s.log.Trim(ctx, req.Revision, tuple.Revision(req.Number))
 }
 
-// compare has a reply with a checkpoint disown a marked record, if the log has another in its place.
-func (s *Server) compare(ctx context.Context, mark []byte, r *message.Reply) error {
+// compare has a reply disown a marked record, if the log has another in its place.
+func (s *Server) compare(ctx context.Context, mark []byte, head tuple.Revision, r *message.Reply) error {
 	number, _ := binary.Uvarint(mark) // Of nothing it is zero.
 	revision := tuple.Revision(number)
-	if revision == 0 || revision > r.Checkpoint.Revision {
+	if revision == 0 || revision > head {
 		return nil
 	}
 	record, _, err := s.log.ReadArchive(ctx, revision-1, 1)

@@ -95,6 +95,10 @@ type Machine struct {
 	rival   string
 	rivalAt time.Duration
 
+	// laterMembers is the highest index in any LaterMembers, and overruledNodes is set once the operator has overridden that.
+	laterMembers   uint64
+	overruledNodes bool
+
 	// overridden has the next survey take the word of a majority. It ends there, since a later one may lack a voter.
 	// mayFound lets it do so although none of them has data.
 	overridden, mayFound bool

@@ -230,6 +230,26 @@ func TestTheCloneOfAWholeDeviceAtOneAddressNeverSplitsAnEvenNumber(t *testing.T)
 	})
 }
 
+func TestVotersThatArePutBackWithTheirMemoryGiveNoTokenTwice(t *testing.T) {
+	knownbug.Expect(t, "reused-revisions", "gives a second record the token", func(t *testing.T) {
+		w := newWorld(3, 0)
+		w.epochs, w.undeclared = true, true
+		snapshot := w.clone()
+		write := func(w *world) {
+			w.edit(0).election++ // That is how the model tells two records apart.
+			w.extend(0, entry{})
+			w.replicateAll(0, 7)
+		}
+		w = w.clone()
+		write(w)
+		w.hosts, w.owned = snapshot.hosts, snapshot.owned
+		w.edit(0).election++
+		if write(w); w.broken != "" {
+			t.Error(w.broken)
+		}
+	})
+}
+
 func TestAnEmptyVoterThatHasHeardAStrayStopsNoOther(t *testing.T) {
 	emptied := strayDisk
 	emptied.first += ", a forgets"

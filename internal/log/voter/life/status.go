@@ -33,7 +33,7 @@ func (m *Machine) Status() Status {
 	_, unvouched := m.unvouchedBy()
 	awaitsChange := stranded && unvouched
 	return Status{
-		Unvouched: stranded, Awaiting: len(m.unheard()) > 0 || awaitsChange, DoubtsAddress: stranded && m.doubtsAddress(),
+		Unvouched: stranded, Awaiting: len(m.unheard()) > 0 || awaitsChange || m.outgrownByNodesWord(), DoubtsAddress: stranded && m.doubtsAddress(),
 		Displaced: m.displaced(), FormerAddrs: m.formerAddrs(),
 	}
 }
@@ -114,6 +114,9 @@ func (m *Machine) describeWait(s findings) string {
 	case m.doubtsAddress():
 		moved, _ := m.doubtfulRelocation()
 		return moved.advice()
+	case m.outgrownByNodesWord():
+		return "has a disk from before the voters changed, as a node knows. List all the voters, and start it with an empty disk. " +
+			"If you put the whole cluster back on purpose, stop the nodes that have run since before that, and restart it"
 	case m.membership.OnlyVoter(m.id):
 		return "is starting"
 	case m.view.AppliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:

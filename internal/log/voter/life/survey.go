@@ -79,13 +79,14 @@ func (m *Machine) conclude() (_ findings, vouched bool) {
 	overridden = overridden && (m.mayFound || !s.unfounded())
 	m.overridden, m.mayFound = false, false
 	if overridden {
+		m.overruledNodes = true
 		return s, true
 	}
 	return s, m.vouched(s) && !m.listening()
 }
 
 func (m *Machine) vouched(s findings) bool {
-	if !m.witnessed(s) || len(m.unheard()) > 0 {
+	if !m.witnessed(s) || len(m.unheard()) > 0 || m.outgrownByNodesWord() {
 		return false
 	}
 	_, doubted := m.doubtfulRelocation()
