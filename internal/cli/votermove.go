@@ -33,10 +33,11 @@ func newVoterRollbackCommand() *cobra.Command {
 		Use:   "rollback",
 		Short: "Declare that every voter's disk has been put back from a copy",
 		Long: "A voter that starts with a disk from after the copy could stop the others, since they cannot tell that its history\n" +
-			"was discarded. After this command they refuse it. Run it once every voter is serving again. It changes no data.",
+			"was discarded. After this command they refuse it if it has applied a later write, or if it would take another\n" +
+			"process's place. Run it once every voter is serving again. It changes no data.",
 		Example: "  pemba voter rollback --config cluster.yaml",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, _ []string) (string, error) {
-		return "The log now refuses any voter whose disk is from after the copy.", admin.Rollback(ctx)
+		return "The log now refuses any voter whose disk has a write from after the copy.", admin.Rollback(ctx)
 	})
 }

@@ -40,7 +40,7 @@ func TestAWriteIsNotRefusedOnceACopyOfItHasBeenCommitted(t *testing.T) {
 	for name, refusal := range map[string]error{"busy": change.ErrBusy, "full": change.ErrNoRoom, "too old": change.ErrTooOld} {
 		for _, way := range []string{"resent", "raced"} {
 			t.Run(way+", then "+name, func(t *testing.T) {
-				simulateEachLink(t, func(c *cluster) { refuseACommittedWrite(c, refusal, way == "raced") })
+				simulate(t, func(c *cluster) { refuseACommittedWrite(c, refusal, way == "raced") })
 			})
 		}
 	}

@@ -18,7 +18,7 @@ import (
 func TestALastingFloodIsRefusedRatherThanKeptWaiting(t *testing.T) {
 	for name, bottleneck := range map[string]func(*node){"the log": limitTheLog, "the nodes": slowTheNode} {
 		t.Run(name, func(t *testing.T) {
-			simulateEachLink(t, func(c *cluster) {
+			simulate(t, func(c *cluster) {
 				for _, n := range c.nodes {
 					bottleneck(n)
 				}

@@ -63,7 +63,7 @@ func TestANodeHedgesOnlyAFewOverdueWritesThatAreStillWanted(t *testing.T) {
 		"busy":      {writes: busyProposals, age: hedgeAge},
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulateEachLink(t, func(c *cluster) {
+			simulate(t, func(c *cluster) {
 				ctx, cancel := context.WithCancel(c.Context())
 				defer cancel()
 				n, outcomes := c.strand(ctx, test.writes, change.ErrBusy)
@@ -93,7 +93,7 @@ func TestAWriteIsNotRefusedWhileItsHedgeIsOnItsWay(t *testing.T) {
 		"key reused": change.ErrKeyReused, "format": fault.New(codes.FailedPrecondition, "", "a voter has not said that it reads the format"),
 	} {
 		t.Run(name, func(t *testing.T) {
-			simulateEachLink(t, func(c *cluster) {
+			simulate(t, func(c *cluster) {
 				refusedAt := time.Now().Add(strandTime)
 				n, outcomes := c.strand(c.Context(), 1, refusal)
 				time.Sleep(time.Until(refusedAt) - time.Millisecond)

@@ -17,18 +17,6 @@ var goneAfter = [voter.Lanes]time.Duration{voter.Small: 500 * time.Millisecond, 
 // slowVoterGrace lets a voter that is a second late finish its proposals, and leaves time to commit the rest elsewhere within 3.5 s.
 const slowVoterGrace = time.Second
 
-// link carries one lane's proposals to one voter, and their outcomes back. One goroutine may use each direction.
-type link interface {
-	// send does not keep the slice.
-	send([]*proposal) error
-	// receive returns answers of the node's history, once it has the terms that they need. It reuses the memory of the last.
-	receive(last message.Answers) (message.Answers, error)
-	// outdated reports whether another link to the same voter would be better.
-	outdated() bool
-	// close ends both directions. It may be called again.
-	close()
-}
-
 // run keeps a link to the chosen voter, from the lane's first proposal until the client closes.
 func (l *lane) run() {
 	defer l.close()
@@ -49,7 +37,7 @@ func (l *lane) run() {
 
 // carry sends on a link until that fails or another is wanted, and returns how long to wait before trying the same voter.
 // The link may go on receiving.
-func (l *lane) carry(k link, chosen, entrusted choice) time.Duration {
+func (l *lane) carry(k *link, chosen, entrusted choice) time.Duration {
 	c, f := l.client, l.newFlight()
 	receiving, stopReceiving := context.WithCancel(c.ctx)
 	sending, stopSending := context.WithCancel(chosen.ctx)
@@ -67,7 +55,7 @@ func (l *lane) carry(k link, chosen, entrusted choice) time.Duration {
 		k.close()
 	})
 	var frame []*proposal
-	for l.awaitReady(sending) && !k.outdated() {
+	for l.awaitReady(sending) {
 		l.gather()
 		frame = l.take(f, frame[:0])
 		if len(frame) == 0 {
@@ -89,7 +77,7 @@ func (l *lane) carry(k link, chosen, entrusted choice) time.Duration {
 	return 0
 }
 
-func (l *lane) receive(k link, f *flight) (err error) {
+func (l *lane) receive(k *link, f *flight) (err error) {
 	for a := (message.Answers{}); err == nil; {
 		if a, err = k.receive(a); err == nil {
 			err = l.settle(f, a)
@@ -120,10 +108,7 @@ func (l *lane) drain(ctx context.Context, f *flight, entrusted choice) {
 	}
 }
 
-func (l *lane) open(ctx context.Context, addr string) (link, error) {
-	if !l.client.takesStreams() {
-		return l.client.linkByCalls(addr), nil
-	}
+func (l *lane) open(ctx context.Context, addr string) (*link, error) {
 	stream := l.standby.take(addr)
 	if stream == nil {
 		var err error
@@ -132,7 +117,7 @@ func (l *lane) open(ctx context.Context, addr string) (link, error) {
 		}
 	}
 	stream.StayAwakeWhile(func() bool { return l.unanswered.Load() > 0 })
-	return &streamLink{client: l.client, addr: addr, stream: stream}, nil
+	return &link{client: l.client, addr: addr, stream: stream}, nil
 }
 
 // keepLanes tends the lanes. While the node is searching for a voter, each that awaits answers opens a stream to the next.
@@ -147,21 +132,23 @@ func (c *Client) keepLanes() {
 			switch {
 			case !searching || next == "":
 				l.standby.set("", nil)
-			case l.unanswered.Load() > 0 && c.takesStreams():
+			case l.unanswered.Load() > 0:
 				c.running.Go(func() { l.standby.open(c, next, message.ProposalsService) })
 			}
 		}
 	}
 }
 
-type streamLink struct {
+// link carries one lane's proposals to one voter, and their outcomes back. One goroutine may use each direction.
+type link struct {
 	client  *Client
 	addr    string
 	stream  *mesh.Stream
 	out, in []byte
 }
 
-func (k *streamLink) send(proposals []*proposal) error {
+// send does not keep the slice.
+func (k *link) send(proposals []*proposal) error {
 	from := message.Proposer{Cluster: k.client.clusterName(), Reads: format.Newest, TermFrom: k.client.Terms().Last().First}
 	k.out = appendProposals(k.out[:0], from, proposals, time.Now())
 	err := k.stream.Send(k.out)
@@ -171,7 +158,8 @@ func (k *streamLink) send(proposals []*proposal) error {
 	return err
 }
 
-func (k *streamLink) receive(last message.Answers) (a message.Answers, err error) {
+// receive returns answers of the node's history, once it has the terms that they need. It reuses the memory of the last.
+func (k *link) receive(last message.Answers) (a message.Answers, err error) {
 	if k.in, err = k.stream.RecvInto(k.in); err != nil {
 		return a, err
 	}
@@ -185,9 +173,8 @@ func (k *streamLink) receive(last message.Answers) (a message.Answers, err error
 	return a, nil
 }
 
-func (*streamLink) outdated() bool { return false }
-
-func (k *streamLink) close() { k.stream.Close() }
+// close ends both directions. It may be called again.
+func (k *link) close() { k.stream.Close() }
 
 func appendProposals(frame []byte, from message.Proposer, proposals []*proposal, now time.Time) []byte {
 	frame = message.AppendProposer(frame, from)

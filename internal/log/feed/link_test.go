@@ -5,7 +5,6 @@ import (
 	"errors"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,26 +14,10 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
-// simulateEachLink runs a test with nodes that propose on streams, and with nodes that make calls.
-func simulateEachLink(t *testing.T, test func(c *cluster)) {
-	t.Parallel()
-	for name, level := range map[string]format.Level{"streams": format.Level4, "calls": format.Level3} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, func(c *cluster) {
-				for _, n := range c.nodes {
-					n.SetFormat(func() format.Level { return level })
-				}
-				test(c)
-			})
-		})
-	}
-}
-
 func TestAWriteThatTimedOutInAPartitionIsNotCommittedWhenThatHeals(t *testing.T) {
-	simulateEachLink(t, func(c *cluster) {
+	simulate(t, func(c *cluster) {
 		const region = "eu-north"
 		n := c.nodeIn(region)
 		c.write(n)
@@ -55,7 +38,7 @@ func TestAWriteThatTimedOutInAPartitionIsNotCommittedWhenThatHeals(t *testing.T)
 }
 
 func TestEachOutcomeOfABatchReachesItsOwnWriter(t *testing.T) {
-	simulateEachLink(t, func(c *cluster) {
+	simulate(t, func(c *cluster) {
 		n := c.nodeIn("eu-north")
 		keyed, stale := n.proposal(0), n.proposal(0)
 		keyed.Key, keyed.Result, stale.Reads = change.IdempotencyKey{1}, 7, []tuple.Filter{{ResourceType: "doc"}}
@@ -139,32 +122,4 @@ func TestAVoterThatIsOnlySlowKeepsTheProposalsThatItHas(t *testing.T) {
 			c.Errorf("%d writes had copies at once, and the node's leaving its voter is %v", mostCopied, chosen.ctx.Err())
 		}
 	})
-}
-
-func TestANodeMakesCallsUntilTheFormatHasRisen(t *testing.T) {
-	simulate(t, func(c *cluster) {
-		const region = "eu-north"
-		n, server := c.nodeIn(region), c.servers[region]
-		var inForce atomic.Uint32
-		inForce.Store(uint32(format.Level3))
-		n.SetFormat(func() format.Level { return format.Level(inForce.Load()) })
-		streams := server.countStreams()
-		stop := c.keepWriting(n, 20*time.Millisecond)
-		time.Sleep(time.Second)
-		before := streams.Load()
-		inForce.Store(uint32(format.Level4))
-		time.Sleep(time.Second)
-		if writes := stop(); before != 0 || streams.Load() != 1 || n.writes.Load() != writes {
-			c.Errorf("it opened %d streams before the rise and %d in all, and saw %d of %d writes", before, streams.Load(), n.writes.Load(), writes)
-		}
-	})
-}
-
-func (s server) countStreams() *atomic.Int32 {
-	var streams atomic.Int32
-	s.endpoint.HandleStream(message.ProposalsService, func(ctx context.Context, stream *mesh.Stream) {
-		streams.Add(1)
-		s.TakeProposals(ctx, stream)
-	})
-	return &streams
 }

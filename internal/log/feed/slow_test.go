@@ -142,7 +142,7 @@ func TestWritesGoRoundASlowLinkToTheVoter(t *testing.T) {
 }
 
 func TestNoWriteIsLeftInALinkThatHasLostARace(t *testing.T) {
-	simulateEachLink(t, func(c *cluster) {
+	simulate(t, func(c *cluster) {
 		n := c.nodeIn("eu-north")
 		chosen, small := n.voters.current(), n.lanes[voter.Small]
 		c.load(n)

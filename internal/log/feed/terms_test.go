@@ -15,7 +15,7 @@ import (
 )
 
 func TestANodeKnowsANewTermByItsRecordOrByAReceipt(t *testing.T) {
-	simulateEachLink(t, func(c *cluster) {
+	simulate(t, func(c *cluster) {
 		const region = "asia-east"
 		follower, log := c.nodeIn(region), c.voters[region]
 		_, err := follower.Propose(c.Context(), change.Proposal{
@@ -28,7 +28,6 @@ func TestANodeKnowsANewTermByItsRecordOrByAReceipt(t *testing.T) {
 		defer endpoint.Close()
 		writer := Connect(Config{Endpoint: endpoint, Region: region, Voters: []string{region}, Logger: slog.New(slog.DiscardHandler)})
 		defer writer.Close()
-		writer.SetFormat(*follower.format.Load())
 		time.Sleep(time.Second)
 
 		before := writer.Terms().Last()

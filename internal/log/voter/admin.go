@@ -13,7 +13,6 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -168,9 +167,6 @@ func (a Admin) SkipCopy(ctx context.Context, name string) (outcome string, _ err
 	if i < 0 {
 		return "", fmt.Errorf("no voter named %s answers; `pemba status` lists them", name)
 	}
-	if voters[i].Format < format.Level4 {
-		return "", fmt.Errorf("voter %s runs an earlier version, which gives up a copy by itself", name)
-	}
 	return adminCall[string](ctx, a, voters[i].Addr, skipCopyMethod, struct{}{})
 }
 
@@ -179,9 +175,6 @@ func (a Admin) AcceptClock(ctx context.Context) (outcome string, _ error) {
 	leader, err := a.awaitLeader(ctx)
 	if err != nil {
 		return "", err
-	}
-	if leader.Format < format.Level4 {
-		return "", fault.New(codes.FailedPrecondition, "", "voter %s runs an earlier version, which accepts its clock when it is restarted", leader.Name)
 	}
 	switch step, err := adminCall[Offset](ctx, a, leader.Addr, clockMethod, struct{}{}); {
 	case err != nil:

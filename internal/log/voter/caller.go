@@ -20,7 +20,7 @@ import (
 type Caller struct {
 	voter *Voter
 	ctx   context.Context
-	// unwindowed is set for a single call. Nodes of the previous release send those, and hold back no heavy write for a slow log.
+	// unwindowed is set for a single call, which has waited in no lane of a node.
 	unwindowed bool
 	// proposed counts the proposals so far.
 	proposed uint64

@@ -300,7 +300,7 @@ func (c *core) yieldLeadership() {
 // outshoneBy goes by costs, which hold the distances of the last minutes. So a sound leader also looks at the present trip.
 func (c *core) outshoneBy(p *peer, margin time.Duration) bool {
 	// A load that makes commits late also delays reports to whoever leads. Only the followers' trials can show that another would do better.
-	if c.fitness.Late() && judges(c.machine.Format()) && !c.unfitToLead() {
+	if c.fitness.Late() && !c.unfitToLead() {
 		return false
 	}
 	if sound := c.cost() < unreachableCost; sound && p.roundTrip() > p.distance.get()+slowedTrip {

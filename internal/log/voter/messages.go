@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/log/voter/life"
-	"quillhouse.example/pemba/internal/model/format"
 )
 
 // maxGuessBytes bounds the entries that a follower is sent before it is known to need them.
@@ -95,7 +94,7 @@ func (c *core) sendRaft(m *raftpb.Message) {
 
 func (c *core) sendRequest(p *peer, l *link, r request) {
 	e := c.envelopeFor(p, l, r.footprint())
-	if r.Trim == nil && r.lane() == Small && c.machine.Format() >= format.Level4 {
+	if r.Trim == nil && r.lane() == Small {
 		e.Proposals = protowire.AppendBytes(slices.Grow(e.Proposals, max(usualForwardBytes-len(e.Proposals), 0)), r.Proposal)
 	} else {
 		e.Requests = append(e.Requests, r)

@@ -30,7 +30,7 @@ const maxUnsentReads = 1 << 16
 // maxReadLag is how old a time ReadIndex accepts. That of a healthy log is idleInterval and a commit old at most.
 const maxReadLag = time.Second
 
-// A probe travels through Raft as its name and then a Timing, which the leader fills in. An earlier release leaves it zero.
+// A probe travels through Raft as its name and then a Timing, which the leader fills in.
 const nameBytes, timingBytes = 16, 24
 
 // Timing is what the leader knew of time when it was asked for its head.

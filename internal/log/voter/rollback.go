@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter/life"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
@@ -39,10 +38,7 @@ func (a Admin) declare(ctx context.Context, round life.Rollback) (noted life.Dec
 		return noted, err
 	}
 	for _, s := range a.Survey(ctx) {
-		switch {
-		case s.Format < format.Level4:
-			return noted, fmt.Errorf("voter %s runs an earlier version: upgrade it, and run this again", s.Name)
-		case s.Leader == s.Name && s.Name != leader.Name:
+		if s.Leader == s.Name && s.Name != leader.Name {
 			return noted, fmt.Errorf("both %s and %s lead: stop any voter whose disk is from after the copy, and run this again", leader.Name, s.Name)
 		}
 	}

@@ -9,7 +9,6 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/fitness"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
-	"quillhouse.example/pemba/internal/model/format"
 )
 
 // This file tells package fitness what the voter sees, and does what that decides.
@@ -24,11 +23,8 @@ type judging struct {
 	vacantTerm uint64
 }
 
-// judges reports whether a voter that reads a format has package fitness.
-func judges(reads format.Level) bool { return reads >= format.Level4 }
-
 func (c *core) tickFitness() {
-	if !judges(c.config.Format.Reads()) || !c.life.MayStand() {
+	if !c.life.MayStand() {
 		return
 	}
 	act := c.fitness.Step(c.fitnessView())
@@ -52,25 +48,13 @@ func (c *core) fitnessView() fitness.View {
 		// A ping that is still unanswered was sent within pingTicks of the last that was answered.
 		trip := max(c.reportedAt(p), v.Now-pingTicks*tickInterval) - p.report.Ping.Uptime
 		v.Peers = append(v.Peers, fitness.Peer{
-			ID: p.id, Delay: trip + p.report.SyncTime, Pace: p.report.Pace, ReceivedBytes: p.receivedBytes.Load(), Opinion: c.opinionOf(p),
+			ID: p.id, Delay: trip + p.report.SyncTime, Pace: p.report.Pace, ReceivedBytes: p.receivedBytes.Load(), Objects: c.inTouch(p) && p.report.Objection == c.term,
 		})
 		if p.id == c.fitness.Leader() {
 			v.SendingLarge = p.report.SendingLarge
 		}
 	}
 	return v
-}
-
-func (c *core) opinionOf(p *peer) fitness.Opinion {
-	switch {
-	case !c.inTouch(p):
-		return fitness.Content
-	case p.report.Objection == c.term:
-		return fitness.Objects
-	case !judges(p.report.Format) && p.report.Applied.Revision <= c.machine.Revision:
-		return fitness.Mute
-	}
-	return fitness.Content
 }
 
 // sendTrial pings on the links that would carry entries. Every release echoes a ping's Incarnation, and ignores padding,
@@ -107,18 +91,18 @@ func (c *core) dismissLeader() {
 
 // noteDismissal is shown each message before Raft is.
 func (c *core) noteDismissal(m *raftpb.Message) {
-	if m.GetTerm() != c.term+1 || !bytes.Equal(m.GetContext(), dismissalContext) || !judges(c.config.Format.Reads()) {
+	if m.GetTerm() != c.term+1 || !bytes.Equal(m.GetContext(), dismissalContext) {
 		return
 	}
 	if p := c.peers[c.fitness.Leader()]; p != nil {
 		c.vacantTerm = m.GetTerm()
-		c.fitness.Dismissed(p.id, p.report == nil || judges(p.report.Format), c.uptime())
+		c.fitness.Dismissed(p.id, c.uptime())
 	}
 }
 
 // noteLostLead is called as the leader changes. It begins a probation unless this voter has handed over by choice.
 func (c *core) noteLostLead() {
-	if c.leader == c.id && !c.handedOver && judges(c.config.Format.Reads()) {
+	if c.leader == c.id && !c.handedOver {
 		c.fitness.LostLead(c.uptime())
 	}
 }

@@ -31,7 +31,7 @@ type envelope struct {
 	Identity *life.Identity `cbor:"6,keyasint,omitempty"`
 	// Padding only takes time to carry. See sendTrial.
 	Padding []byte `cbor:"7,keyasint,omitempty"`
-	// Proposals holds more Requests, each after its length, from format.Level4 on. They are much cheaper to decode.
+	// Proposals holds more Requests, each after its length. They are much cheaper to decode.
 	Proposals []byte `cbor:"8,keyasint,omitempty"`
 
 	// messages is Raft, decoded. The link's goroutines convert, since a large entry would hold up the core.
@@ -61,7 +61,7 @@ type report struct {
 	TimeContested bool `cbor:",omitempty"`
 	// SyncTime is how long its disk is likely to take. See stall.go.
 	SyncTime time.Duration
-	// Pace and Objection are those of its fitness.Judge. Releases before format.Level4 do not say.
+	// Pace and Objection are those of its fitness.Judge.
 	Pace      time.Duration
 	Objection uint64 `cbor:",omitempty"`
 	// OnwardTrip and Reach say how far nodes are from the voter. See reach.go.

@@ -32,10 +32,8 @@ const (
 	objectionTime = 5 * time.Second
 	// After calmTime of timely commits an overload is over, and the trials that failed in it say nothing of the next fault.
 	calmTime = 10 * time.Second
-	// A dismissed leader is passed over for noticeTime, by when it has put itself on probation. One of an earlier
-	// release does not do that, and is passed over for banTime.
+	// A dismissed leader is passed over for noticeTime, by when it has put itself on probation.
 	noticeTime = 10 * time.Second
-	banTime    = 10 * time.Minute
 )
 
 // View is what a voter knows at one moment. Every time in this package is on that voter's monotonic clock.
@@ -65,18 +63,9 @@ type Peer struct {
 	Pace time.Duration
 	// ReceivedBytes counts all that has come from it, as it was on the wire.
 	ReceivedBytes int64
-	Opinion       Opinion
+	// Objects is set if it objects to the present leader.
+	Objects bool
 }
-
-// Opinion is what a peer thinks of the present leader.
-type Opinion int
-
-// The opinions. A voter of an earlier release has none, and is Mute if it gets commits no sooner than this one does.
-const (
-	Content Opinion = iota
-	Objects
-	Mute
-)
 
 // Action is what a step asks the voter to do.
 type Action struct {
@@ -151,7 +140,7 @@ func (j *Judge) compare(v View, lateness time.Duration) *Trial {
 	leader := j.peers[j.leader]
 	alternative, possible := j.paceWithout(v, j.leader)
 	sluggish := muchSlower(leader.delay.get(), alternative)
-	lateSomewhere := j.late || slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.Opinion == Objects })
+	lateSomewhere := j.late || slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.Objects })
 	unexplained := j.late && lateness > stepsInProof*alternative+noiseTime
 	explainsLateness := sluggish && lateSomewhere
 	suspected := unexplained || explainsLateness
@@ -168,18 +157,15 @@ func (j *Judge) compare(v View, lateness time.Duration) *Trial {
 	return nil
 }
 
-// majorityObjects counts mute voters as objecting, unless some follower is content.
+// majorityObjects counts this voter as objecting.
 func (j *Judge) majorityObjects(v View) bool {
-	count := [Mute + 1]int{Objects: 1}
+	objections := 1
 	for _, p := range v.Peers {
-		if p.ID != j.leader {
-			count[p.Opinion]++
+		if p.ID != j.leader && p.Objects {
+			objections++
 		}
 	}
-	if count[Content] == 0 {
-		count[Objects] += count[Mute]
-	}
-	return count[Objects] >= v.quorum()
+	return objections >= v.quorum()
 }
 
 // Late reports whether commits reach this voter late, whoever is at fault.
@@ -199,15 +185,12 @@ func (j *Judge) Objection() uint64 {
 // Leader returns the leader of the last step's term, even if it is no longer heard, or zero.
 func (j *Judge) Leader() uint64 { return j.leader }
 
-// Dismissed notes that a leader has been dismissed. judges is false if it is of an earlier release.
-func (j *Judge) Dismissed(leader uint64, judges bool, now time.Duration) {
+// Dismissed notes that a leader has been dismissed.
+func (j *Judge) Dismissed(leader uint64, now time.Duration) {
 	if j.passedOver == nil {
 		j.passedOver = map[uint64]time.Duration{}
 	}
-	j.passedOver[leader] = now + banTime
-	if judges {
-		j.passedOver[leader] = now + noticeTime
-	}
+	j.passedOver[leader] = now + noticeTime
 }
 
 // PassesOver reports whether a peer is last in line, whatever it says of itself.

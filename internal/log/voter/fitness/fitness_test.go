@@ -87,16 +87,14 @@ func (s *script) do(words []string) string {
 		s.view.Leader = uint64(s.number(last))
 	case "lose-lead":
 		s.judge.LostLead(s.view.Now)
-	case "dismissed", "dismissed-old":
-		s.judge.Dismissed(uint64(s.number(last)), words[0] == "dismissed", s.view.Now)
+	case "dismissed":
+		s.judge.Dismissed(uint64(s.number(last)), s.view.Now)
 	case "delay":
 		s.edit(words[1], func(p *Peer) { p.Delay = s.duration(last) })
 	case "pace":
 		s.edit(words[1], func(p *Peer) { p.Pace = s.duration(last) })
 	case "object":
-		s.edit(last, func(p *Peer) { p.Opinion = Objects })
-	case "mute":
-		s.edit(last, func(p *Peer) { p.Opinion = Mute })
+		s.edit(last, func(p *Peer) { p.Objects = true })
 	case "down":
 		delete(s.peers, uint64(s.number(last)))
 	default:

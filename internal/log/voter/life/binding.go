@@ -3,8 +3,6 @@ package life
 import (
 	"log/slog"
 	"slices"
-
-	"quillhouse.example/pemba/internal/model/format"
 )
 
 // binding ties a voter's disk to the address in its config. It is kept in the note, and its methods only compute.
@@ -119,8 +117,7 @@ func (m *Machine) finishMove() {
 	committed := m.view.Members.locates(m.config.Self)
 	if leader := m.peer(m.view.Leader); leader != nil && leader.said != nil {
 		// Each founder's first membership is from its own config, so the leader's may have had this address all along.
-		// A leader of an earlier release commits no addresses, and a rolling upgrade cannot wait for one that does.
-		committed = committed || leader.said.Membership.locates(m.config.Self) || leader.said.Format < format.Level4
+		committed = committed || leader.said.Membership.locates(m.config.Self)
 	}
 	if committed {
 		m.bind(binding{Addr: m.config.Self.Addr, Left: m.note.Binding.Left})

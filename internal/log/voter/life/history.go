@@ -119,7 +119,7 @@ func (m *Machine) OwesEpoch() bool {
 	return m.loss != nil || warm < m.membership.Quorum()
 }
 
-// Origin is the History of a message's sender, as it is sent. A release before format.Level4 gives at most the Cluster.
+// Origin is the History of a message's sender, as it is sent.
 type Origin struct {
 	Cluster Cluster
 	Epochs  []byte      `cbor:",omitempty"`
