@@ -39,7 +39,7 @@ func newJoinCommand() *cobra.Command {
 				return err
 			}
 			f.region = cmp.Or(f.region, introduction.Region)
-			c := node.Config{Host: host}
+			c := node.Config{Host: host, Seed: seed}
 			if c.Self, _, err = f.members(file); err != nil {
 				return err
 			}

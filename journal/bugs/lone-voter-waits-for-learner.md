@@ -12,4 +12,13 @@ State: the advice is fixed, and the wait stays. Caused in the work on the fourth
 
 **Cost.** That restart needs the operator.
 
-**Test.** `TestDiskOfALoneVoterDoesNotLeadAGrownLog` covers the wait. The wording has no test.
+**Test.** `TestDiskOfALoneVoterDoesNotLeadAGrownLog` covers the wait. The wording has no test. `TestALoneVoterRestartsWithoutItsDeadLearner` is expected to fail.
+
+## Why no fix is possible
+
+A lone voter starts with a disk that names a learner, and the learner is silent.
+
+1. The learner died before it got its vote. The voter should resume.
+2. It got its vote, the first voter was then removed, and this disk is a copy from before. To resume is to run a second log.
+
+The disk is the same in both, and no message arrives. Dropping a learner that has long been silent would shorten the time in which this can happen, as demotion does for voters. It would also abandon a `pemba voter add` that the manual says goes on, so it was not built.

@@ -1,6 +1,6 @@
 # A node that was away during a lone voter's swap never found the new voter
 
-State: fixed while the old voter has run since it left, and otherwise once the node's config file lists the new one. A node with no such file needs a restart.
+State: fixed while the old voter has run since it left, and otherwise once the node's config file lists the new one. A node from `pemba join` asks its seed, and needs a restart only if the log has begun an epoch meanwhile, or the seed is gone.
 
 **Found by** an independent tester (a model), working on the log. A second showed the restarts.
 
@@ -19,6 +19,11 @@ The second also asked the other nodes. That [could lose writes](peer-leads-node-
 
 **A second fix.** If the old voters have stopped, or restarted after they left, no process that the node can trust has the new address. Only the operator can declare it, so a node with no healthy voter reads its config file each second.
 It probes only addresses that it has never known, so an outdated file cannot send it back to a voter that has left. Having voters call nodes was ruled out, since a copy of the cluster would call the real nodes.
+
+**A third fix.** A node that joined by a seed has no such file. It now asks the seed each second while it has no healthy voter, as its restart would.
+The seed may be a node that follows a copy, so an address from it is probed only if the voter there has the node's own epoch. A copy always begins another.
+If the real log has begun one too, the two cannot be told apart, and the operator's restart decides: `TestANodeWithNoConfigFileFindsANewVoterThatHasRestarted` is expected to fail.
+`TestAHintLeadsANodeToANewVoterOfItsOwnEpochAlone` and, with real processes, `TestAJoinedNodeThatMissedASwapFindsTheVoterThroughItsSeed` show the fix.
 
 **Cost.** The answer to a standing probe has one more number, which earlier releases skip. While a node has no healthy voter, it makes one more small call to each voter four times a second. Earlier releases refuse those calls.
 

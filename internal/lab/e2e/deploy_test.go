@@ -97,7 +97,11 @@ func TestDeployFromFlags(t *testing.T) {
 	}
 }
 
-func TestANodeThatMissedASwapFindsTheVoterInItsConfigFile(t *testing.T) {
+func TestANodeThatMissedASwapFindsTheVoterInItsConfigFile(t *testing.T) { missSwap(t, false) }
+
+func TestAJoinedNodeThatMissedASwapFindsTheVoterThroughItsSeed(t *testing.T) { missSwap(t, true) }
+
+func missSwap(t *testing.T, joined bool) {
 	t.Parallel()
 	base, dir := freePorts(t), t.TempDir()
 	file, ports := filepath.Join(dir, "cluster.yaml"), map[string]int{"east": base, "west": base + 1}
@@ -117,6 +121,12 @@ func TestANodeThatMissedASwapFindsTheVoterInItsConfigFile(t *testing.T) {
 	client := testcluster.Connect(t, loopback(base+20), testcluster.Key)
 	node.awaitServing(client)
 	client.MustWriteSchema(smallSchema)
+	if joined {
+		node = start(t, "join", "--seed", loopback(base+10), "--name", "east-2", "--cell", "2", "--address", loopback(base+11), "--listen", loopback(base+21),
+			"--data", filepath.Join(dir, "east-2"), "--credentials", filepath.Join(dir, "credentials"), "--memory", "64MiB", "--key", testcluster.Key)
+		client = testcluster.Connect(t, loopback(base+21), testcluster.Key)
+		node.awaitServing(client)
+	}
 
 	must(t, node.cmd.Process.Signal(syscall.SIGSTOP))
 	resume := func() { must(t, node.cmd.Process.Signal(syscall.SIGCONT)) }

@@ -43,6 +43,8 @@ type Config struct {
 	Voters []string
 	// Listed, if set, returns the addresses that the config has now.
 	Listed func() []string
+	// Hinted, if set, returns the addresses that another process has for the voters. It may follow a copy of the log.
+	Hinted func(context.Context) []string
 	Logger *slog.Logger
 }
 
@@ -101,6 +103,9 @@ func Connect(config Config) *Client {
 	c.running.Go(c.keepLanes)
 	if config.Listed != nil {
 		c.running.Go(func() { c.followList(config.Voters, config.Listed) })
+	}
+	if config.Hinted != nil {
+		c.running.Go(func() { c.followHints(config.Hinted) })
 	}
 	for _, l := range c.lanes {
 		c.running.Go(l.run)

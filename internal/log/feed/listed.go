@@ -1,9 +1,13 @@
 package feed
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/fresh"
+	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
@@ -26,5 +30,28 @@ func (c *Client) followList(first []string, listed func() []string) {
 				c.running.Go(func() { c.prove(addr) })
 			}
 		}
+	}
+}
+
+// followHints is followList, for addresses that the operator has not given. A copy of the log begins an epoch, which could
+// pass for the log's next. So it probes only a voter that has the node's history already.
+func (c *Client) followHints(hinted func(context.Context) []string) {
+	for pause.For(c.ctx, listInterval) {
+		own := c.clusterName()
+		if !c.searching.Load() || own == (message.ClusterName{}) {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, fresh.ProbeTimeout)
+		known := c.Voters()
+		var pings sync.WaitGroup
+		for _, addr := range slices.DeleteFunc(hinted(ctx), func(addr string) bool { return slices.Contains(known, addr) }) {
+			pings.Go(func() {
+				if r, err := c.exchange(ctx, addr, message.PingMethod, message.Request{Cluster: own}); err == nil && r.Cluster == own {
+					c.prove(addr)
+				}
+			})
+		}
+		pings.Wait()
+		cancel()
 	}
 }

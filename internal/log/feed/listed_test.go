@@ -9,8 +9,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -78,6 +83,57 @@ func TestAnOutdatedListSendsNoNodeBackToAVoterThatHasLeft(t *testing.T) {
 		c.kill[line[2]]()
 		if time.Sleep(20 * time.Second); probes.Load() > 0 || !slices.Equal(n.Voters(), line[2:]) {
 			c.Errorf("the node has the voters %v, and has sent %d probes to those that left", n.Voters(), probes.Load())
+		}
+	})
+}
+
+// missSwap replaces and stops the only voter while a node is cut off, and then hints at the new one. If that has restarted, its
+// epoch is as new to the node as a copy's would be.
+func missSwap(t *testing.T, restart bool) (found bool) {
+	synctest.Test(t, func(t *testing.T) {
+		c, both, disk := newCluster(t), membersIn("us-east", "us-west"), vfs.NewMem()
+		c.startVoter(both[0], both[:1], vfs.NewMem())
+		endpoint := c.listen("node", "us-east")
+		defer endpoint.Close()
+		n := Connect(Config{
+			Endpoint: endpoint, Region: "us-east", Voters: []string{"us-east"},
+			Hinted: func(context.Context) []string { return []string{"us-west"} }, Logger: slog.New(slog.DiscardHandler),
+		})
+		defer n.Close()
+		_, err := n.Propose(c.Context(), change.Proposal{ReadAt: 1, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Newest)}}})
+		c.must(err)
+		time.Sleep(5 * time.Second)
+		fresh := c.startVoter(both[1], both, disk)
+		admin := voter.Admin{Endpoint: c.listen("admin", "us-east"), Addrs: []string{"us-east", "us-west"}}
+		defer admin.Endpoint.Close()
+		heal := c.isolate("node")
+		c.must(admin.ChangeMembers(c.Context(), voter.MemberChange{Add: &both[1], Remove: "us-east"}))
+		if c.kill["us-east"](); restart {
+			c.kill["us-west"]()
+			fresh = c.startVoter(both[1], both[1:], disk)
+		}
+		time.Sleep(15 * time.Second)
+		heal()
+		time.Sleep(10 * time.Second)
+		c.must(n.Err())
+		if !fresh.Status().Serving {
+			t.Fatal(fresh.Status().Problem)
+		}
+		found = n.Fresh(fresh.Status().Revision)
+	})
+	return found
+}
+
+func TestAHintLeadsANodeToANewVoterOfItsOwnEpochAlone(t *testing.T) {
+	if own, other := missSwap(t, false), missSwap(t, true); !own || other {
+		t.Errorf("the node follows a voter of its own epoch: %t, and one of another: %t", own, other)
+	}
+}
+
+func TestANodeWithNoConfigFileFindsANewVoterThatHasRestarted(t *testing.T) {
+	knownbug.Expect(t, "node-misses-lone-swap", "is still stranded", func(t *testing.T) {
+		if !missSwap(t, true) {
+			t.Error("the node is still stranded")
 		}
 	})
 }

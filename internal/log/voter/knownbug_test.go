@@ -19,6 +19,20 @@ func TestBareMajorityResumesAfterARestart(t *testing.T) {
 	})
 }
 
+func TestALoneVoterRestartsWithoutItsDeadLearner(t *testing.T) {
+	knownbug.Expect(t, "lone-voter-waits-for-learner", "never happened: us-east serves", func(t *testing.T) {
+		withGroup(t, 1, func(g *group) {
+			lone, learner := g.hosts[0], g.addHost("learner", "us-west")
+			_, err := lone.await(g.Context(), func(c *core, w waiter) { w.answer(0, c.changeMembers(MemberChange{Add: &learner.member})) })
+			g.must(err)
+			g.write(lone, "kept")
+			g.kill(lone)
+			g.start(lone)
+			g.awaitServing(lone)
+		})
+	})
+}
+
 func TestAWholeMembershipThatIsPutBackAcknowledgesNothing(t *testing.T) {
 	knownbug.Expect(t, "grown-old-disk", "acknowledged a write", func(t *testing.T) {
 		withGroup(t, 1, func(g *group) {

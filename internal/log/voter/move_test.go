@@ -296,3 +296,50 @@ func TestACopyOfMostVotersTakesNoRealOne(t *testing.T) {
 		})
 	}
 }
+
+func TestARestartStraightAfterAMoveOfTwoVotesNeedsNoOverride(t *testing.T) {
+	for moving := 1; moving <= 2; moving++ {
+		for restarting := range 2 {
+			for _, wait := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+				test := func(g *group, voters []*host) {
+					revision := g.write(voters[0], "kept")
+					g.kill(voters...)
+					all := slices.Concat(g.copyHosts(voters[:moving]...), voters[moving:])
+					g.start(all...)
+					time.Sleep(3 * time.Second)
+					g.mustMove(moving)
+					time.Sleep(wait)
+					g.kill(all[restarting])
+					g.start(all[restarting])
+					g.mustHold(all[restarting], revision, "kept")
+				}
+				t.Run(fmt.Sprint(moving, " move, ", restarting, " restarts after ", wait), func(t *testing.T) {
+					withGroup(t, 2, func(g *group) { test(g, slices.Clone(g.hosts)) })
+					withOutage(t, 3, func(g *group, alive, _ []*host) { test(g, slices.Clone(alive)) })
+				})
+			}
+		}
+	}
+}
+
+// The voter that stays runs on with its old config file.
+func TestARestartStraightAfterOneOfTwoHasMovedNeedsNoOverride(t *testing.T) {
+	for restarting := range 2 {
+		for _, wait := range []time.Duration{0, 100 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+			t.Run(fmt.Sprint(restarting, " restarts after ", wait), func(t *testing.T) {
+				withGroup(t, 2, func(g *group) {
+					revision := g.write(g.hosts[0], "kept")
+					g.kill(g.hosts[0])
+					all := append(g.copyHosts(g.hosts[0]), g.hosts[1])
+					g.start(all[0])
+					time.Sleep(6 * time.Second)
+					g.mustMove(1)
+					time.Sleep(wait)
+					g.kill(all[restarting])
+					g.start(all[restarting])
+					g.mustHold(all[restarting], revision, "kept")
+				})
+			})
+		}
+	}
+}

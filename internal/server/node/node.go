@@ -48,6 +48,8 @@ type Config struct {
 	Voters  []voter.Member
 	// ListedVoters, if set, reads the voters' addresses from the config file again.
 	ListedVoters func() []string
+	// Seed, if set, is the address through which the node has joined.
+	Seed string
 	// Listener accepts clients. The node closes it, even if it fails to start.
 	Listener net.Listener
 	Keys     *auth.Keyring
@@ -116,7 +118,7 @@ func (n *Node) assemble(c Config) error {
 	endpoint.SetName(c.Self.Name)
 	n.Feed = feed.Connect(feed.Config{
 		Endpoint: endpoint, Region: c.Self.Region, RegionNodes: c.regionNodes(),
-		Voters: nearestFirst(c.Voters, c.Self.Region), Listed: c.ListedVoters, Logger: c.Logger,
+		Voters: nearestFirst(c.Voters, c.Self.Region), Listed: c.ListedVoters, Hinted: votersAt(endpoint, c.Seed), Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Feed.Close)
 	n.failWith(n.Feed.Done(), n.Feed.Err)

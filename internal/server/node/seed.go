@@ -56,6 +56,17 @@ func answerAsSeed(endpoint *mesh.Endpoint, region string, settings Settings, vot
 	})
 }
 
+// votersAt returns a way to ask a seed who the voters are now, or nil if there is no seed.
+func votersAt(endpoint *mesh.Endpoint, seed string) func(context.Context) []string {
+	if seed == "" {
+		return nil
+	}
+	return func(ctx context.Context) []string {
+		introduction, _ := mesh.Call[struct{}, Introduction](ctx, endpoint, seed, introduceMethod, struct{}{}) // A call that fails names none.
+		return introduction.Voters
+	}
+}
+
 // Introduce asks the process at a seed address about its cluster. If that fails, it returns the answer that an
 // earlier call kept in the host's directory, unless the node had another address then: the directory may be a copy that
 // is meant for another cluster, and the answer would lead it to the real one.

@@ -92,7 +92,13 @@ func (e Move) happen(m *Machine) {
 		return
 	}
 	m.note.Seats = nil
-	m.bind(m.note.Binding.declared(m.config.Self, m.config.Listed, e.Former))
+	present := slices.Clone(m.config.Listed)
+	for i, listed := range present {
+		if p := m.peer(listed.ID()); p != nil { // This voter may have run since before its config file was changed.
+			present[i] = p.Member
+		}
+	}
+	m.bind(m.note.Binding.declared(m.config.Self, present, e.Former))
 }
 
 // formerAddrs returns the voters' addresses as a displaced disk has them, or nil if the disk is where it belongs.
