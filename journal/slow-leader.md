@@ -101,10 +101,10 @@ Behind a stalled connection, the slowest of 20 such writes took 5.3 s, and now u
 
 ## What is left
 
-- **Heavy loss** has no bound on a single stall. Of 520 faults with 25 or 50% loss, one had a write that took over 3.5 s. It took 3.69 s, of which 2.1 s passed before a majority objected.
+- **Heavy loss** has no bound on a single stall. Of 520 faults with 25 or 50% loss, one had a write that took over 3.5 s. It took 3.69 s, of which 2.1 s passed before a majority objected. It has no expected failure: 300 runs of three voters with 50% loss did not show it.
 - **Rare long syncs on every voter** are not helped. With 1% of syncs taking 2.5 s, at about 20 writes a second for 12 minutes, 0 of 6,948 checks were refused before and 3 of 6,887 after, with 86 and 81 terms.
   Without the handover it was 20 of 6,698, with 68 terms. A voter applies only what its own disk has, so the leader's stall and a follower's add up. Applying what a majority has would end that.
 - **Links that are all too narrow** cause no election, but nothing here makes the log take fewer writes.
-- **A leader is kept** if the others' links could not carry three times what it delivers, or if it delivers over 4 MiB a second to each and its pings are quick.
+- **A leader is kept** if the others' links could not carry three times what it delivers, or if it delivers over 4 MiB a second to each and its pings are quick. `TestALeaderThatCannotCarryTheLoadGivesWayToOneThatCan` is expected to fail.
 - **Trials were not run on a real network**, where TCP starts slowly. Three attempts in a row are meant to cover that.
 - **The simulated narrow link is harsher than TCP on small messages.** Each takes a turn of its own, where TCP would join them.

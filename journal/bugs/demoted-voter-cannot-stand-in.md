@@ -8,7 +8,9 @@ State: open.
 
 **Cause.** C has been demoted, and only a leader can give it its vote back.
 
-**Why it stays.** If A and C could go on, then A could restart with an old disk beside B, which was only cut off, and those two would see just what they see after an ordinary restart. So [no rule allows both](../demotion.md#no-rule-has-both).
+## Why no fix is possible
+
+If A and C could go on, then A could restart with an old disk beside B, which was only cut off, and those two would see just what they see after an ordinary restart. So [no rule allows both](../demotion.md#no-rule-has-both).
 The argument was read again for ways round it. Letting C stand in only beside the last leader would have that voter's restart wait instead. Letting A's word lapse after some time would rest safety on clocks. Demoting only on request would leave every unplanned restart in a long outage to an override.
 Without demotion, 4 cases of three voters and 38 of five would wait, in place of 1 and 2.
 

@@ -12,4 +12,5 @@ Found by an independent tester (a model), working on faults of the voters' disks
 
 **Cost.** After two split votes, the third election is given 0.5 s more. Syncs of over about 14 s still elect nobody. With syncs of over about 2 s in every majority, the log's time is too old for checks to be answered throughout.
 
-**Tests.** `TestAnElectionWaitsForASlowVote` failed before the fix, and `TestCostSeeds` fails with it taken out. The script passes.
+**Tests.** `TestAnElectionWaitsForASlowVote` failed before the fix, and `TestCostSeeds` fails with it taken out. The script passes. `TestAnElectionOutlastsAVoteOfAnyLength` is expected to fail.
+Lifting the limit was rejected: a hung disk reports ever longer syncs, so the voters would still be waiting out one election long after a sound voter had returned.

@@ -76,7 +76,7 @@ func TestAJoinedNodeNamesTheDeadVoters(t *testing.T) {
 	}
 }
 
-// A lone voter's disk and config are put back after the log has grown, where only the node can reach it.
+// A lone voter's disk and config are put back after the log has grown, where only the node can reach it. The operator overrules that.
 func TestTwoLeadersShow(t *testing.T) {
 	simulate(t, testcluster.Options{LogLevel: slog.LevelError + 1}, func(t *testing.T, cluster *testcluster.Cluster) {
 		first := cluster.Voters[0]
@@ -98,6 +98,11 @@ func TestTwoLeadersShow(t *testing.T) {
 			Name: first.Name, Voters: []voter.Member{first.Seat},
 		}))
 		defer alone.Close()
+		time.Sleep(2 * time.Second)
+		report(t, cluster.Nodes[0], "a disk from before the voters changed", "!more than one leader")
+		admin := cluster.Admin()
+		admin.Addrs = []string{first.Addr}
+		must.Get(admin.Override(t.Context(), false))
 		time.Sleep(2 * time.Second)
 		report(t, cluster.Nodes[0], "more than one leader")
 	})
