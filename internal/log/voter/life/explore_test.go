@@ -19,6 +19,10 @@ import (
 // maxMoves is far more than any budget allows. A search that has no end would take all of the machine's memory.
 const maxMoves = 2000
 
+// maxOutbids ends the paths on which two processes outbid each other for a name. Every move lets all timeouts pass, so
+// they could go on for ever. Real ones hear each other, and one of them stops or defers.
+const maxOutbids = 3
+
 // explorer visits every world that can follow from one, depth first, until a promise is broken.
 type explorer struct {
 	seed maphash.Seed
@@ -55,7 +59,7 @@ func (e *explorer) visit(w *world, path []move) {
 	if len(path) > maxMoves {
 		panic(fmt.Sprint("the search has no end, as when two processes that both lack witnesses outbid each other for a name: ", path[:40]))
 	}
-	if w.decided() {
+	if w.decided() || w.outbids > maxOutbids {
 		return
 	}
 	for _, m := range w.moves() {
@@ -170,7 +174,7 @@ func fingerprintOf(w *world) []byte {
 	}
 	b := w.left
 	f.add(int(b.Writes), int(b.Elections), int(b.Changes), int(b.LostAcks), int(b.Overrides), int(b.Restarts), int(b.Losses), int(b.Twins), int(b.Demotions))
-	f.add(int(b.Snapshots), int(b.Strays), bit(w.undeclared))
+	f.add(int(b.Snapshots), int(b.Strays), bit(w.undeclared), w.outbids)
 	if w.epochs {
 		f.add(len(w.issued))
 		for _, r := range w.issued {

@@ -21,6 +21,8 @@ type world struct {
 	committed []entry
 	// left is what may still happen.
 	left budget
+	// outbids counts the times that one process has claimed its name above another that is waiting too.
+	outbids int
 	// broken says which promise has been broken, if any has.
 	broken string
 	gossip gossip
@@ -239,6 +241,11 @@ func (w *world) step(i int, v View, e Event) (refusal error) {
 		switch a := action.(type) {
 		case SaveNote:
 			h.note = h.machine.Note()
+		case Reclaim:
+			waits := func(other *host) bool { return other.Name == h.Name && other.machine.phase == Surveying }
+			if before != "" && w.hostsWhere(waits).size() > 1 {
+				w.outbids++
+			}
 		case Discount:
 			for j, other := range w.hosts {
 				if other.ID() == a.Voter {
