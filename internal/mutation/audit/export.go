@@ -34,6 +34,7 @@ type exporter struct {
 	chunk     trail.Chunk
 	sizeBytes int
 	sentAt    time.Time
+	ahead     ahead
 }
 
 // Export sends the changes after a token, up to a snapshot or less, for a backup. It ends with a whole change.
@@ -47,6 +48,8 @@ func (t *Trail) Export(ctx context.Context, after token.Stamp, head *replica.Sna
 	}
 	began, step := time.Now(), pace.Pacer(ctx)
 	e := &exporter{Trail: t, head: head, terms: terms, last: after, send: send, sentAt: began}
+	e.ahead.held.Grant = budget.FromContext(ctx)
+	defer e.ahead.held.Release()
 	e.chunk.After = head.Lineage.Encode(t.Replica.Cluster(), after)
 	err := t.Log.Replay(ctx, after.Revision, head.Revision, func(records []change.Record) error {
 		last := records[len(records)-1].Revision
@@ -60,7 +63,7 @@ func (t *Trail) Export(ctx context.Context, after token.Stamp, head *replica.Sna
 			}
 			err = e.add(ctx, r, key, r.Revision == last)
 		}
-		if err == nil && time.Since(began) > exportTime {
+		if err == nil && time.Since(began) > exportTime && len(e.ahead.rows) == 0 {
 			return errDone
 		}
 		return err
@@ -122,7 +125,7 @@ func (e *exporter) add(ctx context.Context, r *change.Record, key *trail.Key, la
 		return nil
 	}
 	if r.Kind == change.Import {
-		err = e.Replica.EachImported(ctx, r.Revision, nil, gather)
+		err = e.eachImported(ctx, r.Revision, gather)
 	} else {
 		err = gather(r.Updates)
 	}

@@ -113,6 +113,7 @@ func Open(config Config) (*Replica, error) {
 	mesh.Handle(config.Endpoint, getMethod, r.getLocal)
 	mesh.Handle(config.Endpoint, sizesMethod, r.sizesLocal)
 	mesh.Handle(config.Endpoint, importedMethod, r.serveImported)
+	mesh.Handle(config.Endpoint, manyImportedMethod, r.serveManyImported)
 	mesh.Handle(config.Endpoint, edgesMethod, r.edgesLocal)
 	mesh.Handle(config.Endpoint, vouchMethod, r.serveVouch)
 	config.Endpoint.HandleStream(gapService, r.serveGap)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -83,8 +84,15 @@ const rowsPerImportScan = 1 << 17
 func (s *Store) ScanImport(
 	ctx context.Context, f tuple.Filter, slots ident.SlotSet, revision tuple.Revision, after row.Position, visit func(ident.Slot, *tuple.Update) bool,
 ) (next row.Position, _ error) {
+	return s.ScanImports(ctx, f, slots, []tuple.Revision{revision}, after, func(slot ident.Slot, _ tuple.Revision, u *tuple.Update) bool { return visit(slot, u) })
+}
+
+// ScanImports is ScanImport for several, in ascending order, in one pass. It stops only after all the versions of a row.
+func (s *Store) ScanImports(
+	ctx context.Context, f tuple.Filter, slots ident.SlotSet, revisions []tuple.Revision, after row.Position, visit func(ident.Slot, tuple.Revision, *tuple.Update) bool,
+) (next row.Position, _ error) {
 	start := scanStart(&s.head.Load().Cluster, f)
-	c, err := s.openImports(revision, revision, &slots, start)
+	c, err := s.openImports(revisions[0], revisions[len(revisions)-1], &slots, start)
 	if err != nil {
 		return nil, err
 	}
@@ -97,12 +105,17 @@ func (s *Store) ScanImport(
 	step := pace.Pacer(ctx)
 	for n := 1; next == nil && ctx.Err() == nil && c.step(); n++ {
 		more := n < rowsPerImportScan
-		if value, deleted := c.writtenAt(revision); len(value) > 0 && !c.stop(e.Decode(c.position, value)) && mayMatch(&e, &f) {
-			e.Overwrite(&u.Tuple)
-			if u.Delete = deleted; deleted {
-				u.Payload = tuple.Payload{}
+		for i, v := range c.versions {
+			if _, wanted := slices.BinarySearch(revisions, v.Revision); !wanted || (i > 0 && c.versions[i-1].Revision == v.Revision) {
+				continue
 			}
-			more = (!f.Matches(u.Key) || visit(row.AnchorOf(c.position).Slot(), &u)) && more
+			if value, deleted := c.writtenBy(i); len(value) > 0 && !c.stop(e.Decode(c.position, value)) && mayMatch(&e, &f) {
+				e.Overwrite(&u.Tuple)
+				if u.Delete = deleted; deleted {
+					u.Payload = tuple.Payload{}
+				}
+				more = (!f.Matches(u.Key) || visit(row.AnchorOf(c.position).Slot(), v.Revision, &u)) && more
+			}
 		}
 		if !more {
 			next = bytes.Clone(c.position)
@@ -116,14 +129,16 @@ func (s *Store) ScanImport(
 
 // writtenAt returns the value that a revision gave the row, or the one that it deleted, or none.
 func (c *importCursor) writtenAt(revision tuple.Revision) (value []byte, deleted bool) {
-	for i, v := range c.versions {
-		if v.Revision != revision {
-			continue
-		}
-		if len(v.Value) == 0 && i+1 < len(c.versions) {
-			return c.versions[i+1].Value, true
-		}
-		return v.Value, false
+	if i := slices.IndexFunc(c.versions, func(v rankedVersion) bool { return v.Revision == revision }); i >= 0 {
+		return c.writtenBy(i)
 	}
 	return nil, false
+}
+
+// writtenBy is writtenAt for one of the row's versions.
+func (c *importCursor) writtenBy(version int) (value []byte, deleted bool) {
+	if len(c.versions[version].Value) == 0 && version+1 < len(c.versions) {
+		return c.versions[version+1].Value, true
+	}
+	return c.versions[version].Value, false
 }
