@@ -10,8 +10,10 @@ Found by an independent tester (a model), working on the operator's tools.
 
 **Fix.** An age of three minutes is a problem.
 
-**Cost.** Status also fails while a backup saves a long import, and after one has been ended on purpose, until the nodes that it called restart.
+**After a restart.** Only the nodes that the backup had called knew of it, and only in memory, so a rolling restart made status clean again. They now note its progress in a small file, every 30 s.
+A backup that is ended for good must be forgotten somehow, and the image has no shell with which to delete a file. So a start ignores one that is a day old: status has then failed for a day, and the shipped alert forgets after as long.
+A record in the log would also outlast those nodes' disks, but would need a write from a read-only key, and a command to take it back.
 
-**Not covered.** Only those nodes know of the backup, and only in memory. Once they have restarted, status says nothing of it. The alert does fire when the metric has gone.
+**Cost.** Status also fails while a backup saves a long import. After one has been ended on purpose, it fails until the nodes that it called restart, a day later or without that file.
 
-**Test.** `TestABackupThatHasStoppedIsAProblem`.
+**Tests.** `TestABackupThatHasStoppedIsAProblem` and `TestARestartHidesNoBackupThatHasDied`.

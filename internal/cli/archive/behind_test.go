@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/server/node"
 )
 
@@ -31,6 +35,39 @@ func TestAFollowerThatIsBehindSharesOnePassAmongImports(t *testing.T) {
 		f.settle()
 		for until, rows := range want {
 			f.restored(until).want(rows)
+		}
+	})
+}
+
+func TestARestartHidesNoBackupThatHasDied(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		p := f.cluster.Nodes[0]
+		ageAfterRestart := func(prepare func()) (time.Duration, bool) {
+			p.Crash()
+			prepare()
+			p.Start()
+			return p.Node.Meter.BackupAge()
+		}
+		time.Sleep(2 * time.Minute)
+		f.settle()
+		time.Sleep(5 * time.Minute)
+		for range 2 {
+			if age, _ := ageAfterRestart(func() {}); age < 5*time.Minute || age > 6*time.Minute {
+				f.Errorf("five minutes after it died, the backup's age is %v", age)
+			}
+		}
+		path := p.Disk.PathJoin(testcluster.Dir, meter.BackupFile)
+		for name, prepare := range map[string]func(){
+			"a day later": func() {
+				file := must.Get(p.Disk.Create(path, vfs.WriteCategoryUnspecified))
+				must.Get(fmt.Fprint(file, time.Now().Add(-25*time.Hour).Format(time.RFC3339)))
+				must.Do(file.Close())
+			},
+			"without its file": func() { must.Do(p.Disk.RemoveAll(path)) },
+		} {
+			if _, known := ageAfterRestart(prepare); known {
+				f.Errorf("%s, the backup is not forgotten", name)
+			}
 		}
 	})
 }

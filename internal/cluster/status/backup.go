@@ -3,6 +3,8 @@ package status
 import (
 	"slices"
 	"time"
+
+	"quillhouse.example/pemba/internal/platform/meter"
 )
 
 // lateBackupAge is the age at which the alert PembaBackupBehind fires for a backup that has stopped.
@@ -13,5 +15,5 @@ func diagnoseBackup(r *Report) []string {
 		return nil
 	}
 	return []string{"The continuous backup is over 3 minutes behind, so a restore would lose every later write. See whether `pemba backup --follow` runs, and what it logs. " +
-		"If you have ended it for good, restart the nodes that it called."}
+		"If you have ended it for good, restart the nodes that it called. Within a day, first delete the file " + meter.BackupFile + " in their directories."}
 }

@@ -2,6 +2,9 @@ package meter
 
 import "time"
 
+// BackupFile is where a node notes how far a continuous backup has reached, in its directory.
+const BackupFile = "backup-reached"
+
 // NoteBackup records that a continuous backup is so far behind the log now.
 func (m *Meter) NoteBackup(behind time.Duration) {
 	m.backedUpTo.Store(new(time.Now().Add(-max(behind, 0))))

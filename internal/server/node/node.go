@@ -173,6 +173,7 @@ func (n *Node) assemble(c Config) error {
 			return voter.Admin{Endpoint: endpoint, Addrs: n.Feed.Voters()}.AcceptClock(ctx)
 		},
 	})
+	n.rememberBackup(c.Host)
 	n.run(n.Replica.Run)
 	n.run(n.Controller.Run)
 	answerAsSeed(endpoint, c.Self.Region, Settings{History: c.History, LogTail: c.LogTail, DeadAfter: c.DeadAfter}, n.Feed.Voters)
