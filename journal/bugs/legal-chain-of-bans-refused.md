@@ -1,6 +1,6 @@
 # A legal chain was refused if each level had a ban inside a ban
 
-State: partly fixed.
+State: fixed.
 
 Found by an independent tester (a model), working on checks and lookups.
 
@@ -14,4 +14,6 @@ Found by an independent tester (a model), working on checks and lookups.
 
 **Test.** `TestAChainOfBansInsideBansIsSolvedInProportionToItsLength` fails without the fix. The script passes, in 0.02 s for the check.
 
-**Still open.** A chain that also has a cycle of its own at every level, each fed through a negation, takes a turn for each level, and is refused at a few thousand. Solving one strongly connected component at a time would mend that, unless the levels are in one component; it was not built. `TestAChainOfBansInsideBansWithACycleAtEachLevelIsAnswered` is expected to fail.
+**A second fix.** A chain that also had a cycle of its own at every level, each fed through a negation, still took a turn over all gates for each level, and was refused at a few thousand. The solver now takes one strongly connected component at a time, inputs first, and divides what is left of one after each denial. `TestAChainOfBansInsideBansWithACycleAtEachLevelIsAnswered` fails without that, and `TestRandomCircuitsAreSolvedAsByTheAlternatingFixedPoint` holds it to the definition.
+
+One component that stays whole through thousands of denials still takes the square, and meets the stated limit on work. No algorithm for well-founded models is known to avoid that in general.

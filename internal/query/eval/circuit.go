@@ -1,7 +1,5 @@
 package eval
 
-import "slices"
-
 // value is a constant, or the index of the gate that will decide it.
 type value int32
 
@@ -92,43 +90,6 @@ func (c *circuit) doubt(missing []string, err error) value {
 func (c *circuit) openLoop() value         { return c.add(orGate, no, no) }
 func (c *circuit) closeLoop(loop, v value) { c.gates[loop].a, c.gates[loop].b = v, v }
 
-// gatesPerStep is how many gates can be solved in the time of one step of a walk.
-const gatesPerStep = 16
-
-// solve returns each gate's value in the well-founded model. It alternates between deciding the gates that their inputs
-// settle, and denying those that only a cycle could hold up. So cycles take their least fixed point, a gate that
-// depends on its own negation stays open, and a chain of negations takes one turn. It gives up at steps that are not allowed.
-func (c *circuit) solve(allows func(steps int) bool) ([]Verdict, bool) {
-	readers := c.readers()
-	verdicts := slices.Repeat([]Verdict{Open}, len(c.gates))
-	verdicts[no], verdicts[yes] = No, Yes
-	decided := []value{no, yes}
-	for work := 0; len(decided) > 0; work += 2 * len(c.gates) {
-		if !allows(work / gatesPerStep) {
-			return nil, false
-		}
-		c.propagate(decided, readers, verdicts)
-		decided = decided[:0]
-		for g, possible := range c.possible(readers, verdicts) {
-			if !possible && verdicts[g] == Open {
-				verdicts[g], decided = No, append(decided, value(g))
-			}
-		}
-	}
-	return verdicts, true
-}
-
-// propagate decides all that follows from some gates that have just been decided.
-func (c *circuit) propagate(decided []value, readers [][]value, verdicts []Verdict) {
-	for i := 0; i < len(decided); i++ {
-		for _, v := range readers[decided[i]] {
-			if verdict := c.gates[v].verdict(verdicts); verdicts[v] == Open && verdict != Open {
-				verdicts[v], decided = verdict, append(decided, v)
-			}
-		}
-	}
-}
-
 // verdict returns what its inputs make of a gate that has any.
 func (g gate) verdict(verdicts []Verdict) Verdict {
 	a, b := verdicts[g.a], verdicts[g.b]
@@ -154,26 +115,6 @@ func (c *circuit) readers() [][]value {
 		}
 	}
 	return readers
-}
-
-// possible returns the least fixed point if every unknown gate holds, and every negation that is not yet denied.
-func (c *circuit) possible(readers [][]value, verdicts []Verdict) []bool {
-	holds := make([]bool, len(c.gates))
-	var pending []value
-	for i, g := range c.gates {
-		v := value(i)
-		if v == yes || (v >= wanted && (g.operator == unknownGate || (g.operator == notGate && verdicts[g.a] != Yes))) {
-			holds[v], pending = true, append(pending, v)
-		}
-	}
-	for i := 0; i < len(pending); i++ {
-		for _, v := range readers[pending[i]] {
-			if g := c.gates[v]; !holds[v] && (g.operator == orGate || (g.operator == andGate && holds[g.a] && holds[g.b])) {
-				holds[v], pending = true, append(pending, v)
-			}
-		}
-	}
-	return holds
 }
 
 // spread marks start, and the open gates that next leads to from it.

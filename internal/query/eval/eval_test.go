@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/model/condition"
@@ -256,18 +255,17 @@ func TestAChainOfBansInsideBansIsSolvedInProportionToItsLength(t *testing.T) {
 }
 
 func TestAChainOfBansInsideBansWithACycleAtEachLevelIsAnswered(t *testing.T) {
-	knownbug.Expect(t, "legal-chain-of-bans-refused", "ran out of steps", func(t *testing.T) {
-		var relationships []string
-		for i := range 4500 {
-			relationships = append(relationships, strings.Fields(fmt.Sprintf(
-				"folder:%[1]d#parent@folder:%[2]d folder:%[1]d#twin@folder:%[1]d folder:%[1]d#viewer@user:ana folder:%[1]d#banned@user:ana", i, i+1))...)
-		}
-		g := parseGraph(t, strings.Replace(folders, "(viewer + parent->view) - banned",
-			"(viewer - (banned - parent->view)) + twin->view\nrelation twin: folder", 1), relationships...)
-		if out := g.run(g.parse("folder:0#view@user:ana"), new(eval.Fetched), eval.Effort{Steps: 4_000_000}); out.Verdict != eval.No {
-			t.Errorf("got %+v", out)
-		}
-	})
+	const length = 4500
+	var relationships []string
+	for i := range length {
+		relationships = append(relationships, strings.Fields(fmt.Sprintf(
+			"folder:%[1]d#parent@folder:%[2]d folder:%[1]d#twin@folder:%[1]d folder:%[1]d#viewer@user:ana folder:%[1]d#banned@user:ana", i, i+1))...)
+	}
+	schema := strings.Replace(folders, "(viewer + parent->view) - banned", "(viewer - (banned - parent->view)) + twin->view\nrelation twin: folder", 1)
+	g := parseGraph(t, schema, relationships...)
+	if out := g.run(g.parse("folder:0#view@user:ana"), new(eval.Fetched), eval.Effort{Steps: 20 * length}); out.Verdict != eval.No {
+		t.Errorf("got %+v", out)
+	}
 }
 
 func TestABanListThatIsNotAtHandAllowsNothing(t *testing.T) {
