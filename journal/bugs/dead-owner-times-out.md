@@ -1,13 +1,20 @@
-# A check that needs a dead node times out, and is not refused
+# A check that needed a dead node timed out, and was not refused
 
-State: open.
+State: fixed. de224f49 has it.
 
 **Found by** [the runs with 30 billion relationships](../thirty-billion.md).
 
 **How it showed.** With one cell and one node dead, callers saw their own deadlines, and no `UNAVAILABLE`. No answer was wrong.
 
-**Cause.** A node refuses such a check after 4 s. The Go client and the proxy then try other nodes, and each waits for the same owner as long.
+**Cause.** A node refuses such a check after 4 s. The Go client and the proxy then tried two other nodes, and each waited for the same owner as long. A bulk check waited 4 s for each window of its items.
 
-**What would fix it.** Nothing has been built. Giving up after one slow refusal would also give up where only the first node is cut off. A node could instead refuse at once when every holder has been down for 4 s already.
+**Fix.** It has two halves, since either alone has a fault.
 
-**Test.** `TestACheckThatNeedsADeadOwnerIsRefusedBeforeItsDeadline` is marked as expected to fail.
+- A refusal that has taken long because no holder answered has the reason `HOLDERS_UNREACHABLE`, and routers do not retry it. Alone, that would give up for good where only the first node is cut off from the holders.
+- A node whose holders have all been out for 4 s refuses after 1 s, without that reason, so that node is gone round. For 250 ms after each such refusal it refuses at once, which lets a bulk check through. Alone, this would leave 12 s wherever the three nodes had not needed the owner before.
+
+**Not chosen.** Always refusing at once would refuse checks just after the owner's return, until it had been dialled again.
+
+**Cost.** Two quick refusals and then a node that has not noticed yet take 6.3 s, which is the worst case; otherwise it is 4.1 s or less. Checks that begin in the first seconds of a cut between one node and all holders are refused, where they were answered after 4 s. A search that waits 4 s for its home is not retried either. A call that the proxy relays as HTTP is retried as before.
+
+**Test.** `TestACheckThatNeedsADeadOwnerIsRefusedBeforeItsDeadline`, its twin for a silent owner, and `TestABulkCheckThatNeedsADeadOwnerEndsAndTheOwnersReturnIsSeen` fail without the fix. `TestANodeThatAloneIsCutOffFromAnOwnerIsSoonGoneRound` guards the second half.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/server/methods"
@@ -62,7 +63,7 @@ func (r *Router) call(ctx context.Context, request any, onlyReads bool, send fun
 		}
 		err = l.try(ctx, grace, uploadGrace(request, refusals), send)
 		harmless := onlyReads || checkstream.Outdated(err)
-		if !harmless || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals {
+		if !harmless || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals || fault.ReasonOf(status.Convert(err)) == fault.Unreachable {
 			return err
 		}
 	}

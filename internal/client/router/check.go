@@ -125,7 +125,7 @@ func (r *Router) resend(k *Check, from *node) {
 
 // refused tries a check elsewhere, or ends it with a node's failure.
 func (r *Router) refused(k *Check, from *node, reply *checkstream.Reply) {
-	if reply.Code == codes.Unavailable && k.target.refusals+1 < maxRefusals {
+	if reply.Code == codes.Unavailable && reply.Reason != fault.Unreachable && k.target.refusals+1 < maxRefusals {
 		k.target.refusals++
 		k.target.refuser = from
 		r.resend(k, from)

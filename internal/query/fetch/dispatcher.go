@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// A request that has had no answer after flightTimeout fails the checks that wait for it.
 	flightTimeout = 4 * time.Second
+	// Once all its holders have been out for that long, a flight waits only lostTimeout, in which one that is back is found.
+	lostTimeout = time.Second
 	// A costly request may lie in a source's queue for costlyTimeout, since it is read only in the time that others leave.
 	costlyTimeout = 20 * time.Second
 	// Other regions are asked after regionWait (longer if every peer is slow), or at once if no owner in this one can be reached.
@@ -64,6 +67,8 @@ type dispatcher struct {
 	// shared holds the flights that later requests may join, and resting those that every source has refused.
 	shared  map[flightKey]*flight
 	resting []*flight
+	// gaveUpAt is when a flight last waited in vain for holders that were lost.
+	gaveUpAt time.Time
 
 	// tickWanted is how soon the events since the last tick need the next, and tickAt is when that is set for. Either may be zero.
 	tickWanted time.Duration
@@ -140,12 +145,44 @@ func (d *dispatcher) join(fl *flight) bool {
 func (d *dispatcher) proceed(fl *flight) {
 	d.wantTick(tickEvery)
 	switch age := d.now.Sub(fl.started); {
-	case age > flightTimeout || d.stopped:
-		cause := cmp.Or(fl.err, errNoSource)
-		d.finish(fl, &Arrival{Err: fault.Unavailable("the check needs a list of a %s that cannot be read now: %v", fl.Type.Name, cause)})
+	case age > flightTimeout || d.stopped || d.isHopeless(fl):
+		d.giveUp(fl, age)
 	case !d.ask(fl):
 		fl.asked, fl.restsUntil, d.resting = 0, d.now.Add(age/8), append(d.resting, fl)
 	}
+}
+
+// isHopeless reports whether a flight's holders are lost, and it or another has just looked for them in vain.
+func (d *dispatcher) isHopeless(fl *flight) bool {
+	return (d.now.Sub(fl.started) > lostTimeout || d.now.Sub(d.gaveUpAt) < redialTime) && d.outage(fl) > flightTimeout
+}
+
+// outage returns for how long no holder of a flight's slot has answered.
+func (d *dispatcher) outage(fl *flight) time.Duration {
+	slot := fl.key.Slot()
+	holders := slices.Concat(d.routes.Owners(slot), d.routes.Remote(slot))
+	if d.routes.Serves(slot) || len(holders) == 0 {
+		return 0
+	}
+	shortest := time.Duration(math.MaxInt64)
+	for _, m := range holders {
+		shortest = min(shortest, d.peers[idOf(m)].outage(d.now))
+	}
+	return shortest
+}
+
+// giveUp fails a flight. If that has taken long for want of its holders, the caller is told not to wait again elsewhere.
+// A node that alone is cut off from them soon refuses quickly, and then another is tried.
+func (d *dispatcher) giveUp(fl *flight, age time.Duration) {
+	err := fault.Unavailable("the check needs a list of a %s that cannot be read now: %v", fl.Type.Name, cmp.Or(fl.err, errNoSource))
+	outage := d.outage(fl)
+	if age > lostTimeout && outage > flightTimeout {
+		d.gaveUpAt = d.now
+	}
+	if min(age, outage) > 3*lostTimeout/2 {
+		err.Reason = fault.Unreachable
+	}
+	d.finish(fl, &Arrival{Err: err})
 }
 
 func (d *dispatcher) finish(fl *flight, a *Arrival) {
@@ -291,7 +328,7 @@ func (d *dispatcher) sweep(at *source) {
 	at.swept = d.now
 	for number, r := range at.pending.all() {
 		switch fl := r.flight; {
-		case fl.done || d.now.Sub(fl.started) > fl.timeout():
+		case fl.done || d.now.Sub(fl.started) > fl.timeout() || d.isHopeless(fl):
 			at.pending.take(number)
 			d.missed(fl, cmp.Or(fl.err, errSilent))
 		case d.isLate(at, r) && d.ask(fl):

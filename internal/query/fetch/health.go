@@ -36,6 +36,17 @@ func (p *peer) waited(now time.Time) time.Duration {
 	return now.Sub(p.unanswered[0].since)
 }
 
+// outage returns for how long the peer has been tried, and has not answered. It takes nil.
+func (p *peer) outage(now time.Time) time.Duration {
+	switch {
+	case p == nil, !p.dialed && now.Sub(p.lastDue) > flightTimeout:
+		return 0
+	case p.failingSince.IsZero():
+		return p.waited(now)
+	}
+	return now.Sub(p.failingSince)
+}
+
 // allowed returns how long a peer may take to answer a frame.
 func (d *dispatcher) allowed(p *peer) time.Duration {
 	if p.far {

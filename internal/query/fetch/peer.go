@@ -43,6 +43,8 @@ type peer struct {
 	far, inCell bool
 	// last is its health at its last answer or failure.
 	last health
+	// failingSince is zero unless its link has failed since its last answer.
+	failingSince time.Time
 
 	// dialed is set from the start of a dial until the link has failed, and stream once the dial has ended.
 	dialed bool
@@ -91,6 +93,9 @@ func (d *dispatcher) peerOf(m *placement.Member) *peer {
 }
 
 func (d *dispatcher) dial(p *peer) {
+	if p.outage(d.now) == 0 { // It may have been up since it was last tried.
+		p.failingSince = time.Time{}
+	}
 	if !d.stopped {
 		p.dialed, d.work.dials = true, append(d.work.dials, p)
 		d.makeDue(p)
@@ -98,6 +103,7 @@ func (d *dispatcher) dial(p *peer) {
 }
 
 func (p *peer) disconnect(now time.Time) {
+	p.failingSince = now.Add(-p.outage(now))
 	p.last, p.lastDue = down, now
 	p.dialed, p.stream, p.due = false, nil, false
 	p.pending, p.outbox, p.unanswered = pending{}, requestFrame{}, nil
@@ -198,7 +204,7 @@ func (d *dispatcher) acknowledged(p *peer, cold bool) {
 	if !p.far {
 		d.usual.note(wait)
 	}
-	p.last = good
+	p.last, p.failingSince = good, time.Time{}
 	if wait >= d.allowed(p) || cold {
 		p.last = slow
 	}

@@ -67,7 +67,11 @@ func (h *Homes) Search(ctx context.Context, home ident.Slot, set subproblem.Set,
 	case !ok && waits && l.answered.Load() != before:
 		return result, ErrCrowded
 	case !ok:
-		return result, fault.Unavailable("the check needs a search of a %s's hierarchy, and the node that keeps that is down, behind or overloaded", set.Relation.Type.Name)
+		err := fault.Unavailable("the check needs a search of a %s's hierarchy, and the node that keeps that is down, behind or overloaded", set.Relation.Type.Name)
+		if ctx.Err() != nil {
+			err.Reason = fault.Unreachable
+		}
+		return result, err
 	case !result.WellFormed(at.Plan):
 		result.Body = nil
 	}
