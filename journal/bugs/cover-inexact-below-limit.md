@@ -1,6 +1,6 @@
 # A cover was inexact although its ban applied to far fewer than 100,000
 
-State: fixed, but for a ban whose way passes about two million relationships. de224f49 has it.
+State: fixed, but where the ban's way does not fit in memory and the subject also has over 100,000 resources. de224f49 has it.
 
 **Found by** an independent tester (a model), working on covers.
 
@@ -10,6 +10,10 @@ State: fixed, but for a ban whose way passes about two million relationships. de
 
 **Fix.** `listBan` counts distinct resources, and ignores earlier tries. The way to them may take half of the memory that the cover has left.
 
-**Cost.** A ban over very many folders is now followed for up to two million relationships, where it was 100,000. Past that the cover is still inexact, since the only other choice is to fail it for memory.
+**A second fix.** That allowance [failed covers on small nodes](wide-ban-refuses-cover.md), and a longer way was still inexact. Now the way takes what memory is to spare. If it does not fit, the cover tries the other end: it lists the resources under the subject's own parents, and decides each by a check.
 
-**Test.** `TestABanIsExactUpToItsLimitOfResources` fails without the fix, in both ways. `TestABanOverVeryManyFoldersAndFewDocumentsIsExact` is the expected failure for what is left.
+**What is left.** Both ends can be too wide. An exact answer must find the resources that have one parent in each of two huge sets, and neither set can be held or walked within the cover's limits. Checking each of the subject's resources as it streams by would do, but that is a lookup, which a cover exists to avoid. The cover says that it is inexact, and never leaves out an allowed resource.
+
+**Cost.** A ban over very many folders is followed for seconds, where it was given up at 100,000 relationships.
+
+**Test.** `TestABanIsExactUpToItsLimitOfResources` and `TestABanOverVeryManyFoldersAndFewDocumentsIsExact` fail without the fixes. `TestABanOverVeryManyFoldersIsExactForASubjectWithManyDocuments` is the expected failure for what is left.

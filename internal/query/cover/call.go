@@ -3,7 +3,9 @@ package cover
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 
@@ -45,6 +47,8 @@ type call struct {
 
 	memory    budget.Part
 	heldBytes int
+	// borrows is set while a walk uses memory that the cover can do without.
+	borrows bool
 	ticker
 }
 
@@ -63,7 +67,10 @@ func (t *ticker) tick() {
 // charge adds to the memory that the cover holds until its call ends. It also fails if that has ended.
 func (c *call) charge(ctx context.Context, sizeBytes int) error {
 	c.step()
-	if c.heldBytes += sizeBytes; c.heldBytes > c.sizes.memoryBytes {
+	if c.heldBytes += sizeBytes; c.borrows && (c.sizes.borrowsNothing || c.heldBytes > c.sizes.memoryBytes || !c.memory.TryGrow(c.heldBytes)) {
+		return errTooWide
+	}
+	if c.heldBytes > c.sizes.memoryBytes {
 		return fault.New(codes.ResourceExhausted, "",
 			"the cover passes through more objects than fit in %d MiB; name more relations in `through`, or ask for a narrower permission", c.sizes.memoryBytes>>20)
 	}
@@ -85,14 +92,35 @@ func (c *call) tryList(ctx context.Context, o operand, links int) (*set, error) 
 	return found, err
 }
 
-// listBan returns nil for one that holds on over maxBans resources, or whose way to them would take half the memory that is left.
-func (c *call) listBan(ctx context.Context, o operand) (*set, error) {
-	const linkBytes = 2*entryBytes + 2*stringBytes
-	found, err := c.list(ctx, o, allowance{max(c.sizes.maxBans, (c.sizes.memoryBytes-c.heldBytes)/2/linkBytes), c.sizes.maxBans})
-	if errors.Is(err, errTooWide) {
-		c.tried[o], err = max(c.tried[o], c.sizes.maxBans), nil
+// listBan returns nil for one that holds on over maxBans resources, or whose way to them is too long. Past maxBans
+// relationships that way gets only memory that is to spare, and gives it back.
+func (c *call) listBan(ctx context.Context, o operand) (found *set, isWayTooLong bool, _ error) {
+	before, known, views := c.heldBytes, maps.Clone(c.sets), map[*relation]*view{}
+	for _, r := range c.relations {
+		views[r] = r.view
 	}
-	return found, err
+	found, err := c.list(ctx, o, allowance{links: c.sizes.maxBans, maxResources: c.sizes.maxBans})
+	if c.borrows {
+		c.borrows, c.heldBytes, c.sets = false, before, known
+		for _, r := range c.relations {
+			if r.view != views[r] { // The cache may have kept it.
+				r.view, r.sought = nil, 0
+			}
+		}
+	}
+	switch {
+	case errors.Is(err, errTooWide):
+		c.tried[o] = max(c.tried[o], c.sizes.maxBans)
+		return nil, !errors.Is(err, errTooMany), c.charge(ctx, 0)
+	case err != nil || c.sets[o] != nil:
+		return found, false, err
+	}
+	sizeBytes := 0
+	for i, id := range found.ids {
+		found.ids[i], sizeBytes = strings.Clone(id), sizeBytes+entryBytes+len(id) // It was part of a page.
+	}
+	c.sets[o] = found
+	return found, false, c.charge(ctx, sizeBytes)
 }
 
 // listForDoubts lists an operand on which so many more objects depend, if that costs less than checking them would.

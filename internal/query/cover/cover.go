@@ -42,6 +42,8 @@ type Engine struct {
 // sizes are the engine's tuning, which tests shrink.
 type sizes struct {
 	memoryBytes int
+	// borrowsNothing has a ban's way end at maxBans relationships, as on a node with no memory to spare.
+	borrowsNothing bool
 	// maxBans is the most resources that one leaf may exclude, if they are to be listed.
 	maxBans int
 	// Under fewDoubts objects are checked without trying to list what they depend on. A check costs about as much as linksPerCheck links.

@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/query/lookup"
 )
 
@@ -181,17 +182,54 @@ func TestABanIsExactUpToItsLimitOfResources(t *testing.T) {
 	}
 }
 
+// widelyBanned gives Ana some documents, of which one is also under a ban over many folders.
+func widelyBanned(folders, documents int) *world {
+	rows := []string{"folder:top#viewer@user:ana", "folder:bad#banned@user:ana", "doc:0#parent@folder:0"}
+	for i := range folders {
+		rows = append(rows, fmt.Sprintf("folder:%d#parent@folder:bad", i))
+	}
+	for i := range documents {
+		rows = append(rows, fmt.Sprintf("doc:%d#parent@folder:top", i))
+	}
+	return worldOf(caseOf(foldersWith(withBans+"\npermission blocked = banned + parent->blocked", "permission view = parent->view - parent->blocked"), rows))
+}
+
+func expectExactInLittleMemory(t *testing.T, folders, documents int) {
+	w := widelyBanned(folders, documents)
+	e := w.engine()
+	e.sizes.maxBans, e.sizes.memoryBytes = 500, 1<<20
+	c := must.Get(e.Cover(t.Context(), w.snapshot, anaViews("parent")))
+	if err := w.verify(c, anaViews("parent"), w.tuples); err != nil || !c.Exact {
+		t.Errorf("got %.80s, and %v", describe(c), err)
+	}
+}
+
 func TestABanOverVeryManyFoldersAndFewDocumentsIsExact(t *testing.T) {
-	knownbug.Expect(t, "cover-inexact-below-limit", "got inexact", func(t *testing.T) {
-		rows := []string{"folder:top#viewer@user:ana", "folder:bad#banned@user:ana", "doc:one#parent@folder:0"}
-		for i := range 5000 {
-			rows = append(rows, fmt.Sprintf("folder:%d#parent@folder:bad", i))
+	expectExactInLittleMemory(t, 5000, 0)
+	expectExactInLittleMemory(t, 2000, 600)
+	expectExactInLittleMemory(t, 10_000, 400)
+}
+
+func TestABanOverVeryManyFoldersIsExactForASubjectWithManyDocuments(t *testing.T) {
+	knownbug.Expect(t, "cover-inexact-below-limit", "got inexact", func(t *testing.T) { expectExactInLittleMemory(t, 10_000, 600) })
+}
+
+func TestABanWhoseWayTheNodeHasNoRoomForDoesNotFailTheCover(t *testing.T) {
+	w, b := widelyBanned(20_000, 600), budget.New(0, 0)
+	var crowd budget.Part
+	size := 0
+	for range 2 { // The first overdraws, and the second fills the key's account.
+		crowd = budget.Part{Grant: b.Open("app", budget.Lookups)}
+		defer crowd.Grant.Close()
+		for size = 0; crowd.TryGrow(size + 64<<10); {
+			size += 64 << 10
 		}
-		w := worldOf(caseOf(foldersWith(withBans+"\npermission blocked = banned + parent->blocked", "permission view = parent->view - parent->blocked"), rows))
-		e := w.engine()
-		e.sizes.maxBans, e.sizes.memoryBytes = 500, 1<<20
-		if c := must.Get(e.Cover(t.Context(), w.snapshot, anaViews("parent"))); !c.Exact {
-			t.Errorf("got %s", describe(c))
-		}
-	})
+	}
+	must.Do(crowd.Resize(t.Context(), size-512<<10))
+	e, grant := w.engine(), b.Open("app", budget.Lookups)
+	defer grant.Close()
+	e.sizes.maxBans = 500
+	if c, err := e.Cover(budget.NewContext(t.Context(), grant), w.snapshot, anaViews("parent")); err != nil || c.Exact {
+		t.Errorf("got %v", err)
+	}
 }

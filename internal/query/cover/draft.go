@@ -71,14 +71,34 @@ func (d *draft) listOthers(ctx context.Context) (err error) {
 		if d.goesThrough(l) {
 			d.parents[i], err = d.parentsOf(l, func(o operand) (*set, error) { return d.tryList(ctx, o, links) })
 		}
+		isWayTooLong := false
 		if l.hinders && err == nil {
-			d.listed[i], err = d.listBan(ctx, l.operand)
+			d.listed[i], isWayTooLong, err = d.listBan(ctx, l.operand)
+		}
+		if isWayTooLong && err == nil {
+			count, err = d.nameAll(ctx, count)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// nameAll does without so many parents if the resources under them are few, since each of those can be decided by itself.
+// It returns how many parents are left.
+func (d *draft) nameAll(ctx context.Context, count int) (_ int, err error) {
+	listed := slices.Clone(d.listed)
+	for i, l := range d.formula.leaves {
+		if l.covering && listed[i] == nil {
+			if listed[i], err = d.tryList(ctx, l.operand, d.sizes.maxBans); listed[i] == nil {
+				return count, err
+			}
+		}
+	}
+	d.listed = listed
+	clear(d.parents)
+	return 0, nil
 }
 
 func (d *draft) parentsOf(l leaf, list func(operand) (*set, error)) (all []parents, err error) {

@@ -3,6 +3,7 @@ package cover
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/schema"
@@ -13,6 +14,9 @@ import (
 
 // errTooWide ends a walk that has found more relationships than it was allowed.
 var errTooWide = errors.New("the operand holds on too many objects")
+
+// errTooMany is errTooWide for a walk that has found more resources than it was allowed.
+var errTooMany = fmt.Errorf("%w of the root's type", errTooWide)
 
 // walk lists the objects on which one operand holds. It goes from the subject through the covering operands, with
 // all the objects that have come the same way in one batch.
@@ -32,6 +36,7 @@ type walk struct {
 }
 
 // allowance is how many more relationships a walk may follow and, unless that is zero, on how many objects its root may hold.
+// A walk with such a limit goes on past its links, for as long as there is memory to spare.
 type allowance struct{ links, maxResources int }
 
 // node is an operand in a walk.
@@ -209,8 +214,8 @@ func (w *walk) cross(ctx context.Context, y *way, from batch) (to batch, _ error
 			if w.maxResources > 0 && y.to.operand == w.root {
 				w.resources.add(link.ResourceID)
 			}
-			if w.links--; w.links < 0 || len(w.resources.ids) > w.maxResources {
-				return errTooWide
+			if err := w.spend(); err != nil {
+				return err
 			}
 			if link.Payload == nil || link.Payload.Caveat == "" {
 				to.add(link.ResourceID, truth)
@@ -224,6 +229,19 @@ func (w *walk) cross(ctx context.Context, y *way, from batch) (to batch, _ error
 		}
 	}
 	return to, w.charge(ctx, to.len()*stringBytes)
+}
+
+// spend counts one relationship.
+func (w *walk) spend() error {
+	switch w.links--; {
+	case len(w.resources.ids) > w.maxResources:
+		return errTooMany
+	case w.links < 0 && w.maxResources == 0:
+		return errTooWide
+	case w.links < 0:
+		w.borrows = true
+	}
+	return nil
 }
 
 // decide records the truth of a relation or permission on the objects that are new to it, and returns those on which it may hold.
