@@ -13,6 +13,8 @@ A kind that the saved plan lacked gets all its links from the replay. Only a kin
 
 **A first try** still threw the file away if an import had come before the new schema, and both the script and the simulation met that at once. Only the import's list of kinds depends on its plan, so it is now taken to concern them all.
 
-**What is left.** A saved halo is still thrown away after a new schema, until it has been saved again. The fix was not run at 200 million.
+**The halo** was thrown away too, and is now kept. The log is replayed under the newest plan, and each list that it names is read again. So are all lists of a type whose layout has changed, or that has lost a kind, since the replay cannot see that kind's deletions. `TestASavedHaloIsUsedOnlyIfItIsBeyondDoubt` and `TestASavedHaloKeepsNoRowOfAKindThatWasDroppedMeanwhile` hold that.
+
+Neither fix was run at 200 million.
 
 **Test.** `TestASavedSkeletonIsExtendedToANewSchema` fails without the fix. `TestRandomCasesMatchTheReferenceAcrossRestarts` holds skeletons that were restored across random schemas to the reference.

@@ -136,8 +136,5 @@ func (h *Halo) judge(ctx context.Context, d *description) error {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if d.SchemaRevision != h.head.SchemaRevision {
-		return errors.New("it was made under another schema")
-	}
 	return d.LeadsTo(h.head)
 }

@@ -173,7 +173,7 @@ func (h *Halo) replay(ctx context.Context, t *table, g gap) error {
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		for i := range record.Changes {
-			if c := &record.Changes[i]; isStamped(c.Kind) {
+			if c := &record.Changes[i]; c.Kind != nil && isStamped(c.Kind) {
 				t.doubt(list.Shorten(c.ResourceID))
 				h.noteRoot(t, c)
 			}

@@ -195,8 +195,17 @@ func TestASavedHaloIsUsedOnlyIfItIsBeyondDoubt(t *testing.T) {
 		"stale":           {func(w *world) { w.write(w.moves(10)); w.load(w.moves(10), false); w.load(w.moves(10), true) }, true, false},
 		"past the log":    {func(w *world) { w.write(w.moves(30)); w.trimmed = true }, true, true},
 		"another history": {func(w *world) { w.write(w.moves(30)); w.records[len(w.records)-1].Updates, w.history = nil, "other" }, false, true},
-		"another schema":  {func(w *world) { w.setSchema(folderSchema + "\n") }, false, true},
-		"cut short":       {func(w *world) { rewrite(w, func(b []byte) []byte { return b[:len(b)-5] }) }, false, true},
+		"a later schema": {func(w *world) {
+			w.load(w.moves(10), false)
+			w.setSchema(strings.Replace(folderSchema, "permission", "relation unused: folder\npermission", 1))
+			w.write(w.moves(10))
+		}, true, false},
+		"a later layout": {func(w *world) {
+			w.setSchema(strings.Replace(folderSchema, "parent->view", "parent", 1))
+			w.write(w.moves(10))
+			w.setSchema(folderSchema)
+		}, true, false},
+		"cut short": {func(w *world) { rewrite(w, func(b []byte) []byte { return b[:len(b)-5] }) }, false, true},
 		"damaged": {func(w *world) {
 			id := le.AppendUint64(nil, w.folder(folders-1).Hi)
 			rewrite(w, func(b []byte) []byte { return bytes.ReplaceAll(b, id, make([]byte, len(id))) })
@@ -218,6 +227,33 @@ func TestASavedHaloIsUsedOnlyIfItIsBeyondDoubt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASavedHaloKeepsNoRowOfAKindThatWasDroppedMeanwhile(t *testing.T) {
+	inWorld(t, func(w *world) {
+		linked := strings.Replace(folderSchema, "permission view = parent->view", "relation link: folder\npermission view = parent->view + link->view", 1)
+		var links []tuple.Update
+		for i := range folders - 1 {
+			links = append(links, tuple.Update{Tuple: link(i, folders-1)})
+			links[i].Relation = "link"
+		}
+		w.setSchema(linked)
+		w.write(links)
+		w.grow()
+		time.Sleep(saved.IdlePause)
+		w.stop()
+		for i := range links {
+			links[i].Delete = true
+		}
+		w.write(links)
+		w.setSchema(folderSchema)
+		w.start()
+		w.expectComplete()
+		w.setSchema(linked)
+		if w.expectComplete(); w.State().Restored == 0 {
+			t.Error("the saved halo was thrown away")
+		}
+	})
 }
 
 func TestAStampSeldomRisesForAnotherObject(t *testing.T) {

@@ -34,3 +34,18 @@ func (ls layouts) update(p *plan.Plan) (changed map[string]bool) {
 	}
 	return changed
 }
+
+// skipTo is update for lists whose changes are to be found by replaying the log under the plan. That cannot see the
+// deletions of a kind which the plan lacks, so such a kind's type counts as changed too.
+func (ls layouts) skipTo(p *plan.Plan) (changed map[string]bool) {
+	kept := layouts{}
+	kept.update(p)
+	changed = ls.update(p)
+	for name, was := range ls {
+		if _, stays := kept[name]; !stays {
+			changed[was.Type] = true
+			delete(ls, name)
+		}
+	}
+	return changed
+}

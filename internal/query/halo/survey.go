@@ -109,15 +109,20 @@ func (h *Halo) rescope(ctx context.Context) (_ *table, known bool) {
 	return h.table.Load(), known
 }
 
-// begin gives the halo a table: the saved one, if there is one and it suits the head.
+// begin gives the halo a table: the saved one, if there is one and it suits the scope.
 func (h *Halo) begin(scope Scope, saved *savedHalo) {
 	h.scope, h.progress = Scope{}, progress{began: time.Now()}
 	var t *table
-	if saved != nil && scope.Tangled == nil && saved.SchemaRevision == h.head.SchemaRevision {
+	if saved != nil && scope.Tangled == nil {
 		t, h.scope.Types, h.rooted, h.loosened = saved.table, saved.Scope, saved.Rooted, saved.Loosened
 		h.counts.Restored += uint64(t.lists())
 		h.stamps.raiseAll(h.head.Revision)
 		h.gaps = []gap{{last: h.head.Revision, cause: restart, before: h.head, saved: saved.Revision}}
+		if saved.SchemaRevision != h.head.SchemaRevision {
+			if changed := t.layouts.skipTo(h.head.Plan); len(changed) > 0 {
+				h.gaps = append(h.gaps, gap{last: h.head.Revision, cause: newLayout, before: h.head, types: changed})
+			}
+		}
 		h.publishGaps()
 	} else {
 		t = newTable(indexBitsFor(h.config.MemoryBytes))
