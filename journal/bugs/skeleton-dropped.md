@@ -14,7 +14,9 @@ overloaded.
 
 **Tried, or ruled out.** 0388a78 filled a second graph beside the first. That took twice the memory, so a skeleton of over half its budget was still dropped, and so was one that could not read an import in time.
 
-**Cost.** Still open: an import that is too large to name its lists does not name its kinds either, so all links are done without if it takes over 5 s to read. Also, a lone node serves before it has a skeleton, and an arrow that every busy check needs is walked until its links have been read.
+**A second fix.** An import that was too large to name its lists did not name its kinds either, so all links were done without if it took over 5 s to read. Its record now names the kinds of its inner objects however many those are. An earlier release takes that form for no names at all, as before.
+
+**Cost.** Still open: the imported kinds themselves are walked if reading them takes over 5 s, and so are all kinds if a node of an earlier release took part in the import. Also, a lone node serves before it has a skeleton, and an arrow that every busy check needs is walked until its links have been read.
 
 **Test.** `TestASchemaThatNeedsOtherLinksLeavesTheRestInUse` and `TestAnImportThatIsSlowToReadCostsOnlyItsOwnKinds` hold the fix, and `TestRandomCasesMatchTheReferenceWhileLinksAreLacking` holds
-the answers. `TestTheSkeletonFollowsChangesOfSchema` counts the reads. `TestASlowImportLeavesTheRestInUse`, whose import names no kinds, is expected to fail.
+the answers. `TestTheSkeletonFollowsChangesOfSchema` counts the reads. `TestASlowImportLeavesTheRestInUse` and `TestALoadThatCannotNameItsInnerListsNamesTheirKinds` hold the second fix.

@@ -8,7 +8,7 @@ import (
 )
 
 // touchedLists gathers the lists that a load changes. If they prove too many to name, those of inner objects may not,
-// and those spare every node with a halo the reading of the whole load.
+// and those spare every node with a halo the reading of the whole load. If they are too, their kinds spare the rest of the skeleton.
 type touchedLists struct{ all, inner *list.Touched }
 
 func newTouchedLists(p *plan.Plan, cluster *ident.Cluster) touchedLists {
@@ -16,7 +16,7 @@ func newTouchedLists(p *plan.Plan, cluster *ident.Cluster) touchedLists {
 }
 
 func (r *report) touchedLists(p *plan.Plan) touchedLists {
-	return touchedLists{list.DecodeTouched(r.Touched, p), list.DecodeInnerTouched(r.TouchedInner, p)}
+	return touchedLists{list.DecodeTouched(r.Touched, p), list.DecodeInnerKinds(r.TouchedInner, p)}
 }
 
 func (t touchedLists) add(key tuple.Key) {

@@ -43,3 +43,24 @@ func TestALoadThatCannotNameAllItsListsNamesThoseOfInnerObjects(t *testing.T) {
 		}
 	}
 }
+
+func TestALoadThatCannotNameItsInnerListsNamesTheirKinds(t *testing.T) {
+	p, cluster := plan.Compile(must.Get(schema.Compile(`definition user {}
+		definition group { relation member: user | group#member | group#admin; relation admin: user }`))), new(ident.Cluster)
+	load := newTouchedLists(p, cluster)
+	for _, share := range []struct {
+		row  string
+		rows int
+	}{{"group:a#admin@user:ana", 1}, {"group:b#member@group:staff#member", 600_000}, {"group:c#member@user:ana", 1}} {
+		lists, key := newTouchedLists(p, cluster), tuple.MustParse(share.row).Key
+		for i := range share.rows {
+			key.Resource.ID = strconv.Itoa(i)
+			lists.add(key)
+		}
+		load.join(new(lists.report()).touchedLists(p))
+	}
+	record := load.encode()
+	if kinds := list.DecodeInnerKinds(record, p); kinds == nil || len(kinds.Kinds()) != 3 || list.DecodeInnerTouched(record, p) != nil {
+		t.Errorf("the record has %d bytes, and is read as %+v", len(record), kinds)
+	}
+}

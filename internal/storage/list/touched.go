@@ -28,6 +28,7 @@ const maxTouched = 1 << 18
 //	plan's fingerprint u64 | number of kinds | their indexes | each short key less the one before
 //
 // Numbers without a size are varints. A set of inner objects' lists alone has the fingerprint's complement, so that it is not taken for a whole one.
+// If even those are too many, it has only its kinds, and the lowest bit of that is flipped.
 type Touched struct {
 	plan    *plan.Plan
 	cluster *ident.Cluster
@@ -38,6 +39,8 @@ type Touched struct {
 	unknown bool
 	// innerOnly is set if it leaves out all but the lists of inner objects as resources.
 	innerOnly bool
+	// kindsOnly is set once such a set has given up its keys.
+	kindsOnly bool
 }
 
 // NewTouched returns an empty set.
@@ -54,6 +57,9 @@ func NewInnerTouched(p *plan.Plan, cluster *ident.Cluster) *Touched {
 }
 
 func (t *Touched) fingerprint() uint64 {
+	if t.kindsOnly {
+		return ^t.plan.Fingerprint ^ 1
+	}
 	if t.innerOnly {
 		return ^t.plan.Fingerprint
 	}
@@ -100,7 +106,7 @@ func (t *Touched) Add(key tuple.Key) {
 func (t *Touched) Join(other *Touched) {
 	if t.unknown = t.unknown || other == nil || other.unknown; !t.unknown {
 		maps.Copy(t.kinds, other.kinds)
-		t.keys = append(t.keys, other.keys...)
+		t.keys, t.kindsOnly = append(t.keys, other.keys...), t.kindsOnly || other.kindsOnly
 		t.bound(2 * maxTouched)
 	}
 }
@@ -110,8 +116,11 @@ func (t *Touched) bound(unsorted int) {
 	if len(t.keys) > unsorted {
 		slices.Sort(t.keys)
 		if t.keys = slices.Compact(t.keys); len(t.keys) > maxTouched {
-			t.keys, t.unknown = nil, true
+			t.keys, t.kindsOnly, t.unknown = nil, t.innerOnly, !t.innerOnly
 		}
+	}
+	if t.kindsOnly {
+		t.keys = t.keys[:0]
 	}
 }
 
@@ -139,6 +148,13 @@ func DecodeTouched(encoded []byte, p *plan.Plan) *Touched { return NewTouched(p,
 // DecodeInnerTouched is DecodeTouched, but also takes a set from NewInnerTouched.
 func DecodeInnerTouched(encoded []byte, p *plan.Plan) *Touched {
 	return cmp.Or(DecodeTouched(encoded, p), NewInnerTouched(p, nil).decode(encoded))
+}
+
+// DecodeInnerKinds is DecodeInnerTouched, but also takes a set that has only its kinds. So the result's keys mean nothing.
+func DecodeInnerKinds(encoded []byte, p *plan.Plan) *Touched {
+	kinds := NewInnerTouched(p, nil)
+	kinds.kindsOnly = true
+	return cmp.Or(DecodeInnerTouched(encoded, p), kinds.decode(encoded))
 }
 
 func (t *Touched) decode(encoded []byte) *Touched {

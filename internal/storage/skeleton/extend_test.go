@@ -7,10 +7,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 const bobIsStaff = "group:staff#member@user:bob"
@@ -73,15 +75,23 @@ func TestASkeletonWithNoRoomForItsSuccessorIsFilledAfresh(t *testing.T) {
 }
 
 func TestASlowImportLeavesTheRestInUse(t *testing.T) {
-	knownbug.Expect(t, "skeleton-dropped", "groups are walked", func(t *testing.T) {
-		inOffice(t, roomy, func(w *world) {
-			w.stalled.Store(true)
-			w.importRows(testcluster.Touch("folder:other#parent@folder:top"))
-			time.Sleep(10 * time.Second)
-			if view := w.View(w.head.Snapshot); !view.Searches(w.head.Plan.Type("group").Relation("member")) {
-				t.Error("groups are walked")
-			}
-		})
+	inOffice(t, roomy, func(w *world) {
+		rows, touched := testcluster.Touch("folder:other#parent@folder:top"), list.NewInnerTouched(w.head.Plan, &w.cluster)
+		for key, i := rows[0].Key, 0; i < 300_000; i++ { // Too many to name.
+			key.Resource.ID = fmt.Sprint(i)
+			touched.Add(key)
+		}
+		w.stalled.Store(true)
+		w.imports.Store(w.head.Revision+1, rows)
+		w.commit(change.Body{Kind: change.Import, Data: store.Load{Parts: make([]store.ImportID, 1), Touched: touched.Encode()}.RecordData()}, rows, nil)
+		time.Sleep(10 * time.Second)
+		if view := w.View(w.head.Snapshot); !view.Searches(w.head.Plan.Type("group").Relation("member")) {
+			t.Error("groups are walked")
+		}
+		w.expect(w.head, anaViews, "yes", false)
+		w.stalled.Store(false)
+		settle()
+		w.expect(w.head, anaViews, "yes", true)
 	})
 }
 

@@ -353,8 +353,8 @@ func importedBy(record *change.Record, head *replica.Snapshot) *imported {
 	if record.Revision < head.SchemaRevision { // It names them as another plan does.
 		load.Touched = nil
 	}
-	touched := list.DecodeTouched(load.Touched, head.Plan)
-	found := &imported{parts: load.Parts, large: touched == nil, at: time.Now()}
+	touched := list.DecodeInnerKinds(load.Touched, head.Plan) // A graph keeps only inner objects' relationships.
+	found := &imported{parts: load.Parts, large: list.DecodeTouched(load.Touched, head.Plan) == nil, at: time.Now()}
 	for _, k := range head.Plan.Kinds {
 		if (mayKeep(k, down) || mayKeep(k, member)) && (touched == nil || touched.Kinds()[k]) {
 			found.kinds = append(found.kinds, k)
