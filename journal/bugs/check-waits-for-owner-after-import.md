@@ -1,6 +1,6 @@
-# Just after an import, a plain check waits for an owner that trails the log
+# Just after an import, a plain check waited for an owner that trails the log
 
-State: open. No answer is wrong, and nothing is lost.
+State: fixed. de224f49 has it. No answer was wrong.
 
 **Found by** seed 7230 of `TestSeeds`, in its variant whose owners trail the log by 250 ms. It failed 1 of 5 runs on a2c26f8, and 9 of 12 traced runs on 7f1eede.
 
@@ -8,6 +8,8 @@ State: open. No answer is wrong, and nothing is lost.
 
 **Cause.** An owner that is behind answers at its own revision, and the asker applies the later edits. It has no such edits for an import, so it waits until the owner has that. This was inferred from the timing, and the test shows the same wait with no election.
 
-**Tried.** Nothing, for lack of time. A plain check could be answered at the snapshot before the import, as a busy node's already is. The simulation was left as it is.
+**Fix.** A node that applies an import asks the others of its cell to say when they have too. Until then, and for at most 2 s, it answers at the snapshot before the import wherever the token allows and that is still fresh, as a busy node already did while its skeleton read one.
 
-**Test.** `TestAPlainCheckAfterAnImportDoesNotWaitForAnOwnerThatTrails` is marked as expected to fail.
+**Cost.** In a cell of several nodes, a check without a token may miss an import for that long, within the 5 s that it is allowed anyway. Each import costs each node one call to each of its cell. Peers of an earlier release are not waited for. Checks that go through the full handler, such as those over HTTP, still use the head.
+
+**Test.** `TestAPlainCheckAfterAnImportDoesNotWaitForAnOwnerThatTrails` fails without the fix.

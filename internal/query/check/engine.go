@@ -80,6 +80,7 @@ type Engine struct {
 	homes    *home.Homes
 	reserved reservation
 	wide     wideLists
+	trailing trailing
 
 	ctx  context.Context
 	stop context.CancelFunc
@@ -127,6 +128,10 @@ func New(cfg Config) *Engine {
 	e.keeping.Go(func() { e.halo.Run(e.ctx) })
 	e.keeping.Go(func() { e.homes.Run(e.ctx) })
 	e.keeping.Go(e.keepSparing)
+	e.trailing.replica, e.trailing.wake = cfg.Replica, make(chan struct{}, 1)
+	cfg.Replica.Observe(&e.trailing)
+	mesh.Handle(cfg.Endpoint, reachedMethod, e.serveReached)
+	e.keeping.Go(e.followImports)
 	return e
 }
 
@@ -138,17 +143,23 @@ func (e *Engine) Close() {
 }
 
 // Snapshot returns where a check had best be answered, given that the head is fresh and has its token's revision.
-// That is the head, unless the node is busy and its skeleton or halo is waiting for an import. Then checks stay
-// before the import, as long as that is recent enough for their tokens and for the promise of freshness.
+// That is the head, unless a peer has yet to apply an import, or the node is busy and its skeleton or halo is waiting for one.
+// Then checks stay before the import, as long as that is recent enough for their tokens and for the promise of freshness.
 func (e *Engine) Snapshot(head *replica.Snapshot, token tuple.Revision) *replica.Snapshot {
-	s := e.skeleton.Newest()
+	mayServe := func(s *replica.Snapshot) bool {
+		return s != nil && token <= s.Revision && s.Revision < head.Revision && s.Plan == head.Plan && e.Replica.IsFresh(s)
+	}
+	chosen, s := head, e.skeleton.Newest()
 	if before := e.halo.Newest(); before != nil && s != nil && before.Revision < s.Revision {
 		s = before
 	}
-	if s != nil && token <= s.Revision && s.Revision < head.Revision && s.Plan == head.Plan && e.Replica.Store().Governor().Busy() && e.Replica.IsFresh(s) {
-		return s
+	if mayServe(s) && e.Replica.Store().Governor().Busy() {
+		chosen = s
 	}
-	return head
+	if i := e.trailing.spreading.Load(); i != nil && i.revision <= chosen.Revision && mayServe(i.before) {
+		chosen = i.before
+	}
+	return chosen
 }
 
 // ReadAhead has the skeleton read a staged import, unless the node has no checks that its commit could hold up.

@@ -154,6 +154,8 @@ func (t *task) pass(effort eval.Effort, u *turn) bool {
 	case effort.Pause == nil && (tooLong || out.Visits != nil):
 		t.engine.passes.Put(p)
 		return false
+	case tooLong && t.engine.warming():
+		out.Err = fault.Unavailable("the check is too long to walk, and this node has yet to read the groups and folders that could shorten it; try another")
 	case tooLong:
 		out.Err = fault.New(codes.FailedPrecondition, "MAXIMUM_DEPTH_EXCEEDED",
 			"the answer depends on more than %d sets and relationships", MaxSteps)

@@ -5,39 +5,39 @@ import (
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 )
 
 func TestAPlainCheckAfterAnImportDoesNotWaitForAnOwnerThatTrails(t *testing.T) {
-	testcluster.SkipOnRealClock(t) // The mark would take a skip for a fix.
-	knownbug.Expect(t, "check-waits-for-owner-after-import", "after the import, a check waited", func(t *testing.T) {
-		const lag = 250 * time.Millisecond
-		testcluster.Simulate(t, testcluster.Options{Regions: 3, Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
-			owner, asker, writer := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2].Client()
-			writer.MustWriteSchema(expiringSchema)
-			cluster.Network.Delay(cluster.Voters[0].Name, owner.Name, lag)
-			time.Sleep(3 * time.Second)
-			c := asker.Client()
-			timeChecks := func(prefix string) time.Duration {
-				began := time.Now()
-				for i := range 20 {
-					c.MustAllow(nil, fmt.Sprintf("doc:%s%d#viewer@user:ana", prefix, i))
-				}
-				return time.Since(began)
+	testcluster.SkipOnRealClock(t)
+	const lag = 250 * time.Millisecond
+	testcluster.Simulate(t, testcluster.Options{Regions: 3, Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		owner, asker, writer := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2].Client()
+		writer.MustWriteSchema(expiringSchema)
+		cluster.Network.Delay(cluster.Voters[0].Name, owner.Name, lag)
+		time.Sleep(3 * time.Second)
+		c := asker.Client()
+		timeChecks := func(prefix string) time.Duration {
+			began := time.Now()
+			for i := range 20 {
+				c.MustAllow(nil, fmt.Sprintf("doc:%s%d#viewer@user:ana", prefix, i))
 			}
-			writer.MustWrite(testcluster.Touch(expiringGrant))
-			if took := timeChecks("before"); took > lag/5 {
-				t.Fatalf("checks took %v after a plain write", took)
-			}
-			rows := make([]string, 10_001) // Too many to go through the log.
-			for i := range rows {
-				rows[i] = fmt.Sprintf("doc:after%d#viewer@user:ana", i)
-			}
-			importRows(t, writer, rows...)
-			if took := timeChecks("after"); took > lag/5 {
-				t.Errorf("after the import, a check waited for the owner: %v in all", took)
-			}
-		})
+			return time.Since(began)
+		}
+		writer.MustWrite(testcluster.Touch(expiringGrant))
+		if took := timeChecks("before"); took > lag/5 {
+			t.Fatalf("checks took %v after a plain write", took)
+		}
+		rows := make([]string, 10_001) // Too many to go through the log.
+		for i := range rows {
+			rows[i] = fmt.Sprintf("doc:after%d#viewer@user:ana", i)
+		}
+		importRows(t, writer, rows...)
+		if took := timeChecks("after"); took > lag/5 {
+			t.Errorf("after the import, a check waited for the owner: %v in all", took)
+		}
+		if time.Sleep(2 * lag); !c.MustAllow(nil, "doc:after0#viewer@user:ana") {
+			t.Error("checks stay before the import, though the owner has it")
+		}
 	})
 }
