@@ -2,7 +2,7 @@
 
 State: fixed. de224f49 has it.
 
-**Found by** three new tests, which give seeded random files with awkward ids, values and times both to the commands and to a real node. The nesting had been a lead from reading the code.
+**Found by** three new tests, which give seeded random files with awkward ids, values and times both to the commands and to a real node. The nesting had been a lead from reading the code. An independent tester (a model) found three of the cases at the same time, as validate-passes-refused-values.
 
 **How it showed.**
 

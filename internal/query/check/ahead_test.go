@@ -3,6 +3,7 @@ package check_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -92,6 +93,29 @@ func TestACheckInProgressFetchesFromASnapshotThatHasLeftTheHistory(t *testing.T)
 			if o.Err != nil || o.Answer != check.Yes {
 				t.Errorf("%v gave %v, %v", requests[i].Resource, o.Answer, o.Err)
 			}
+		}
+	})
+}
+
+func TestSearchesOfTheHaloThatRepeatEachOtherGiveWayToAWalk(t *testing.T) {
+	const levels, subgroups = 300, 20_000
+	rows := []string{fmt.Sprintf("folder:%d#viewer@user:ana", levels)}
+	for i := range levels {
+		rows = append(rows, fmt.Sprintf("folder:%d#parent@folder:%d", i, i+1), fmt.Sprintf("folder:%d#viewer@group:own%[1]d#member", i),
+			fmt.Sprintf("group:own%d#member@group:0#member", i))
+	}
+	for i := range subgroups {
+		rows = append(rows, fmt.Sprintf("group:%d#member@group:%d#member", i/50, i+1))
+	}
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1, Configure: func(c *node.Config) { c.Thresholds.SkeletonBytes = 1 }}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c, engine := cluster.Nodes[0].Client(), cluster.Nodes[0].Node.Engine
+		c.MustWriteSchema(strings.Replace(folders, "member: user", "member: user | group#member", 1))
+		for some := range slices.Chunk(rows, 1000) {
+			c.MustWrite(testcluster.Touch(some...))
+		}
+		time.Sleep(time.Minute)
+		if !c.MustAllow(wire.Latest(), "folder:0#view@user:ana") || engine.LongSteps() > 15*subgroups || engine.Stats().Searched == 0 {
+			t.Errorf("the check took %d steps, and %d passes searched the halo", engine.LongSteps(), engine.Stats().Searched)
 		}
 	})
 }

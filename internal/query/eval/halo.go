@@ -22,6 +22,8 @@ type haloSearching struct {
 	// searchedHalo is set once it has, and openSteps counts the steps of the searches that stopped at some sets.
 	searchedHalo bool
 	openSteps    int
+	// census is of all searches but the first. Those that come to an end are forgotten too, and may be repeated at each level.
+	census subproblem.Census
 }
 
 // anyFar is anyOf for objects that may be in the halo.
@@ -49,7 +51,7 @@ func (p *Pass) anyFar(ps *peers, target *plan.Relation) value {
 
 func (p *Pass) searchesHalo(objects list.Run, target *plan.Relation) bool {
 	hasFacts := p.query.Known != nil && p.query.Known.SizeBytes() > 0 // Only a walk stops at those.
-	maySearch := p.usable && !p.fetched.searchesRanOut && !p.subjectNumbered && !hasFacts && p.openSteps <= maxOpenSteps
+	maySearch := p.usable && !p.fetched.searchesRanOut && !p.subjectNumbered && !hasFacts && p.openSteps <= maxOpenSteps && !p.census.FavoursWalk()
 	if !maySearch || target == nil || p.view.Shapes == nil || !p.view.Shapes.IsSearched(target, &p.reader.View) {
 		return false
 	}
@@ -65,6 +67,9 @@ func (p *Pass) searchesHalo(objects list.Run, target *plan.Relation) bool {
 func (p *Pass) searchHalo(objects list.Run, target *plan.Relation, held list.List) (subproblem.Union, bool) {
 	search := subproblem.Search{
 		Halo: p.view.Halo, Revision: p.view.Revision, Shapes: p.view.Shapes, Skeleton: &p.reader.View, Held: held, Fetched: p.fetched, Budget: &p.spending,
+	}
+	if p.searchedHalo {
+		search.Census = &p.census
 	}
 	if held.HasOverflowed() || !p.searcher.Begin(search) {
 		return nil, false

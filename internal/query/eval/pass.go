@@ -189,7 +189,7 @@ func (p *Pass) prepare(view Graph, effort Effort, maySearch bool) {
 	p.subjectNumbered = isStored && view.Skeleton.HasSubjects(q.SubjectType, q.Permission) && p.reader.SeekNumbered(q.SubjectType, q.Subject)
 	p.usable, p.sought, p.guided, p.trail = maySearch, false, false, p.trail[:0]
 	p.undecidedSteps.groups, p.undecidedSteps.others = 0, 0
-	p.searchedHalo, p.openSteps = false, 0
+	p.searchedHalo, p.openSteps, p.census = false, 0, subproblem.Census{}
 }
 
 func (p *Pass) visitPostponed() {

@@ -31,6 +31,8 @@ type Search struct {
 	Fetched interface {
 		Get(list.Key) (list.List, bool)
 	}
+	// Census, unless it is nil, is told of the sets that are passed.
+	Census *Census
 	// Budget is told of the links that have been followed, and may end the search.
 	Budget interface{ Allows(links int) bool }
 }
@@ -211,6 +213,7 @@ func (s *Searcher) visitOpened(o halo.Object, r *plan.Relation) {
 // pass keeps a set whose steps are about to be followed, if the subject may be directly in it.
 func (s *Searcher) pass(set Set) {
 	s.passed++
+	s.Census.note(set)
 	if set.Relation != s.relation {
 		shape := s.Shapes.Of(set.Relation)
 		s.relation, s.runs, s.goesOn = set.Relation, s.runs[:0], s.goesOn[:0]
