@@ -1,6 +1,6 @@
 # LookupResources was not nearest first past a long list
 
-State: partly fixed. X124.
+State: fixed. X124.
 
 Found by an independent tester (a model), working on checks and lookups.
 
@@ -14,4 +14,6 @@ Found by an independent tester (a model), working on checks and lookups.
 
 **Test.** `TestResourcesComeNearestFirstHoweverLongTheirLists` fails without the fix. The script passes.
 
-**Still open.** Past 1,048,576 candidates the walk is repeated for shares of the ids, to bound its memory, and only each share is nearest first. No fix was tried. `TestResourcesComeNearestFirstPastTheIDsThatAreRemembered` is expected to fail.
+**A second fix.** Past 1,048,576 candidates the walk was repeated for shares of the ids' digests, to bound its memory, and only each share was nearest first. From `format.Level5` it is repeated for stretches of the walk itself: one pass notes the next million ids, and the next strikes out those that came earlier and gives the rest in order.
+
+The passes are now one for each million candidates, duplicates included, but each goes only as far as its stretch. That is less work where few resources are reached twice, and more where most are reached many times. It was not timed. `TestResourcesComeNearestFirstPastTheIDsThatAreRemembered` fails without it, and `TestStretchesGiveEachFirstOccurrenceInOrder` holds it to a plain list.

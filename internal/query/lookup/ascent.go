@@ -23,7 +23,7 @@ type ascent struct {
 	// seen holds the usersets whose probes are queued, and how the walk came to each. Objects that nothing points to, which most
 	// documents are, are never in it.
 	seen     map[tuple.Subject]*origin
-	distinct *distinct
+	distinct firsts
 	// doubtful holds the usersets that await their checks.
 	doubtful []question
 
@@ -51,6 +51,8 @@ const (
 	byLevel
 	// byCounts goes by level too, and judges a relation public by the wildcards that it has, not by those that it allows.
 	byCounts
+	// throughout is byCounts, and stays nearest first past the ids that are remembered.
+	throughout
 )
 
 func orderAt(s *replica.Snapshot) order {
@@ -61,8 +63,10 @@ func orderAt(s *replica.Snapshot) order {
 		return pruned
 	case s.Format < format.Level4:
 		return byLevel
+	case s.Format < format.Level5:
+		return byCounts
 	}
-	return byCounts
+	return throughout
 }
 
 func memberOf(set tuple.Subject) schema.Member {
@@ -71,13 +75,16 @@ func memberOf(set tuple.Subject) schema.Member {
 
 func (c *call) newAscent(q ResourcesQuery) *ascent {
 	p := newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}, orderAt(c.snapshot), c.hasMany)
-	a := &ascent{judge: newJudge(p, q, c.graph.Cluster()), distinct: newDistinct(c.sizes.distinct)}
+	a := &ascent{judge: newJudge(p, q, c.graph.Cluster()), distinct: newStretches(c.sizes.distinct)}
+	if p.order < throughout {
+		a.distinct = newDistinct(c.sizes.distinct)
+	}
 	a.start()
 	return a
 }
 
 func (a *ascent) start() {
-	a.frontier, a.levels, a.seen = frontier{}, levels{}, map[tuple.Subject]*origin{}
+	a.frontier, a.levels, a.seen, a.doubtful = frontier{}, levels{}, map[tuple.Subject]*origin{}, nil
 	subject := a.query.Subject
 	a.reach(subject.Object, subject.Relation, wholeAnswer, operand{}, nil)
 	a.refill(1)
@@ -177,7 +184,7 @@ func (a *ascent) settle(ctx context.Context, c *call) error {
 // advance reads until some candidate is pending, or none is left.
 func (a *ascent) advance(ctx context.Context, c *call) error {
 	for len(a.pending) == 0 {
-		if len(a.queue)+len(a.doubtful)+len(a.present)+len(a.next) == 0 {
+		if len(a.queue)+len(a.doubtful)+len(a.present)+len(a.next) == 0 || a.distinct.isDone() {
 			if !a.distinct.nextPass() {
 				return nil
 			}
@@ -207,7 +214,7 @@ func (a *ascent) advance(ctx context.Context, c *call) error {
 }
 
 func (a *ascent) sizeBytes() int {
-	return a.heldBytes + len(a.distinct.seen)*digestBytes + len(a.pending)*seenBytes + a.plan.closureRules*ruleBytes + a.known.SizeBytes()
+	return a.heldBytes + a.distinct.sizeBytes() + len(a.pending)*seenBytes + a.plan.closureRules*ruleBytes + a.known.SizeBytes()
 }
 
 // take drops the first n pending candidates.

@@ -6,8 +6,23 @@ import (
 	"math"
 )
 
-// distinct picks the first occurrence of each id in a sequence, in bounded memory, provided that the
-// sequence can be replayed.
+// firsts picks the first occurrence of each id in a sequence, in bounded memory, provided that the sequence can be replayed.
+type firsts interface {
+	// first reports whether to let this occurrence through. Over all passes it does so once for each id.
+	first(id string) bool
+	// isDone reports whether the rest of this pass is of no use.
+	isDone() bool
+	// nextPass is called at the end of a pass, and reports whether the sequence must be replayed.
+	nextPass() bool
+	sizeBytes() int
+}
+
+func digestOf(id string) digest {
+	sum := sha256.Sum256([]byte(id))
+	return digest{binary.BigEndian.Uint64(sum[:]), binary.BigEndian.Uint64(sum[8:])}
+}
+
+// distinct is firsts for the orders before throughout. It keeps the sequence's order only until it is full.
 //
 // It remembers 128-bit digests. When it holds too many, it gives up the upper half of the range of
 // digests and notes how far the sequence had come. A later pass takes that half up again, and lets
@@ -34,11 +49,12 @@ func newDistinct(capacity int) *distinct {
 	return &distinct{capacity: capacity, seen: map[digest]struct{}{}, current: share{high: math.MaxUint64}}
 }
 
-// first reports whether to let this occurrence through. Over all passes it does so once for each id.
+func (*distinct) isDone() bool     { return false }
+func (d *distinct) sizeBytes() int { return len(d.seen) * digestBytes }
+
 func (d *distinct) first(id string) bool {
 	d.offered++
-	sum := sha256.Sum256([]byte(id))
-	key := digest{binary.BigEndian.Uint64(sum[:]), binary.BigEndian.Uint64(sum[8:])}
+	key := digestOf(id)
 	if _, seen := d.seen[key]; seen || key[0] < d.current.low || key[0] > d.current.high {
 		return false
 	}
@@ -56,7 +72,6 @@ func (d *distinct) first(id string) bool {
 	return d.offered > d.current.done
 }
 
-// nextPass is called at the end of the sequence, and reports whether it must be replayed.
 func (d *distinct) nextPass() bool {
 	if len(d.owed) == 0 {
 		return false

@@ -1,11 +1,12 @@
 package lookup
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 )
 
@@ -29,5 +30,34 @@ func expectNearestFirst(t *testing.T, distinct int) {
 func TestResourcesComeNearestFirstHoweverLongTheirLists(t *testing.T) { expectNearestFirst(t, 100) }
 
 func TestResourcesComeNearestFirstPastTheIDsThatAreRemembered(t *testing.T) {
-	knownbug.Expect(t, "lookup-not-nearest-first", "the levels came as", func(t *testing.T) { expectNearestFirst(t, 10) })
+	for _, remembered := range []int{1, 10, 41, 81, 82} {
+		expectNearestFirst(t, remembered)
+	}
+}
+
+func TestStretchesGiveEachFirstOccurrenceInOrder(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		var sequence, want, got []string
+		for ids := 1 + r.IntN(40); r.IntN(50) > 0; {
+			id := fmt.Sprint(r.IntN(ids))
+			if sequence = append(sequence, id); !slices.Contains(want, id) {
+				want = append(want, id)
+			}
+		}
+		s := newStretches(1 + r.IntN(12))
+		for again := true; again; again = s.nextPass() {
+			for i := 0; i < len(sequence) && (!s.isDone() || r.IntN(2) == 0); i++ { // A walk ends some way past.
+				if s.first(sequence[i]) {
+					got = append(got, sequence[i])
+				}
+				if len(s.ids) > s.capacity {
+					t.Fatalf("it holds %d of %d", len(s.ids), s.capacity)
+				}
+			}
+		}
+		if !slices.Equal(got, want) {
+			t.Fatalf("%v gave %v", sequence, got)
+		}
+	}
 }
