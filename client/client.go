@@ -58,6 +58,9 @@ func New(config Config) (*Client, error) {
 	if key == "" {
 		return nil, errors.New("pemba: the client needs a key")
 	}
+	if strings.ContainsFunc(key, func(c rune) bool { return c < ' ' || c > '~' }) {
+		return nil, errors.New("pemba: the key must be printable ASCII")
+	}
 	return &Client{router: group.Open("Bearer " + key)}, nil
 }
 

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/model/fault"
 )
@@ -46,6 +48,9 @@ func newKeys(group *router.Group) *keys {
 func (ks *keys) acquire(header string) (*key, error) {
 	if k := ks.find(header); k != nil {
 		return k, nil
+	}
+	if !isPrintable(header) {
+		return nil, fault.New(codes.Unauthenticated, "", "through the proxy, a key must be printable ASCII")
 	}
 	ks.changing.Lock()
 	defer ks.changing.Unlock()

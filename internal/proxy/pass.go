@@ -8,11 +8,13 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/methods"
 )
@@ -67,8 +69,30 @@ func (p *Proxy) onward(ctx context.Context) (context.Context, *key, error) {
 	md, _ := metadata.FromIncomingContext(ctx)
 	authorization := strings.Join(md.Get("authorization"), "") // The port keeps one at most.
 	md.Delete("authorization")
+	if err := dropUnsendable(md); err != nil {
+		return nil, nil, err
+	}
 	k, err := p.keys.acquire(authorization)
 	return metadata.NewOutgoingContext(ctx, md), k, err
+}
+
+// dropUnsendable removes the headers that gRPC forbids, and a node's port lets in. It refuses one that a node would act on.
+func dropUnsendable(md metadata.MD) error {
+	for name, values := range md {
+		sendable := strings.HasSuffix(name, "-bin") || !slices.ContainsFunc(values, func(value string) bool { return !isPrintable(value) })
+		switch {
+		case sendable && strings.Trim(name, ":0123456789abcdefghijklmnopqrstuvwxyz-_.") == "":
+		case name == wire.IdempotencyKey || strings.HasPrefix(name, "pemba-"):
+			return fault.New(codes.InvalidArgument, "", "the header %.100q must be printable ASCII", name)
+		default:
+			delete(md, name)
+		}
+	}
+	return nil
+}
+
+func isPrintable(text string) bool {
+	return !strings.ContainsFunc(text, func(c rune) bool { return c < ' ' || c > '~' })
 }
 
 // fromNode returns the metadata of a node's response, without what the proxy's own port adds.
