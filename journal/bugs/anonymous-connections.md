@@ -22,6 +22,12 @@ State: partly fixed. X19.
 - Pausing the accept loop once 5,000 connections a second had ended without a key. The node's CPU fell from 0.61 to 0.25 cores, but the kernel's backlog filled. The caller's median went from 8 ms to 1.8 s, and one call of four timed out. Probes connect anew too, so such a flood could have healthy nodes restarted. It was taken out.
 - Telling callers apart behind a proxy needs the proxy to name its client, which would be a new feature.
 
+## Why no fix is possible
+
+A key arrives inside TLS, so the node must pay for a handshake before it can know of one. In one history the 201st connection from a proxy's address has a key, and in another the first has, or none. Until their handshakes end, the node has seen the same bytes in all three.
+With a bound on handshakes a second, any order makes the caller wait in one of them. Without a bound, the flood takes the CPU of the callers who are connected already.
+A session ticket could mark a caller that has shown a key before, but not a new process, which is the caller that needs a new connection. The proxy in front knows its clients apart, so the limit belongs there.
+
 **Cost.** One system call for each handshake.
 
 **Test.** `TestAPeerThatHasGoneTakesNoHandshakeFromOthers` fails without the fix. `TestAHandshakeDoesNotWaitForOthersBehindItsProxy` shows the delay that remains, and is marked as expected to fail. No test shows the use of CPU.

@@ -1,6 +1,6 @@
 # A connection that the node closed could be running a write, which curl then sent again
 
-State: fixed. The close for room came with [a fix from the work on the fourth version](idle-connections-block-deletion.md). The other ways were older.
+State: fixed, but for a long reply at the end of a stop. The close for room came with [a fix from the work on the fourth version](idle-connections-block-deletion.md). The other ways were older.
 
 **Found by** an independent tester (a model), working on access and connections. The other ways were found by reading every path that closes a connection.
 
@@ -23,6 +23,11 @@ Each socket notes when it last became idle, and the search goes by that. Closes 
 
 **What remains.** A reply that has begun is cut at the end of a stop. A client that leaves megabytes unread, or reads nothing for minutes, still loses its connection with all its calls.
 An HTTP/1.1 request that meets a close still gets no reply, but is never run.
+
+## Why no fix is possible
+
+This is about a reply that has begun. A client that will read the rest in a minute looks, until then, like one that never will. A stop must end in bounded time, or any client could keep a node from being restarted, and the process's supervisor would kill it and cut the same reply.
+What can be promised is that the cut is seen as a failure, and is not sent again unasked. `TestAReplyThatAStopCutsIsAFailure` holds the first, and clients repeat only a request that got no byte of its reply. `TestAReplyThatHasBegunOutlastsAStop` is expected to fail.
 
 **Cost.** One reading of the clock whenever a connection becomes idle. A stop may take a second longer.
 
