@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -69,14 +71,22 @@ func (c *Client) startAlone(ctx context.Context, check *Check, receiver router.R
 	}
 	token, fully := check.Token, check.FullyConsistent
 	go func() {
-		ctx, cancel := context.WithTimeout(ctx, router.CheckTimeout)
+		bounded, cancel := context.WithTimeout(ctx, router.CheckTimeout)
 		defer cancel()
 		var reply *checkstream.Reply
 		err := consistently(token, fully, func(at *v1.Consistency) (_ Token, err error) {
 			request.Consistency = at
-			reply, err = c.checkAlone(ctx, request)
+			reply, err = c.checkAlone(bounded, request)
 			return Token(reply.Token), err
 		})
+		if deadline, _ := bounded.Deadline(); status.Code(err) == codes.DeadlineExceeded && !endsBy(ctx, deadline) {
+			err = c.router.Explain(fault.Unavailable("no node answered in time")) // So does a check that shares a message.
+		}
 		receiver.Checked(reply, err)
 	}()
+}
+
+func endsBy(ctx context.Context, moment time.Time) bool {
+	deadline, has := ctx.Deadline()
+	return has && !deadline.After(moment)
 }

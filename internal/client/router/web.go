@@ -84,15 +84,19 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 	defer l.addStandard(-1)
 	try, cancel := context.WithCancelCause(request.Context()) // It ends with the request, so that the body can still be read.
 	context.AfterFunc(try, l.release)
-	defer context.AfterFunc(l.ctx, func() {
+	stop := context.AfterFunc(l.ctx, func() {
 		if request.GetBody != nil {
 			cancel(status.Errorf(codes.Unavailable, "%s went down", l.node.addr))
 		}
-	})()
+	})
 	for name, values := range metadata.Pairs(l.ties(time.Now())...) {
 		request.Header.Add(name, values[0])
 	}
 	response, err := l.web.roundTrip(request.WithContext(try))
+	if !stop() && err == nil && request.GetBody != nil { // Its body is being cut off.
+		_ = response.Body.Close()
+		return nil, status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
+	}
 	if err == nil && response.StatusCode == http.StatusServiceUnavailable {
 		l.ping(try) // If the greeting is out of date, this ends the link.
 	}

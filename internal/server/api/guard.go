@@ -115,9 +115,7 @@ func (s *Server) stream(method string, desc grpc.StreamDesc) grpc.StreamHandler 
 		if method == v1.WatchService_Watch_FullMethodName && errors.Is(err, front.ErrIdle) {
 			return fault.New(codes.ResourceExhausted, "", "the watcher has stopped reading; resume from its last changes_through")
 		}
-		if err != nil {
-			err = caller.mayHear(err)
-		}
+		err = caller.mayHear(err) // That a stream has ended says something too.
 		return conceal(cmp.Or(caller.lastKey(), key), method, err)
 	}
 }
