@@ -9,6 +9,7 @@ While the bounds are over a second apart, the time is trusted only if it has bee
 **Options that lost.**
 
 - *Take the leader's time from its reports.* Each handover then adds the error of one trip's estimate, and the errors add up again. A voter that restarts now uses the other's word to pick a clock, and takes that clock's time.
+- *Pick the clock that is nearest to that word.* A drifting one [led the time away](bugs/slightly-slow-clock-delays-expiry.md). It now takes the slowest that fits, and tells the nodes how far ahead the others are.
 - *Always follow the nearest clock.* A wrong clock that creeps in small steps would drag the time with it.
 - *Bound the time by each report's likely age.* A report that was held up for 2 s would pull the time back by that much. The upper bound uses the report's greatest possible age instead.
 - *Keep 5 s as the limit of agreement.* Two voters that start 4.9 s apart would then use up all of the promised staleness.

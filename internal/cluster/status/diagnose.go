@@ -188,6 +188,9 @@ func diagnoseLog(r *Report) []string {
 		if v.changeObstacle != "" {
 			problems = append(problems, fmt.Sprintf("A change of the voters is waiting: %s.", v.changeObstacle))
 		}
+		if v.wrongClock != "" {
+			problems = append(problems, fmt.Sprintf("The clock of voter %s %s. Correct it: expiry needs most of them to be right.", v.Name, v.wrongClock))
+		}
 		if v.wrongTime != "" {
 			problems = append(problems, fmt.Sprintf("If the schema lets relationships expire, checks are refused, as %s.", v.wrongTime))
 		}

@@ -143,8 +143,8 @@ type Voter struct {
 	logIsSmall bool
 	// displaced says that its disk belongs at another address.
 	displaced bool
-	// wrongTime is what it knows to be wrong with the log's time.
-	wrongTime string
+	// wrongTime is what it knows to be wrong with the log's time, and wrongClock with its own clock.
+	wrongTime, wrongClock string
 }
 
 // Node is one node. Only what the placement knows is set unless it is Reachable.

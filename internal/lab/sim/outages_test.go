@@ -74,5 +74,5 @@ func (w *world) loseDiskAsVoteChanges() func() {
 	survivor.Disk = lesserDisk
 	heal := w.isolate(w.some(1, w.Voters))
 	w.startVoter(survivor)
-	return both(both(end, heal), w.disturb(survivor)) // It may need those that are away to vouch for it.
+	return both(both(end, heal), w.disturb(w.Voters...)) // The log may wait for those that are away, or for one that has no vote yet.
 }

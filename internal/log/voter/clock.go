@@ -34,6 +34,8 @@ type timing struct {
 	logAtStart tuple.Time
 	reckoning  reckoning
 	lone       loneClock
+	// clockError is how far the wall clock is ahead of the time that the voters vouch for, or zero if they do not.
+	clockError Offset
 	// suspendedTime returns how long the machine has been suspended in all, and suspended is its last reading.
 	suspendedTime func() time.Duration
 	suspended     time.Duration
@@ -74,6 +76,7 @@ func (c *core) readClock() tuple.Time {
 // Without a majority of clocks it returns false, and nothing may be appended.
 func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
 	witnesses, majority := c.timeWitnesses()
+	c.clockError = 0
 	switch {
 	case len(witnesses) < majority, majority == 1 && c.leader != c.id:
 		return 0, 0, false
@@ -86,7 +89,11 @@ func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
 	if !trusted {
 		return now, Disputed, true
 	}
-	return now, Offset(max(c.machine.Time-now, 0)), true
+	c.clockError = Offset(c.wallAtStart - c.logAtStart)
+	if off = Offset(max(c.machine.Time-now, 0)); !off.TooLarge() {
+		off -= Offset(c.reckoning.slack)
+	}
+	return now, off, true
 }
 
 // acceptClock has the log's time follow the step that a lone voter's clock has made, and returns the step, or zero if
@@ -158,7 +165,7 @@ func (c *core) witnessOf(p *peer, own tuple.Time) (w witness, known bool) {
 		w.clock.likely = own // If the two clocks may agree, they are taken to.
 	}
 	if p.report.SettledTime != 0 && !c.life.Diverged(p.id) {
-		w.reckoned, w.contested = since(p.report.SettledTime), p.report.TimeContested
+		w.reckoned, w.slack, w.contested = since(p.report.SettledTime), p.report.TimeSlack, p.report.TimeContested
 	}
 	return w, true
 }

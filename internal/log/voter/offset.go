@@ -10,6 +10,7 @@ const maxOffset = 5 * time.Second
 
 // Offset is how many microseconds the log's time is ahead of the voters' clocks. It is positive after they have gone
 // back, and negative while the log does not follow a step ahead. Nobody can tell which of the two is then right.
+// It is also slightly negative while a clock that may be the right one is ahead of the log's time.
 type Offset int64
 
 // Disputed is the offset while the voters' clocks disagree, and nothing shows which is right.
@@ -19,6 +20,25 @@ func (o Offset) size() int64 { return max(int64(o), -int64(o)) }
 
 // TooLarge reports whether expiry cannot be judged.
 func (o Offset) TooLarge() bool { return o.size() > maxOffset.Microseconds() }
+
+// Behind returns how far the log's time may be behind, if that is little enough to allow for.
+func (o Offset) Behind() time.Duration {
+	if o.TooLarge() {
+		return 0
+	}
+	return time.Duration(max(-o, 0)) * time.Microsecond
+}
+
+// OfOneClock says what is wrong with a voter whose clock has this offset from the log's time, or returns "".
+func (o Offset) OfOneClock() string {
+	switch {
+	case o.size() <= 2*agreeTime.Microseconds():
+		return ""
+	case o > 0:
+		return fmt.Sprintf("is %s ahead of the other voters'", o)
+	}
+	return fmt.Sprintf("is %s behind the other voters'", o)
+}
 
 // String gives the offset's size, without its sign.
 func (o Offset) String() string {

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,8 +8,12 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// agreeTime is how far apart two clocks may be and still agree. Sound ones differ by far less.
-const agreeTime = time.Second
+const (
+	// agreeTime is how far apart two clocks may be and still agree. Sound ones differ by less than soundTime.
+	agreeTime, soundTime = time.Second, 250 * time.Millisecond
+	// maxSlack is the most that a time which is trusted may be behind.
+	maxSlack = agreeTime + 2*soundTime
+)
 
 // estimate is what another voter's clock shows now. A report may have been held up, which makes likely too early,
 // but the clock cannot be past latest.
@@ -27,6 +30,7 @@ type witness struct {
 	clock estimate
 	// reckoned is zero unless it is another voter, whose reckoning is settled.
 	reckoned  estimate
+	slack     tuple.Time
 	contested bool
 }
 
@@ -46,18 +50,22 @@ type reckoning struct {
 	// contested is set if another voter has kept a different time since then, so that one of the two monotonic clocks has
 	// stopped or drifted. It outlasts that voter's restart.
 	contested bool
+	// slack is how far the true time may be ahead of the one that is kept. Two clocks that agree do not say which is right.
+	slack tuple.Time
 }
 
 // correct returns the time that was kept, as far as the witnesses correct it, and reports whether it can be trusted.
 func (r *reckoning) correct(kept tuple.Time, witnesses []witness, majority int) (_ tuple.Time, trusted bool) {
-	bounds, agreed := boundsOf(witnesses, majority)
-	if agreed {
-		*r = reckoning{settled: true}
-		return bounds.bound(kept), true
+	bounds, notPassed := boundsOf(witnesses, majority)
+	if notPassed-bounds.likely <= micros(agreeTime) {
+		kept = bounds.bound(kept)
+		*r = reckoning{settled: true, slack: max(notPassed-kept, 0)}
+		return kept, true
 	}
 	if !r.settled {
-		kept, r.settled = borrowTime(kept, witnesses)
+		kept, r.slack, r.settled = borrowTime(kept, witnesses)
 	}
+	latest := kept + r.slack
 	kept = bounds.bound(kept)
 	if !r.settled {
 		return kept, false
@@ -70,17 +78,18 @@ func (r *reckoning) correct(kept tuple.Time, witnesses []witness, majority int) 
 	}
 	among, _ := boundsOf(near, len(near))
 	kept = bounds.bound(among.bound(kept))
+	r.slack = max(min(latest, among.latest)-kept, 0)
 	if slices.ContainsFunc(witnesses, witness.isSettled) {
 		r.contested = slices.ContainsFunc(witnesses, func(w witness) bool { return w.isSettled() && w.reckoned.distance(kept) > micros(agreeTime) })
 	}
-	return kept, !r.contested
+	return kept, !r.contested && r.slack <= micros(maxSlack)
 }
 
 func (w witness) isSettled() bool { return w.reckoned != estimate{} }
 
 // boundsOf returns the latest time that so many of the clocks have reached and the earliest that as many have not
-// passed, and reports whether those agree.
-func boundsOf(witnesses []witness, count int) (_ estimate, agreed bool) {
+// passed. It returns the likely reading of the second as well.
+func boundsOf(witnesses []witness, count int) (_ estimate, notPassed tuple.Time) {
 	invariants.Assert(count <= len(witnesses) && len(witnesses) < 2*count, "%d clocks are no majority of %d", count, len(witnesses))
 	likely, latest := make([]tuple.Time, len(witnesses)), make([]tuple.Time, len(witnesses))
 	for i, w := range witnesses {
@@ -88,21 +97,27 @@ func boundsOf(witnesses []witness, count int) (_ estimate, agreed bool) {
 	}
 	slices.Sort(likely)
 	slices.Sort(latest)
-	reached := likely[len(likely)-count]
-	return estimate{reached, latest[count-1]}, likely[count-1]-reached <= micros(agreeTime)
+	return estimate{likely[len(likely)-count], latest[count-1]}, likely[count-1]
 }
 
-// borrowTime returns the time of a voter whose reckoning is beyond doubt, or else the one that was kept. It prefers a
-// clock that agrees with that voter, so that nothing is lost by handing the time to and fro.
-func borrowTime(kept tuple.Time, witnesses []witness) (_ tuple.Time, found bool) {
+// borrowTime returns the time of a voter whose reckoning is beyond doubt, or else the one that was kept.
+//
+// The right clock is among those that fit that voter's time. So it takes the slowest of them, and the rest as slack.
+// Nothing is then lost by handing the time to and fro, and a wrong clock that happens to be nearer cannot lead it away.
+func borrowTime(kept tuple.Time, witnesses []witness) (_, slack tuple.Time, found bool) {
 	i := slices.IndexFunc(witnesses, witness.isSettled)
 	if i < 0 || slices.ContainsFunc(witnesses, func(w witness) bool { return w.contested }) {
-		return kept, false
+		return kept, 0, false
 	}
-	told := witnesses[i].reckoned.likely
-	nearest := slices.MinFunc(witnesses, func(a, b witness) int { return cmp.Compare(a.clock.distance(told), b.clock.distance(told)) })
-	if nearest.clock.distance(told) <= micros(agreeTime) {
-		return nearest.clock.likely, true
+	told := estimate{witnesses[i].reckoned.likely, witnesses[i].reckoned.latest + witnesses[i].slack}
+	var fitting []tuple.Time
+	for _, w := range witnesses {
+		if w.clock.latest >= told.likely-micros(soundTime) && w.clock.likely <= told.latest+micros(soundTime) {
+			fitting = append(fitting, w.clock.likely)
+		}
 	}
-	return told, true
+	if len(fitting) == 0 {
+		return told.likely, told.latest - told.likely, true
+	}
+	return slices.Min(fitting), slices.Max(fitting) - slices.Min(fitting), true
 }

@@ -255,3 +255,46 @@ func TestAnyMinorityOfWrongClocksGivesTheTrueTimeOrADispute(t *testing.T) {
 		})
 	}
 }
+
+// restartInTurn has each voter take the time from the other. After each start it calls a function with the leader.
+func (g *group) restartInTurn(alive []*host, times int, then func(leader *host)) {
+	for i := range times {
+		g.kill(alive[i%2])
+		time.Sleep(time.Second)
+		g.start(alive[i%2])
+		g.awaitServing(alive...)
+		time.Sleep(time.Second)
+		then(alive[0])
+	}
+}
+
+// wantHonestTime fails if the log's time is ahead, or further behind than the voters admit.
+func (g *group) wantHonestTime(h *host) {
+	g.Helper()
+	head, err := h.Confirm(g.within(5 * time.Second))
+	g.must(err)
+	behind, admitted := time.Since(head.Now.UTC()), time.Duration(max(-head.Offset, 0))*time.Microsecond
+	if !head.Offset.TooLarge() && (behind < -jumpTime || behind > admitted+jumpTime) {
+		g.Fatalf("the log's time is %v behind, and the voters admit %v", behind, admitted)
+	}
+}
+
+func TestVotersAdmitHowFarASlightlySlowClockMayHaveHeldTheTime(t *testing.T) {
+	withOutage(t, 3, func(g *group, alive, _ []*host) {
+		alive[1].skew.Store(int64(-900 * time.Millisecond))
+		g.restartInTurn(alive, 2, g.wantHonestTime)
+		alive[1].skew.Store(int64(-time.Hour))
+		g.restartInTurn(alive, 2, g.wantHonestTime)
+	})
+}
+
+func TestAClockThatDriftsBetweenRestartsDoesNotWalkTheTimeAway(t *testing.T) {
+	for _, drift := range []time.Duration{-400 * time.Millisecond, -150 * time.Millisecond, 150 * time.Millisecond, 400 * time.Millisecond} {
+		withOutage(t, 3, func(g *group, alive, _ []*host) {
+			g.restartInTurn(alive, 16, func(leader *host) {
+				g.wantHonestTime(leader)
+				alive[1].skew.Add(int64(drift))
+			})
+		})
+	}
+}

@@ -73,6 +73,8 @@ type Status struct {
 	Time tuple.Time
 	// Offset is known only to the leader.
 	Offset Offset
+	// ClockError is how far its wall clock is ahead of the time that the voters vouch for, if they do.
+	ClockError Offset `cbor:",omitempty"`
 	// HeadStart is how long before the farthest node this voter hears of a commit, by the distances alone.
 	HeadStart time.Duration
 	// Haste is how far the log is from needing its writes gathered. DeliveryHaste shortens the waits after a commit.
@@ -148,7 +150,7 @@ func (c *core) publishStatus() {
 		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)
 	}
 	s.Serving, s.StillFor = s.Problem == "", c.uptime()-c.batchAppliedAt
-	s.StuckCopy, s.Declared = c.stuckCopy(), c.syncedDeclaration()
+	s.StuckCopy, s.Declared, s.ClockError = c.stuckCopy(), c.syncedDeclaration(), c.clockError
 	if c.leader == c.id {
 		_, s.Offset, _ = c.logTime()
 		s.ChangeObstacle = c.changeObstacle()

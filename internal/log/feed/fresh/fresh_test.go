@@ -86,3 +86,15 @@ func TestAProofCountsFromItsQuestionAndNeedsItsRevision(t *testing.T) {
 		expect(30, true)
 	})
 }
+
+func TestAProofIsShorterByWhatTheLogsTimeMayBeBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ps Proofs
+		ps.Accept(time.Now(), 10, voter.Timing{Lag: freeLag, Now: tuple.TimeOf(time.Now()), Offset: voter.Offset(-time.Second.Microseconds())})
+		time.Sleep(lease - time.Second - time.Millisecond)
+		early := ps.Fresh(10)
+		if time.Sleep(time.Millisecond); !early || ps.Fresh(10) {
+			t.Errorf("just before its end the proof held: %v, and at its end: %v", early, ps.Fresh(10))
+		}
+	})
+}

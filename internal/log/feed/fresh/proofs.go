@@ -64,7 +64,7 @@ func (ps *Proofs) noteOffset(timing voter.Timing) {
 }
 
 // Accept takes a probe's answer. Its proof is dated back by the log's lag, so heartbeats alone prove nothing: the log
-// must be committing. Proofs are also dated back by what this node's clock has lost, or is likely to.
+// must be committing. Proofs are also dated back by what the log's clock may lack, and by what this node's has lost, or is likely to.
 func (ps *Proofs) Accept(asked time.Time, revision tuple.Revision, timing voter.Timing) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -82,7 +82,7 @@ func (ps *Proofs) Accept(asked time.Time, revision tuple.Revision, timing voter.
 		}
 		ps.live.Store(&older)
 	}
-	ps.add(proof{asked.Add(-max(timing.Lag-freeLag, 0) - ps.drift.lossIn(lease)), revision})
+	ps.add(proof{asked.Add(-max(timing.Lag+timing.Offset.Behind()-freeLag, 0) - ps.drift.lossIn(lease)), revision})
 }
 
 func (ps *Proofs) add(p proof) {

@@ -3,14 +3,12 @@ package api_test
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/changing"
 )
@@ -39,13 +37,20 @@ func TestALastingPermissionIsEnoughForAChangeBesideGrantsThatKeepExpiring(t *tes
 }
 
 func TestStatusNamesOneWrongClockAmongSeveral(t *testing.T) {
-	knownbug.Expect(t, "slow-clock-stops-expiry", "status says nothing of the clock", func(t *testing.T) {
-		simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
-			cluster.Voters[1].Skew.Store(int64(-time.Hour))
-			time.Sleep(5 * time.Second)
-			if !slices.ContainsFunc(cluster.Nodes[0].Node.Status.Report(t.Context()).Problems, func(p string) bool { return strings.Contains(p, "clock") }) {
-				t.Error("status says nothing of the clock")
+	simulate(t, testcluster.Options{Regions: 3, Delays: true}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
+		for _, p := range cluster.Voters {
+			for skew, want := range map[time.Duration]string{-time.Hour: " is 1h0m0s behind", 3 * time.Second: " is 3s ahead"} {
+				p.Skew.Store(int64(skew))
+				time.Sleep(5 * time.Second)
+				if problems := cluster.Nodes[0].Node.Status.Report(t.Context()).Problems; len(problems) != 1 || !strings.Contains(problems[0], p.Name+want) {
+					t.Errorf("with the clock of %s off by %v, status says %q", p.Name, skew, problems)
+				}
 			}
-		})
+			p.Skew.Store(0)
+		}
+		time.Sleep(5 * time.Second)
+		if problems := cluster.Nodes[0].Node.Status.Report(t.Context()).Problems; len(problems) > 0 {
+			t.Errorf("with every clock right, status says %q", problems)
+		}
 	})
 }
