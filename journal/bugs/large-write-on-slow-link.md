@@ -12,4 +12,6 @@ Since [proofs count the age of the log's time](expired-grant-allows.md), the com
 **What would fix it.** The payload must reach every region before the record that orders it is appended, as an import's rows do. Splitting the record alone would not do, unless other records could pass between the parts.
 That changes the log's format, its trimming and its recovery, and was not attempted. Nor was a bound on how long a large record holds up the leader's heartbeats.
 
+Holding the write's acknowledgement until the region has it would not do either. Later writes and the ticks that carry the time are still behind it, so the region could judge no expiry, and every other write would have to be held too.
+
 **Test.** `TestALargeRecordOnASlowLinkCostsNoNodeItsFreshness` is expected to fail.

@@ -36,6 +36,8 @@ type cluster struct {
 	acked   atomic.Uint64 // the highest revision acknowledged
 	// missed is the time.Duration by which the nodes' clocks are behind the true time, which is the voters'.
 	missed atomic.Int64
+	// handshakeTime is the time.Duration that a host takes over each connection that it accepts.
+	handshakeTime atomic.Int64
 }
 
 func (c *cluster) trueTime() time.Time { return time.Now().Add(time.Duration(c.missed.Load())) }
@@ -103,7 +105,7 @@ func (c *cluster) listen(name, region string) *mesh.Endpoint {
 		c.network.Delay(other, name, delay)
 	}
 	c.regions[name] = region
-	endpoint, err := mesh.Listen(c.network.Host(name), name, nil)
+	endpoint, err := mesh.Listen(shaking{c.network.Host(name), c}, name, nil)
 	c.must(err)
 	return endpoint
 }

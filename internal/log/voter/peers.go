@@ -47,6 +47,8 @@ type peer struct {
 	doubted bool
 	// restarted is set from its start until it answers a request for pre-votes, or this voter has a leader.
 	restarted bool
+	// redialledAt is the uptime at which its links were last replaced for its silence.
+	redialledAt time.Duration
 }
 
 // distance is the least round trip of the last minutes, which is the network's. The latest ones also hold the
@@ -138,6 +140,7 @@ func (c *core) openLink(ctx context.Context, to Member, opened func(*core)) *lin
 }
 
 func (c *core) tickPeers() {
+	c.redialSilentPeers()
 	if c.ticks%pingTicks != 0 && c.life.Sound() && c.leader != raft.None && !c.heldBack() {
 		return
 	}
