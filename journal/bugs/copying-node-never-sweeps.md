@@ -10,7 +10,9 @@ State: fixed.
 
 **Fix.** It also sweeps when a copy has failed, which leaves no slot half copied.
 
-**Not changed.** A node that cannot fetch an import that it missed still does not sweep, since we have not shown that the import can be placed in a history that was cut meanwhile. No test has had that fill a disk.
+**A missed import.** A node that could not fetch one did not sweep either, since we had not shown that safe. The fear was that two nodes which lack each other's imports would both sweep, and then neither could give its own.
+But a slot is not merged past the first import that it lacks, so it can give any later one without its history. The node whose first is the latest can therefore be mended, and the others can copy its slots whole. Only a node that serves a slot tells a peer to give its own up.
+So it now sweeps. `TestANodeThatCannotFetchAMissedImportStillSweeps` and `TestNodesThatHaveSweptPastEachOthersImportsStillMendEachOther` fail without that. It still [cannot merge those slots](replay-after-missed-import.md).
 
 A second tester (a model) saw such a node finish only five minutes after a restart, perhaps because a slot that did fit cancelled the first sweep. Its control did not pass, so that is only a lead.
 

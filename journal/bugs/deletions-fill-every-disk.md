@@ -1,6 +1,6 @@
 # Deletions filled every node's disk, and any writes filled the voters'
 
-State: fixed.
+State: fixed, but for a disk that is far smaller than the others.
 
 **Found by** an independent tester (a model), working on storage. The voters' part was a lead, which its fixer reproduced.
 
@@ -17,7 +17,7 @@ State: fixed.
 
 **Tried, and failed.** Room for one average shard was too little: the delta's files, and a file of several shards, go only when all their shards have been merged, so a node full of long rows could never merge. Cancelled compactions stalled writes at Pebble's usual limit on level 0, which is now lifted.
 
-**Left as it is.** A node, or a minority of voters, with a far smaller disk still stops alone. A voter's space comes back only after `log_tail`, which is an hour in `pemba serve`. Below 1/32 of the reserve revocations are refused too, but only another program, or about a day of rationed revocations with nothing freed, brings a disk there. The log's own ticks take about a megabyte an hour and are never refused.
+**Left as it is.** A node, or a minority of voters, with a far smaller disk still stops alone, and loses nothing. To refuse writes for its sake would let any one disk stop the cluster. `TestWritesThroughOneNodeDoNotFillAnothersSmallerDisk` is expected to fail. A voter's space comes back only after `log_tail`, which is an hour in `pemba serve`. Below 1/32 of the reserve revocations are refused too, but only another program, or about a day of rationed revocations with nothing freed, brings a disk there. The log's own ticks take about a megabyte an hour and are never refused.
 
 **Cost.** Deletions and schemas can now be refused. Writes stop sooner, by the size of the delta and of the largest base. A voter that is short of space refuses its region's writes, where it used to stop and be passed over. A voter's report has one more field, and there is one more refusal, which an earlier release shows as `UNAVAILABLE`. Disks under 2.5 GB get smaller write buffers.
 

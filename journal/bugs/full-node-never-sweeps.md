@@ -1,6 +1,6 @@
 # A node below the floor of merges never got its space back
 
-State: fixed.
+State: fixed, but for a disk that another program has filled.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 
@@ -12,7 +12,7 @@ State: fixed.
 
 **Tried.** The first change alone passed its test, and did not help the real program.
 
-**What is left.** With both, the script freed 51 MB and 30 MB in its two modes, where the old program freed none. In the second, writes were still refused: the outside file had taken the room for merging a delta of 84 MB. Only freeing the disk ends that, as the node's log says.
+**What is left.** With both, the script freed 51 MB and 30 MB in its two modes, where the old program freed none. In the second, writes were still refused: the outside file had taken the room for merging a delta of 84 MB. Only freeing the disk ends that, as the node's log says. A merge must write before it frees, and the last of the disk is kept for revocations. `TestDeletedRowsAreFreedOnADiskThatAnotherProgramHasFilled` is expected to fail.
 The case of plain writes took 15 minutes to show in one run of five, and was not run again.
 
 **Cost.** Compactions can take a disk nearer to full. Half of the floor holds a flush, but not the next journal too. So, by a second tester's reading, many small files during a flush could fill a very small disk, which stops the node and loses nothing. That was not tried.

@@ -19,5 +19,5 @@ Two such clusters on eight loaded cores showed the first message again, with abo
 **A wrong guess.** We first blamed the governor. On a starved node it woke 140 times a second, and a job gets one slice of 250 µs for each waking. But the exports missed their 10 s with the governor off too.
 We also tried longer slices on nodes that are not busy, with reads ordered by the time that they have left once some time out. Side by side, exports took 7.0 and 9.7 s with that, and over 10, over 10, 8.0 and 5.8 s without. That shows too little, so it was left out.
 
-**What is left.** After a change of schema that moves a kind, the same list is built from up to 16,384 rows for each read until the next merge. Readers of one list do not share that work. And nothing refuses reads that come faster than they end.
+**What is left.** After a change of schema that moves a kind, the same list is built from up to 16,384 rows for each read until the next merge. That merge is begun at once, and gives way to nothing. Readers of one list do not share that work, and `TestAListIsNotBuiltFromRowsForEachReadAfterItsKindHasMoved` is expected to fail. And nothing refuses reads that come faster than they end.
 With both fixes, and 0.3 to 0.5 of a core for each node, the sort had left the profile, but the export of `rot-segments` still missed its two minutes. The witness's own scans and lookups then filled the nodes.

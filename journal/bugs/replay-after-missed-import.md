@@ -10,7 +10,7 @@ State: fixed. X98.
 
 **Fix.** Their rows count towards the point at which a node stops following the log, though not towards the limit that it asks of writers. Once they fill the budget, the node mends them without waiting to be fresh, and takes its peers from the log's current placement.
 
-**Cost.** A node that cannot get an import from anyone falls behind the log once its delta is three times its budget, and then refuses checks until it can.
+**Cost.** A node that cannot get an import from anyone falls behind the log once its delta is three times its budget, and then refuses checks until it can. `TestANodeThatCannotFetchAMissedImportKeepsUpWithTheLog` is expected to fail. To merge those slots would lose the deletions that the import's rows must yield to, and to drop them could lose the last copy of another import.
 
 **Test.** `TestANodeThatMissedAnImportReplaysTheLogWithinItsBudget` fails without the fix.
 

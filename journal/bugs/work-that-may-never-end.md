@@ -11,6 +11,9 @@ State: partly fixed. X39.
 | Any other large import, or any schema, makes a running `pemba import` validate again | The validators do not read other imports' rows | Fixed, as below |
 | The log is not trimmed while most regions lack some slot, so a voter's disk can fill | Those records are then the only durable copy | Stays. Trimming them could lose acknowledged writes |
 
+**The Watch, looked at again.** Rows do have an order that every node shares, so a token could hold a position, and a watch could go on after it. That was not built, because it breaks the released manual's word that resuming from an earlier message gives the whole commit again.
+A watcher that gathers a commit, and drops the part that it has when it reconnects, would then silently lack rows, and bans among them. Its request is the same as that of one that kept them. So it needs a new option, and such tokens must then work in every call that takes one.
+
 **Imports that were outrun.** An import of 2 million rows took 15 s alone, and lost every attempt beside two short imports, or 17 changes of schema, a second. It now takes under 19 s beside either.
 
 - A validator remembers the forms of its rows, and checks those against each new schema. It reads each other import's rows of the same relations, and checks them as it does writes.

@@ -103,11 +103,11 @@ func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus boo
 			return mendErr
 		}
 	}
-	if mendErr != nil {
-		return errors.Join(mendErr, fillErr)
-	}
-	// A fill that has failed has left no slot half copied, and may have lacked the room that a sweep frees.
-	return errors.Join(fillErr, timelineErr, r.collect(ctx, routes))
+	// A fill that has failed has left no slot half copied, and it or a mend may have lacked the room that a sweep frees.
+	//
+	// Nor does a sweep strand nodes that have missed each other's imports. A slot is not merged past the first import that it
+	// lacks, so it can give any later one without its history. The node whose first is the latest can thus always be mended.
+	return errors.Join(mendErr, fillErr, timelineErr, r.collect(ctx, routes))
 }
 
 // fill copies slots from the nearest nodes that serve them. It returns early if the placement changes, or there are imports to mend.
