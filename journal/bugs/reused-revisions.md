@@ -40,10 +40,10 @@ A review then found that nodes still compared only epochs where the log no longe
 
 **The third part: voters that are put back with their memory.** They begin no epoch, so running nodes went on as if nothing had happened: they skipped the new records up to their own heads, and answered from a mix of both histories.
 A node now holds each probe's answer to what it knew when it asked (`feed/forgotten.go`), and stops if the confirmed head is below a revision that it had been told of.
-That misses a node that was away until the log had passed it. So from format 5 a probe also bears the mark of an earlier record, which the voter compares with its own.
+That misses a node that was away until the log had passed it. So from format 5, after 3 s with no answer, a probe also bears the mark of an earlier record, which the voter compares with its own.
 The newest record would not do, since the put-back log pushes records before it is asked. A check at each new subscription was rejected too, since a relay would have passed such records on by then.
 `TestANodeStopsIfTheLogForgetsRecordsInOneEpoch` fails without each half. Its voter is put back in a log that is too young for epochs, which a node cannot tell from a snapshot of memory. No real snapshot of a machine was tried.
-The cost is one look in the voter's memory for each probe. A token of a forgotten write can pass at such a node for as long as one probe takes.
+Every probe bore the mark at first. A large record soon leaves a voter's memory, so each node would then have had it read from the disk. A token of a forgotten write can pass at such a node for as long as one probe takes.
 
 **Not covered.**
 

@@ -13,6 +13,8 @@ Those two go on without the writes that the replacement acknowledged. They begin
 A run that has either of its predecessor's has shown that one to be over. Any other is a stranger, and waits as a voter at a new address does (`voter/life/seat.go`).
 Every voter notes each name's seat. A stranger's greeting marks the name until some run of it is in Raft, so starting the stranger twice does not make it known.
 
+On a file system that keeps no times of birth the inode must do, and a copy may chance to have the same. The first version named no folder there, which would have made a stranger of every reboot.
+
 **Ruled out.**
 
 - `/etc/machine-id` and hardware addresses would outlast a reboot, but cloned images share the first, and containers on different hosts often share the second.

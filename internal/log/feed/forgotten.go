@@ -2,6 +2,7 @@ package feed
 
 import (
 	"fmt"
+	"time"
 
 	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/model/change"
@@ -11,11 +12,15 @@ import (
 // Voters that are put back with their memory begin no epoch, and give the revisions that they have forgotten to other
 // records. Only a node that has run meanwhile can tell. So it holds the answer to each probe to what it knew when it asked.
 
+// absenceTime is how long no probe must have been answered for the next to bear an anchor. Any sooner, a log that was put
+// back is still behind the node, and the voter is spared a look that may take it to its disk.
+const absenceTime = 3 * time.Second
+
 // recollection is what a node knows of its history as it sends a probe.
 type recollection struct {
 	history *history
 	told    tuple.Revision
-	// newest marks its last record. Anchor marks the one that was its last when it sent the latest probe to be answered:
+	// newest marks its last record. After an absence, anchor marks its last as of the latest probe that was answered:
 	// any since may be the put-back log's own, which pushes them before it is asked.
 	newest, anchor []byte
 }
@@ -24,7 +29,11 @@ func (c *Client) recollect() recollection {
 	newest, f := c.window.Mark(), &c.following
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return recollection{history: f.current.Load(), told: f.told, newest: newest, anchor: f.anchor}
+	known := recollection{history: f.current.Load(), told: f.told, newest: newest}
+	if time.Since(f.anchoredAt) >= absenceTime {
+		known.anchor = f.anchor
+	}
+	return known
 }
 
 // holdTo stops the node if a probe's answer bears its history's name, and the log lacks something that it knew.
@@ -39,7 +48,7 @@ func (f *following) holdTo(known recollection, r message.Reply) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if known.newest != nil {
+	if f.anchoredAt = time.Now(); known.newest != nil {
 		f.anchor = known.newest
 	}
 	return nil

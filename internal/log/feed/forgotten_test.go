@@ -19,7 +19,7 @@ func newCluster(t *testing.T) *cluster {
 
 // This log has no placement, so a start begins no epoch. To its node, that is as if the voter had kept its memory.
 func TestANodeStopsIfTheLogForgetsRecordsInOneEpoch(t *testing.T) {
-	for name, away := range map[string]time.Duration{"the log is behind the node": 0, "the log has passed the node": time.Minute} {
+	for name, away := range map[string]time.Duration{"the log is behind the node": 0, "the log has passed the node": 3 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c, disk := newCluster(t), vfs.NewCrashableMem()
@@ -32,6 +32,10 @@ func TestANodeStopsIfTheLogForgetsRecordsInOneEpoch(t *testing.T) {
 				c.startVoter(lone, []voter.Member{lone}, disk)
 				time.Sleep(10 * time.Second)
 				c.write(n)
+				back := c.isolate(n.name) // An absence alone stops no node.
+				time.Sleep(time.Minute)
+				back()
+				time.Sleep(6 * time.Second)
 				c.expectFresh(time.Second, n)
 				c.must(n.Err())
 

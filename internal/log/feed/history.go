@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -45,8 +46,9 @@ type following struct {
 	mu sync.Mutex // guards the fields below, and changes of current and terms
 	// told is the highest revision that the node has been told of.
 	told tuple.Revision
-	// anchor is that of the next recollection.
-	anchor []byte
+	// anchor is for a recollection. A probe was last answered at anchoredAt.
+	anchor     []byte
+	anchoredAt time.Time
 	// estranged holds the voters that have confirmed such a history, since any last confirmed the node's.
 	estranged []string
 }

@@ -112,7 +112,7 @@ func TestASeatTellsAFolderFromItsCopy(t *testing.T) {
 	}
 	must(os.Mkdir(original, 0o700))
 	if folderName(original) == "" {
-		t.Skipf("this file system of %s keeps no times of birth", runtime.GOOS)
+		t.Skipf("folders have no names on %s", runtime.GOOS)
 	}
 	endpoint, err := mesh.Listen(mesh.NewMemory().Host("a"), "a:1", nil)
 	must(err)

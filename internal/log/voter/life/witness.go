@@ -10,7 +10,7 @@ type LaterMembers struct{ Index uint64 }
 
 func (e LaterMembers) happen(m *Machine) {
 	m.laterMembers = max(m.laterMembers, e.Index)
-	if m.phase.InRaft() && m.outgrownByNodesWord() {
+	if m.Sound() && m.outgrownByNodesWord() {
 		m.stop("voter %s has led alone, but a node knows that the log has had other voters since. If this disk is an old copy, "+
 			"what it acknowledged meanwhile is not in the log: list all the voters, and start it with an empty disk. "+
 			"If you put the whole cluster back on purpose, stop the nodes that have run since before that, and start it again", m.config.Self.Name)
