@@ -181,6 +181,8 @@ func (a Admin) AcceptClock(ctx context.Context) (outcome string, _ error) {
 		return "", err
 	case step == 0:
 		return "The log's time agrees with the clock already, so nothing has changed.", nil
+	case step < 0:
+		return fmt.Sprintf("The voter's clock, which was set back by %s, now counts as right.", step), nil
 	default:
 		return fmt.Sprintf("The log's time has moved %s ahead, to the voter's clock.", step), nil
 	}

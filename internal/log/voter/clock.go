@@ -107,17 +107,17 @@ func (c *core) acceptClock() (step Offset, _ error) {
 		return 0, nil
 	case off == Disputed:
 		return 0, fault.New(codes.FailedPrecondition, "", "%s", off.Problem())
-	case off > 0:
+	case off > 0 && off != SetBack:
 		return 0, fault.New(codes.FailedPrecondition, "", "the log's time cannot go back: %s", off.Problem())
 	}
 	step = Offset(c.wallAtStart - c.logAtStart)
-	c.config.Logger.Warn("at the operator's command, the log's time follows the clock ahead", "from", now.UTC(), "by", step.String())
+	c.config.Logger.Warn("at the operator's command, the log's time follows the clock", "from", now.UTC(), "by", step.String())
 	c.logAtStart, c.jumpedAt, c.lone.stepped = c.wallAtStart, time.Now(), 0
 	return step, nil
 }
 
-// AcceptClock takes the operator's word that the clock of this voter, which must lead, is right. It returns how far
-// the log's time moves ahead for that.
+// AcceptClock takes the operator's word that the clock of this voter, which must lead, is right. It returns the step
+// that the clock had made.
 func (v *Voter) AcceptClock(ctx context.Context) (Offset, error) {
 	var step Offset
 	_, err := v.await(ctx, func(c *core, w waiter) {

@@ -217,11 +217,12 @@ func TestALoneVoterFollowsAClockThatReturnsFromAStepBack(t *testing.T) {
 		h.skew.Store(0)
 		g.wantTime(h, "corrected", 0, 0)
 
-		// Once the log's time has gone on by a clock that was set back, a return is a step like any other.
+		// The log's time has gone on by the clock that was set back, but nobody has vouched for that.
 		h.skew.Store(int64(-time.Minute))
 		time.Sleep(2 * time.Minute)
+		g.wantDispute(h)
 		h.skew.Store(0)
-		g.wantTime(h, "late", -time.Minute, -time.Minute)
+		g.wantTime(h, "late", 0, 0)
 	})
 }
 

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxStep is the furthest that the log's time follows a lone voter's clock ahead, since it can never return.
-	// Only the operator can say that more is right. See acceptClock.
+	// maxStep is the furthest that a lone voter's clock is believed to have stepped, either way. Only the operator can
+	// say that more is right. See acceptClock. Until then the log's time does not follow ahead, since it can never return.
 	maxStep = maxOffset
 	// Steps add up, less a microsecond in each driftTime, which is ten times what an ordinary clock needs for its corrections.
 	driftTime = time.Millisecond
@@ -55,20 +55,24 @@ func (c *core) loneTime(clock tuple.Time) (now tuple.Time, off Offset) {
 		c.logAtStart, l.stepped, l.isAnchored = a.Time, a.Stepped, true
 	}
 	elapsed := (c.clockReadAt - l.reckonedAt).Truncate(driftTime)
-	l.inherited, l.stepped, l.reckonedAt = nil, max(l.stepped-tuple.Time(elapsed/driftTime), 0), l.reckonedAt+elapsed
+	drift := tuple.Time(elapsed / driftTime)
+	l.inherited, l.stepped, l.reckonedAt = nil, l.stepped-min(max(l.stepped, -drift), drift), l.reckonedAt+elapsed
 
 	steady := c.steadyTime()
+	now, off = clock, Offset(max(c.machine.Time-clock, 0))
 	switch stepped := l.stepped + clock - max(steady, c.machine.Time); {
 	case !c.life.Warm() && !l.isAnchored: // Nothing tells a step from the time for which the voter was down.
-		now, off = clock, Offset(max(c.machine.Time-clock, 0))
 		c.setTime(clock)
 	case stepped > micros(maxStep) && clock > steady:
 		now, off = steady, Offset(-stepped)
-	case clock < c.machine.Time: // It has been set back, and to undo that is no step ahead.
-		now, off = clock, Offset(c.machine.Time-clock)
+	case l.stepped+clock-steady < -micros(maxStep): // The time is kept as it was, so that to undo the step is none ahead.
+		if !off.TooLarge() {
+			off = SetBack
+		}
+	case clock < c.machine.Time:
 		c.setTime(max(clock, steady))
 	default:
-		now, l.stepped = clock, max(stepped, 0)
+		l.stepped = stepped
 		c.setTime(clock)
 	}
 	c.reckoning = reckoning{settled: c.life.Warm() && !off.TooLarge()}

@@ -71,6 +71,39 @@ func TestALoneVoterFollowsNoClockThatCreepsAhead(t *testing.T) {
 	}
 }
 
+func TestALoneVoterVouchesForNoClockThatWasSetBackUntilItIsAccepted(t *testing.T) {
+	for name, setBack := range map[string]func(*group, *host){
+		"while it ran": func(_ *group, h *host) {
+			h.skew.Store(int64(-time.Minute))
+		},
+		"bit by bit": func(_ *group, h *host) {
+			for range 30 {
+				h.skew.Add(int64(-2 * time.Second))
+				time.Sleep(3 * time.Second)
+			}
+		},
+		"while it was down": func(g *group, h *host) {
+			time.AfterFunc(time.Minute, func() { h.skew.Store(int64(-time.Minute)) })
+			g.restartAfter(h, time.Hour)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 1, func(g *group) {
+				h := g.hosts[0]
+				g.onOneBoot(h)
+				setBack(g, h)
+				time.Sleep(2 * time.Minute)
+				g.wantDispute(h)
+				g.restartAfter(h, time.Second)
+				g.wantDispute(h)
+				_, err := h.AcceptClock(g.Context())
+				g.must(err)
+				g.wantTime(h, "accepted", -time.Minute, 0)
+			})
+		})
+	}
+}
+
 func TestALoneVoterFollowsOrdinaryCorrections(t *testing.T) {
 	withGroup(t, 1, func(g *group) {
 		h := g.hosts[0]

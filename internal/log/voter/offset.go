@@ -16,6 +16,9 @@ type Offset int64
 // Disputed is the offset while the voters' clocks disagree, and nothing shows which is right.
 const Disputed Offset = -1 << 62
 
+// SetBack is the offset once a lone voter's clock has gone back, and has reached the log's time again.
+const SetBack Offset = 1 << 62
+
 func (o Offset) size() int64 { return max(int64(o), -int64(o)) }
 
 // TooLarge reports whether expiry cannot be judged.
@@ -56,6 +59,9 @@ func (o Offset) Problem() string {
 	}
 	if o == Disputed {
 		return "the voters' clocks disagree, and too few voters answer to show which is right. Correct the one that is wrong, or start another voter"
+	}
+	if o == SetBack {
+		return "the voter's clock has been set back by over 5 s. If it is wrong, correct it before the machine next restarts. If it is right, run `pemba accept-clock`"
 	}
 	if o < 0 {
 		return fmt.Sprintf("the voter's clock has jumped %s ahead of the log's time, which has not followed it. "+
