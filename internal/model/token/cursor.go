@@ -135,3 +135,12 @@ func (cur Cursor) Continues(mode Mode, rev tuple.Revision) error {
 func unfit(format string, args ...any) error {
 	return fault.New(codes.FailedPrecondition, "INVALID_CURSOR", format+", or start again without a cursor", args...)
 }
+
+// ForeignCursorRevision returns the revision that another cluster's cursor claims, or zero if the text is none.
+func ForeignCursorRevision(c *ident.Cluster, text string) tuple.Revision {
+	raw, err := encoding.DecodeString(strings.TrimSpace(text))
+	if err != nil || len(raw) != tokenBytes+queryBytes || raw[0] != cursorFormat || bears(raw, c) {
+		return 0
+	}
+	return tuple.Revision(binary.BigEndian.Uint64(raw[1:]))
+}

@@ -35,7 +35,9 @@ type Deletion struct {
 	AllowPartial bool
 	// After is the revision of the partial deletion that this one continues, or zero. It saves reading again
 	// what that one passed over. The round that reaches the end starts over, so a complete one leaves no match.
-	After          tuple.Revision
+	After tuple.Revision
+	// BeforeRestore is set if After is another cluster's, so that it only names the request.
+	BeforeRestore  bool
 	Metadata       []byte
 	IdempotencyKey IdempotencyKey
 	Admit          Admit
@@ -63,7 +65,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	if m.limit == 0 {
 		m.limit = MaxDeleteCount
 	}
-	if d.After != 0 {
+	if d.After != 0 && !d.BeforeRestore {
 		m.after = w.endOf(ctx, d.After, d.Filter)
 	} else if d.AllowPartial {
 		m.after = w.bookmarks.of(d.Filter)

@@ -77,6 +77,20 @@ func (s *Server) areRenamed(former change.Clients) bool {
 	return slices.ContainsFunc(s.Keys.Writers(), func(client string) bool { return len(s.formerNames(former, client)) > 0 })
 }
 
+// continueDeletion reads a deletion's cursor. One from before a restore cannot be checked, and names no record here. But it
+// is a part of the request that an inherited key stands for, and a round is right wherever it begins.
+func (s *Server) continueDeletion(ctx context.Context, d *write.Deletion, cursor *v1.Cursor, query token.Query) error {
+	if d.IdempotencyKey.Key != "" && s.Replica.Head().Lineage != "" {
+		if d.After = token.ForeignCursorRevision(s.Replica.Cluster(), cursor.GetToken()); d.After != 0 {
+			d.BeforeRestore = true
+			return nil
+		}
+	}
+	from, err := s.decodeCursor(ctx, cursor, query)
+	d.After = from.Revision
+	return err
+}
+
 // checkAfterRestore refuses the revision of an inherited key, which a retry's token names. The restored rows follow it.
 func (s *Server) checkAfterRestore(ctx context.Context, revision tuple.Revision) error {
 	if s.Replica.Head().Lineage == "" {

@@ -119,11 +119,9 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 		if deletion.Limit == 0 || !deletion.AllowPartial {
 			return nil, invalidf("a deletion with a cursor needs optional_limit and optional_allow_partial_deletions")
 		}
-		from, err := s.decodeCursor(ctx, req.GetOptionalCursor(), query)
-		if err != nil {
+		if err := s.continueDeletion(ctx, &deletion, req.GetOptionalCursor(), query); err != nil {
 			return nil, err
 		}
-		deletion.After = from.Revision
 	}
 	deletion.Admit = func(in *schema.Schema) error {
 		reach, f := reachOf(ctx, in), deletion.Filter
