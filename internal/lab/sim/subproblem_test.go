@@ -48,8 +48,8 @@ func (w *world) runSubproblemFaults() {
 	// Each kind of change ends ranges that the others would have to, so writes and imports also get some time alone.
 	w.mesh.keepsSchema.Store(true)
 	w.mesh.importsRest.Store(true)
-	time.Sleep(4 * time.Second)
-	for range 2 {
+	time.Sleep(8 * time.Second)
+	for range 3 {
 		w.mesh.editsRest.Store(true)
 		time.Sleep(2 * time.Second)
 		w.mesh.importsRest.Store(false)

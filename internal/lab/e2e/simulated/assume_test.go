@@ -148,7 +148,7 @@ func TestAssumedRelationshipsCountAsStoredForTheirRequestAlone(t *testing.T) {
 			clients = append(clients, testcluster.Connect(t, p.API, "sso", grpc.WithContextDialer(p.Dial)))
 		}
 		first := *firstSeed + uint64(len(t.Name())) // Shapes differ in their cases.
-		for seed := first; seed <= first+*seedCount/8; seed++ {
+		for seed := first; seed <= first+*seedCount/4; seed++ {
 			random := rand.New(rand.NewPCG(seed, 0))
 			c := randomcase.Generate(seed, randomcase.Options{Now: tuple.TimeOf(time.Now()), NoConditions: seed%2 == 0, Steps: 1})
 			if seed == first {

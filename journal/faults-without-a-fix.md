@@ -1,0 +1,21 @@
+# Faults that are argued to have no fix
+
+**The problem.** Several faults stood in the manual as assumptions. Each has since had an attempt at a fix, and where some of it remains, its file argues that no more is possible. An author is a poor judge of that, so a reader (a model) that wrote none of them checked each argument.
+
+**The test.** An argument holds if it gives two histories that the system cannot tell apart, and that need different answers. That shows only that no *answer* suits both. So it must also show why the step cannot be refused in both, since a refusal is right for what is ambiguous.
+That is how [a stored dead ban](bugs/stored-dead-ban.md) came to be fixed after it had been given up.
+
+| Fault | Verdict |
+|---|---|
+| [old-tokens-name-no-term](bugs/old-tokens-name-no-term.md), [copys-token-passes-after-merge](bugs/copys-token-passes-after-merge.md), [swapped-table](bugs/swapped-table.md) | Holds. Earlier releases did not record what is needed, and their data and tokens must go on working |
+| [restore-loses-later-writes](bugs/restore-loses-later-writes.md), [revoked-key-still-writes](bugs/revoked-key-still-writes.md), [limited-key-learns-members](bugs/limited-key-learns-members.md) | Holds. To refuse both histories is to refuse every restore, write or share |
+| [import-changes-rows](bugs/import-changes-rows.md), [cut-stream-looks-whole](bugs/cut-stream-looks-whole.md), [later-pages-are-old](bugs/later-pages-are-old.md) | Holds, for the formats and clients that others define. A fix of the last was built, and taken out since it let a copy have a grant without its ban |
+| [undo-of-half-a-transfer](bugs/undo-of-half-a-transfer.md), [undo-takes-repeat-for-round](bugs/undo-takes-repeat-for-round.md) | Holds. The refusals were built, and refuse an undo's ordinary uses |
+| [lone-voter-clock-ahead](bugs/lone-voter-clock-ahead.md), [grown-old-disk](bugs/grown-old-disk.md) | Holds. The refusal would meet every boot or cold start, and the operator knows no more than the voter. The second could still be narrowed for disks that were copied file by file |
+| [staging-copy-reaches-real-voters](bugs/staging-copy-reaches-real-voters.md) | Holds. The copy has all that a member has |
+| [stopped-node-clock](bugs/stopped-node-clock.md) | Holds only for checks that are answered within a region. The sound design is `fully_consistent` for every check, which gives up the service's purpose |
+| [reused-revisions](bugs/reused-revisions.md) | **Does not hold in general.** A token that named its record's contents would be refused, and that has not been tried |
+| [routing-key-gives-hash-key](bugs/routing-key-gives-hash-key.md) | **Holds only for existing clusters**, and for choosing a slot. A new cluster could have a second key for the rest of an ID |
+| [two-voters-at-one-address](bugs/two-voters-at-one-address.md) | **Did not hold.** It showed an ambiguous restart, and chose to resume. A wait is the safe choice |
+
+The arguments about faults that only refuse or delay calls also hold: anonymous-connections, demoted-voter-cannot-stand-in, diverged-voter-poisons-the-log, idle-close-cuts-running-write, lone-voter-waits-for-learner, resumed-vm-refuses-checks and unused-endpoint-after-cold-start.
