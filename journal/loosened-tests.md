@@ -21,6 +21,7 @@ A reader (a model) that made none of these changes read each one, and ran the ol
 | Commit | Change | Why it stands |
 |---|---|---|
 | 64cf03e4 | A frozen node is blamed only once the sound ones have the revocation | The old test was wrong: with no token, a sound node may be 5 s old. The new one also checks those nodes |
+| de224f49 | A read through the proxy was given the write's token | The old test was wrong in the same way, and wants the same rows |
 | c1366823 | A slow leader's test allows one more term | Only if it has seen the winner hand over by choice, and it still counts terms exactly |
 | eb3cd73f | Two lags went from 650 to 550 ms | The rule's margin went from 200 to 100 ms in that commit, so they are as near to it as before |
 | 0328bd2d | `voter add` is tried again | Only on its refusal of a voter that has not finished starting, which is true and changes nothing |
@@ -32,8 +33,7 @@ A reader (a model) that made none of these changes read each one, and ran the ol
 
 The searches of the voters' states that became coarse are in [their own entry](voter-life.md).
 
-## Not judged
+## Still lacking
 
-- The read in `TestHeadersDeadlinesAndStreamsArePassedOn` that was given a token. By its description the old test was wrong, as 64cf03e4's was, but its diff was not read.
 - The simulation still spares a node's journal from a slow disk, and `starveOfPeers` starves no node with the defaults. Those are gaps in what is covered.
 - `TestChaosOnSegments` still cannot finish under the race detector on starved cores, and `pemba chaos` still takes none of the newer calls.
