@@ -146,9 +146,16 @@ func (p *Proxy) passStream(caller grpc.ServerStream, method string, shape *grpc.
 	} else if err := passRequest(caller, node); err != nil {
 		return err
 	}
-	err = passReplies(node, chargeBacklog(caller, cancel))
+	backlog := chargeBacklog(caller, func() {
+		cancel(nil)
+		for node.RecvMsg(new(message)) == nil { // gRPC keeps what has arrived, even of a call that has been cancelled.
+			continue
+		}
+	})
+	defer backlog.stopReleasing()
+	err = passReplies(node, backlog)
 	switch {
-	case err == nil || ctx.Err() == nil:
+	case err == nil || ctx.Err() == nil || backlog.refusal != nil:
 		return err
 	case caller.Context().Err() != nil: // passRequests may have seen that first, and cancelled the node's call.
 		return status.FromContextError(caller.Context().Err()).Err()
