@@ -13,7 +13,9 @@ State: open, and explained from the code and earlier runs. X40.
 
 **Fix.** A copy now goes as fast as it can without delaying a small call to its receiver ([governor.md](../governor.md)). On an overloaded machine that is still three to seven times slower than idle. For the rest, none was tried. Holding back a lone node's health would turn some refusals into all.
 
+**Tried since.** Each check that its batch left undecided waited up to 5 s for the first skeleton, outside the count of its key's waiting checks, as it does for an import. In the test below that ended the refusals. It was taken out: where the fault matters the read takes 25 s or more, so every such check would wait 5 s and then walk anyway, where most are now answered in milliseconds. What is left is an overload, refused at the door, and it ends sooner only with a quicker read. A saved skeleton and a saved halo now survive a new schema, so it needs a node with no usable file.
+
 **What was measured.** At 20 million, with 100,000 checks/s from the first moment of health, three starts failed none, none and 0.17% of the first ten seconds' checks. 0d57b4c failed none, none and 0.27% ([the runs](../cost-of-the-fixes.md)).
 The runs at 500 million, and the join at the peak, were not repeated, so these causes are not proved for them.
 
-**Tests.** `TestAFewChecksDoNotSlowTheCopyingOfSlots` fails at a fixed 4 MiB/s. See also [a node without its skeleton](skeleton-dropped.md).
+**Tests.** `TestANodeThatIsReadingItsSkeletonRefusesNoMoreThanAWarmOne` is expected to fail. `TestAFewChecksDoNotSlowTheCopyingOfSlots` fails at a fixed 4 MiB/s. See also [a node without its skeleton](skeleton-dropped.md).

@@ -1,6 +1,6 @@
 # A short caveat took the type checker for ever
 
-State: fixed. X95.
+State: fixed, but for about 2 s of work that cannot be stopped. X95.
 
 **Found by.** An independent tester (a model), working on limits and overload.
 
@@ -18,5 +18,7 @@ stalls the log, and a cached schema of 5,000 caveats holds only their text.
 
 **Cost.** One caveat at the limit can still take about 2 s that cannot be stopped. The first check that meets a caveat on a node prepares it.
 
-**Test.** `TestACaveatThatWouldTakeLongToCheckIsRefused` failed without the fix. See also `TestAStoredCaveatThatIsTooComplexToCheckStillRuns` and
+**Looked into, and not built.** CEL's checker, by its source, takes no context and calls nothing of ours while it works on declared variables and operators. It could be unwound by a panic from wrapped nodes of the tree, which rests on the order in which it calls their methods. Preparing in a goroutine of its own would free the caller but not the core, and would let cancelled calls start such work without bound. The work is bounded now: by the limit on complexity, and by the turns.
+
+**Test.** `TestCompilingEndsWithItsCallInsideOneCaveat` is expected to fail. `TestACaveatThatWouldTakeLongToCheckIsRefused` failed without the fix. See also `TestAStoredCaveatThatIsTooComplexToCheckStillRuns` and
 `TestCompilingEndsWithItsCall`. The script passes.

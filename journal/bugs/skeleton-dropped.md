@@ -19,4 +19,4 @@ overloaded.
 **Cost.** Still open: the imported kinds themselves are walked if reading them takes over 5 s, and so are all kinds if a node of an earlier release took part in the import. Also, a lone node serves before it has a skeleton, and an arrow that every busy check needs is walked until its links have been read.
 
 **Test.** `TestASchemaThatNeedsOtherLinksLeavesTheRestInUse` and `TestAnImportThatIsSlowToReadCostsOnlyItsOwnKinds` hold the fix, and `TestRandomCasesMatchTheReferenceWhileLinksAreLacking` holds
-the answers. `TestTheSkeletonFollowsChangesOfSchema` counts the reads. `TestASlowImportLeavesTheRestInUse` and `TestALoadThatCannotNameItsInnerListsNamesTheirKinds` hold the second fix.
+the answers. `TestTheSkeletonFollowsChangesOfSchema` counts the reads. `TestASlowImportLeavesTheRestInUse` and `TestALoadThatCannotNameItsInnerListsNamesTheirKinds` hold the second fix. `TestAKindStaysInUseWhileItsImportIsRead` is expected to fail. Searching such a kind meanwhile would be wrong, since any of its objects may have gained a link, or a condition on one, that the graph lacks.

@@ -10,12 +10,15 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/node"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 type outcomeChannel chan check.Outcome
@@ -113,5 +116,48 @@ func TestWalksAreCutShortForAWhileAfterOneRunsOut(t *testing.T) {
 			askers.Go(ask)
 			time.Sleep(6 * time.Millisecond)
 		}
+	})
+}
+
+func TestANodeThatIsReadingItsSkeletonRefusesNoMoreThanAWarmOne(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "checks-fail-after-a-start", "after the start, the node refused", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+			asker, writer := cluster.Nodes[0], cluster.Nodes[1].Client()
+			writer.MustWriteSchema("definition user {}\ndefinition group { relation member: user | group#member }")
+			q := tuple.MustParse(ownObjects(asker, "group", 1)[0] + "#member@" + ownObjects(asker, "user", 1)[0])
+			rows := []string{fmt.Sprintf("%s#member@group:sub0#member", q.Resource)}
+			for i := range 20 {
+				rows = append(rows, fmt.Sprintf("group:sub%d#member@group:sub%d#member", i, i+1))
+			}
+			at := testcluster.Revision(writer.MustWrite(testcluster.Touch(rows...)))
+			refused := func() (count int) {
+				const checks = 3000
+				head, ended := must.Get(asker.Node.Replica.Await(t.Context(), at)), make(outcomeChannel, checks)
+				for range checks {
+					batch := asker.Node.Engine.NewBatch()
+					batch.Start(head, &check.Request{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Client: "app"}, ended, 0)
+					batch.Flush()
+					time.Sleep(100 * time.Microsecond)
+				}
+				for range checks {
+					if o := <-ended; o.Err != nil {
+						count++
+					}
+				}
+				return count
+			}
+			time.Sleep(10 * time.Second)
+			cluster.Network.Delay(cluster.Nodes[1].Name, asker.Name, 300*time.Millisecond)
+			if count := refused(); count > 0 {
+				t.Fatalf("a warm node refused %d", count)
+			}
+			asker.Stop()
+			asker.LoseFile(skeleton.FileName)
+			asker.Start()
+			if count := refused(); count > 0 {
+				t.Errorf("after the start, the node refused %d", count)
+			}
+		})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
@@ -92,6 +93,19 @@ func TestASlowImportLeavesTheRestInUse(t *testing.T) {
 		w.stalled.Store(false)
 		settle()
 		w.expect(w.head, anaViews, "yes", true)
+	})
+}
+
+func TestAKindStaysInUseWhileItsImportIsRead(t *testing.T) {
+	knownbug.Expect(t, "skeleton-dropped", "groups are walked", func(t *testing.T) {
+		inOffice(t, roomy, func(w *world) {
+			w.stalled.Store(true)
+			w.importOnly(testcluster.Touch("group:other#member@group:new#member"))
+			time.Sleep(10 * time.Second)
+			if view := w.View(w.head.Snapshot); !view.Searches(w.head.Plan.Type("group").Relation("member")) {
+				t.Error("groups are walked")
+			}
+		})
 	})
 }
 

@@ -7,8 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/node"
@@ -46,8 +48,12 @@ func inTangle(t *testing.T, test func(tangled)) { inChangingTangle(t, 1, func(*m
 
 // inChangingTangle calls change again and again until the labels have settled.
 func inChangingTangle(t *testing.T, cells int, change func(*meshed), test func(tangled)) {
-	small := func(c *node.Config) { c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes = 1, 62<<10 }
-	inMesh(t, testcluster.Options{Nodes: 8 * cells, Cells: cells, MemoryBytes: 1 << 20, Configure: small}, func(m *meshed) {
+	inTangleOf(t, testcluster.Options{Nodes: 8 * cells, Cells: cells}, change, test)
+}
+
+func inTangleOf(t *testing.T, o testcluster.Options, change func(*meshed), test func(tangled)) {
+	o.MemoryBytes, o.Configure = 1<<20, func(c *node.Config) { c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes = 1, 62<<10 }
+	inMesh(t, o, func(m *meshed) {
 		m.writeLattices()
 		for _, p := range m.Nodes {
 			m.Await(p.Name+" to have labels", func() bool {
@@ -186,6 +192,42 @@ func TestTheOtherCellsHomeAnswersForOneThatIsDown(t *testing.T) {
 			m.Network.Cut(homes[1].Name, p.Name)
 		}
 		m.compareLattices(m.cut(testcluster.Touch))
+	})
+}
+
+// crashAHome crashes a node that has searched for the asker, and returns its slots.
+func (m tangled) crashAHome() ident.SlotSet {
+	m.compareLattices(m.edit())
+	home := m.Nodes[slices.IndexFunc(m.Nodes, func(p *testcluster.Process) bool {
+		return p != m.asker && p != m.Nodes[1] && p.Node.Engine.Stats().Homes.Searched > 0
+	})]
+	defer home.Crash()
+	return home.Node.Replica.Routes().Served()
+}
+
+func TestAnotherRegionsHomeAnswersForOneThatIsDown(t *testing.T) {
+	inTangleOf(t, testcluster.Options{Regions: 3, Nodes: 8, Cells: 1}, func(*meshed) {}, func(m tangled) {
+		m.crashAHome()
+		m.compareLattices(m.cut(testcluster.Delete))
+		m.compareLattices(m.cut(testcluster.Touch))
+	})
+}
+
+func TestAMemberIsFoundWhileTheOnlyHomeIsDown(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "deep-groups-have-one-home", "the node that keeps that is down", func(t *testing.T) {
+		inTangle(t, func(m tangled) {
+			dead := m.crashAHome()
+			for lattice := range lattices {
+				r := requestOf(fmt.Sprintf("%s#within@user:%d-%d-0", latticeGroup(lattice, 0, 0), lattice, latticeLevels-1))
+				if c := m.asker.Node.Replica.Cluster(); dead.Has(c.Of(r.Resource).Slot()) || dead.Has(c.Of(r.Subject.Object).Slot()) {
+					continue
+				}
+				if _, err := m.asker.Node.Engine.Check(m.Context(), m.asker.Node.Replica.Head(), r); err != nil {
+					m.Error(err)
+				}
+			}
+		})
 	})
 }
 
