@@ -117,7 +117,7 @@ func (l *ledger) restart(began, input string) (abandoned []loading.ID, _ error) 
 	}
 	entries := []entry{{Nonce: rand.Text(), Since: began, Input: input}}
 	for digest, part := range l.staged {
-		if l.bequeathed && !l.stale && l.piles[part] == l.pile {
+		if l.bequeathsTo(input) && !l.stale && l.piles[part] == l.pile {
 			entries = append(entries, entry{Digest: digest, Part: part, Pile: l.pile})
 		} else {
 			abandoned = append(abandoned, part)
@@ -125,6 +125,12 @@ func (l *ledger) restart(began, input string) (abandoned []loading.ID, _ error) 
 	}
 	l.load, l.pile, l.inDoubt, l.bequeathed, l.original, l.staged = loading.ID{}, randomID(), false, false, nil, map[string]loading.ID{}
 	return abandoned, errors.Join(l.file.Truncate(0), l.note(entries...), syncDir(filepath.Dir(l.path)))
+}
+
+// bequeathsTo reports whether a new run with some input would get the parts. A commit may have used them up even if it
+// was refused, and a pipe cannot send them again.
+func (l *ledger) bequeathsTo(input string) bool {
+	return l.bequeathed && (input != "" || l.load == loading.ID{})
 }
 
 // takeUp gives the ledger to a resumed run that nothing else identifies.

@@ -98,7 +98,7 @@ func (r *run) unfinished(ctx context.Context, cause error) error {
 	ctx, cancel := context.WithTimeout(ctx, adviceTimeout)
 	defer cancel()
 	if isNew, _ := r.neverCommitted(ctx); !isNew { // If it cannot tell, the other advice works too.
-		e.NeedsSameFiles, e.Bequeathed = true, r.ledger.note(entry{Bequeathed: true}) == nil
+		e.NeedsSameFiles, e.Bequeathed = true, r.ledger.note(entry{Bequeathed: true}) == nil && r.ledger.bequeathsTo(r.input)
 	}
 	return e
 }

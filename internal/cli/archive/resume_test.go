@@ -426,3 +426,18 @@ func TestARunThatOverwritesIsResumedWithTheSameFilesButNoPipe(t *testing.T) {
 	}
 	f.want(rows)
 }
+
+func TestANewRunFromAPipeDependsOnNoPartThatACommitMayHaveUsedUp(t *testing.T) {
+	f, rows := start(t, testSchema), viewers(300)
+	fromPipe := func(rows []string) (Totals, error) {
+		return f.Import(t.Context(), File{Name: "rows.txt", Reader: bytes.NewBufferString(strings.Join(rows, "\n") + "\n")})
+	}
+	f.mustLoad(rows[:1])
+	if _, err := fromPipe(rows); err == nil || !strings.Contains(err.Error(), "in the cluster already") {
+		t.Fatalf("a row that exists gave %v", err)
+	}
+	if totals, err := fromPipe(rows[1:]); err != nil || totals.Resumed > 0 {
+		t.Errorf("the mended pipe gave %+v and %v", totals, err)
+	}
+	f.want(rows)
+}
