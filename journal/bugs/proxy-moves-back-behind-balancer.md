@@ -13,9 +13,12 @@ The Go client did the same when it connected again.
 
 Counting connections alone would not do. A Go client behind a balancer has one, and whenever that ends, the next may reach the old machine.
 
+**What the fix first missed.** It matched those names with one that the stray node gave in the same header. A second tester (a model) showed that a stray of the fifth version gives none, and an abandoned cluster is the one that nobody upgrades.
+The live cluster now works out the names that its ancestors' nodes have always given, so nothing is needed of the stray. The live cluster itself must have been upgraded.
+
 **What remains.** If the two clusters are unrelated, as after an export and an import, the client cannot tell which is meant. A balancer that leads to a stray machine looks like one that has been pointed at a new cluster, which it must follow.
 A client that starts behind such a balancer may also meet the old cluster first. So the manual still says to stop the old cluster. `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` is expected to fail.
 
 **Cost.** To go back from a restored cluster to the original, applications and proxies must be restarted. Their errors say so.
 
-**Tests.** `TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom` and `TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped` fail without the fix.
+**Tests.** `TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom` and `TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped` fail without the fix. `TestAStrayOfAnEarlierVersionIsKnownForAnAncestor` fails with only the first.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
@@ -22,7 +23,7 @@ func (g *Group) admit(l *link) error {
 	d := &g.directory
 	if d.history != "" && d.history != l.history {
 		switch {
-		case l.cluster != d.cluster && len(l.family) > 0 && slices.Contains(d.family, l.family[len(l.family)-1]):
+		case l.cluster != d.cluster && slices.Contains(d.ancestors, token.ShortName(l.cluster)):
 			return errAbandoned
 		case !g.mayFollow(l):
 			return errOtherCluster
@@ -37,8 +38,8 @@ func (g *Group) admit(l *link) error {
 		*d = newDirectory()
 	}
 	d.cluster, d.history, d.secret = l.cluster, l.history, cmp.Or(l.secret, d.secret)
-	if len(l.family) > 0 {
-		d.family = l.family
+	if len(l.ancestors) > 0 {
+		d.ancestors = l.ancestors
 	}
 	d.hasher, d.routingRefusal = cmp.Or(d.hasher, l.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)
 	g.links[l] = struct{}{}

@@ -46,8 +46,8 @@ const WindowBytes = 1 << 20
 type greeting struct {
 	cluster, history, secret string
 	stopping, level2         bool
-	// family is empty from a node of an earlier version.
-	family []string
+	// ancestors is empty from a node of an earlier version.
+	ancestors []string
 	// hasher has only the cluster's hash key set. If it is nil, routingRefusal may say why.
 	hasher         *ident.Cluster
 	routingRefusal string
@@ -149,7 +149,7 @@ func greetingOf(header metadata.MD, cluster string) greeting {
 		secret: valueOf(header, checkstream.SecretHeader), routingRefusal: valueOf(header, checkstream.RoutingRefusalHeader),
 		stopping: valueOf(header, checkstream.StoppingHeader) != "", level2: valueOf(header, checkstream.LevelHeader) == "2",
 		clock:   checkstream.ParseClock(valueOf(header, checkstream.ClockHeader)),
-		logTime: tuple.Time(logTime), family: header.Get(checkstream.FamilyHeader), greeted: time.Now(),
+		logTime: tuple.Time(logTime), ancestors: header.Get(checkstream.AncestorsHeader), greeted: time.Now(),
 	}
 	var hasher ident.Cluster
 	if copy(hasher.HashKey[:], valueOf(header, checkstream.HashKeyHeader)) == len(hasher.HashKey) {

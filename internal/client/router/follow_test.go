@@ -3,20 +3,26 @@ package router_test
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
 )
@@ -29,8 +35,12 @@ type addresses struct {
 }
 
 func newAddresses(t *testing.T, endpoints ...string) *addresses {
+	return newAddressesWith(t, endpoints)
+}
+
+func newAddressesWith(t *testing.T, endpoints []string, options ...grpc.DialOption) *addresses {
 	a := &addresses{T: t}
-	a.group = must.Get(router.NewGroup(router.Config{Endpoints: endpoints, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+	a.group = must.Get(router.NewGroup(router.Config{Endpoints: endpoints, Plaintext: true, DialOptions: options, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		if node, ok := a.nodes.Load(addr); ok {
 			return node.(*testcluster.Process).Dial(ctx, addr)
 		}
@@ -79,6 +89,40 @@ func TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom(t *testing.T) {
 		live.Nodes[0].Start()
 		a.nodes.Store("balancer:1", live.Nodes[0])
 		a.expect(first, "definition live")
+	})
+}
+
+// earlierGreeting has only the headers that the fifth version greets with.
+type earlierGreeting struct{ grpc.ClientStream }
+
+func (s earlierGreeting) Header() (metadata.MD, error) {
+	header, err := s.ClientStream.Header()
+	maps.DeleteFunc(header, func(name string, _ []string) bool {
+		return !slices.Contains([]string{checkstream.HistoryHeader, checkstream.SecretHeader, checkstream.TimeHeader, checkstream.ClockHeader, checkstream.LevelHeader}, name)
+	})
+	return header, err
+}
+
+func TestAStrayOfAnEarlierVersionIsKnownForAnAncestor(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, old *testcluster.Cluster) {
+		abandoned, live := named(old, "abandoned"), testcluster.Start(t, testcluster.Options{})
+		live.RestoreFrom(old)
+		var strayed atomic.Bool
+		a := newAddressesWith(t, []string{"balancer:1"}, grpc.WithStreamInterceptor(
+			func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+				stream, err := open(ctx, desc, conn, method, options...)
+				if err == nil && strayed.Load() {
+					stream = earlierGreeting{stream}
+				}
+				return stream, err
+			}))
+		a.nodes.Store("balancer:1", named(live, "live"))
+		r := a.open()
+		a.expect(r, "definition live")
+		strayed.Store(true)
+		a.nodes.Store("balancer:1", abandoned)
+		live.Nodes[0].Crash()
+		a.expect(r, "was restored from")
 	})
 }
 

@@ -37,13 +37,22 @@ func (l Lineage) Then(snapshot string) (Lineage, error) {
 // Name returns the cluster's name as it is in the tokens of its first epoch.
 func (l Lineage) Name(c *ident.Cluster) [8]byte { return l.issuer(c).Name }
 
-// Family returns a short name for each cluster that this one descends from by restores, and last its own.
-func (l Lineage) Family(c *ident.Cluster) (names []string) {
+// Ancestors returns the ShortName of each cluster that this one descends from by restores.
+func (l Lineage) Ancestors() (names []string) {
+	var last ancestor
 	for entry := range slices.Chunk([]byte(l), ancestorBytes) {
-		names = append(names, fmt.Sprintf("%08x", readAncestor(entry).cluster))
+		next := readAncestor(entry)
+		if len(names) == 0 || next.cluster != last.cluster { // Its tokens bore its name as its own lineage altered it.
+			names = append(names, fmt.Sprintf("%08x", next.cluster^uint32(last.revision)))
+		}
+		last = next
 	}
-	own := l.Name(c)
-	return append(slices.Compact(names), hex.EncodeToString(own[issuerAt-nameAt:]))
+	return names
+}
+
+// ShortName returns the part of a cluster's name that a lineage keeps.
+func ShortName(cluster string) string {
+	return hex.EncodeToString([]byte(cluster[min(len(cluster), issuerAt-nameAt):]))
 }
 
 // With returns the lineage of a backup at a revision, short of its own snapshot, whose token must come from the same terms.

@@ -20,8 +20,8 @@ import (
 const (
 	// HistoryHeader is the History of the node that greets. A node refuses a call that names another.
 	HistoryHeader = "pemba-history"
-	// FamilyHeader has the values of token.Lineage.Family.
-	FamilyHeader = "pemba-family"
+	// AncestorsHeader has the values of token.Lineage.Ancestors.
+	AncestorsHeader = "pemba-ancestors"
 	// TimeHeader is the log's time at the greeting, in microseconds.
 	TimeHeader = "pemba-time"
 	// NotAfterHeader is the time, by the log's clock, after which a node proposes nothing for the call.

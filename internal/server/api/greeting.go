@@ -33,7 +33,7 @@ func (s *Server) proofSecret() string {
 func (s *Server) greeting(level2 bool, routingKey string) metadata.MD {
 	md := metadata.Pairs(checkstream.HistoryHeader, s.history(), checkstream.SecretHeader, s.proofSecret(),
 		checkstream.TimeHeader, strconv.FormatInt(int64(s.Replica.Head().Time), 10), checkstream.ClockHeader, s.clock().String())
-	md.Set(checkstream.FamilyHeader, s.Replica.Head().Lineage.Family(s.Replica.Cluster())...)
+	md.Set(checkstream.AncestorsHeader, s.Replica.Head().Lineage.Ancestors()...)
 	if level2 {
 		md.Set(checkstream.LevelHeader, "2")
 	}
