@@ -74,11 +74,12 @@ func (c *Client) startAlone(ctx context.Context, check *Check, receiver router.R
 		bounded, cancel := context.WithTimeout(ctx, router.CheckTimeout)
 		defer cancel()
 		var reply *checkstream.Reply
-		err := consistently(token, fully, func(at *v1.Consistency) (_ Token, err error) {
+		check := func(at *v1.Consistency) (_ Token, err error) {
 			request.Consistency = at
 			reply, err = c.checkAlone(bounded, request)
 			return Token(reply.Token), err
-		})
+		}
+		err := consistently(bounded, token, fully, check, check)
 		if deadline, _ := bounded.Deadline(); status.Code(err) == codes.DeadlineExceeded && !endsBy(ctx, deadline) {
 			err = c.router.Explain(fault.Unavailable("no node answered in time")) // So does a check that shares a message.
 		}

@@ -51,7 +51,7 @@ func (c *Client) Cover(ctx context.Context, of Resources, through ...string) (co
 	if request.Context, err = of.arguments(); err != nil {
 		return Cover{}, err
 	}
-	err = consistently(of.Token, of.FullyConsistent, func(at *v1.Consistency) (Token, error) {
+	err = consistently(ctx, of.Token, of.FullyConsistent, c.countOne(ctx, of), func(at *v1.Consistency) (Token, error) {
 		request.Consistency = at
 		cover, err = c.wholeCover(ctx, request)
 		return cover.Token, err
@@ -109,16 +109,19 @@ type Filtered struct {
 
 // Filter returns those of up to 10,000 ids that are among the resources. It fails if the check of any does.
 func (c *Client) Filter(ctx context.Context, of Resources, ids []string) (_ Filtered, err error) {
-	request := &listing.FilterRequest{ResourceObjectType: of.Type, Permission: of.Permission, Subject: of.subject(), Ids: ids}
+	request := &listing.FilterRequest{ResourceObjectType: of.Type, Permission: of.Permission, Subject: of.subject()}
 	if request.Context, err = of.arguments(); err != nil {
 		return Filtered{}, err
 	}
 	var reply *listing.FilterResponse
-	err = consistently(of.Token, of.FullyConsistent, func(at *v1.Consistency) (Token, error) {
-		request.Consistency = at
-		reply, err = listing.NewListServiceClient(c).Filter(ctx, request)
-		return Token(reply.GetCheckedAt().GetToken()), err
-	})
+	filter := func(ids []string) standardCall {
+		return func(at *v1.Consistency) (Token, error) {
+			request.Consistency, request.Ids = at, ids
+			reply, err = listing.NewListServiceClient(c).Filter(ctx, request)
+			return Token(reply.GetCheckedAt().GetToken()), err
+		}
+	}
+	err = consistently(ctx, of.Token, of.FullyConsistent, filter(nil), filter(ids))
 	return Filtered{reply.GetIds(), reply.GetConditionalIds(), Token(reply.GetCheckedAt().GetToken())}, err
 }
 
@@ -137,12 +140,21 @@ func (c *Client) Count(ctx context.Context, of Resources, limit uint32) (_ Count
 		return Count{}, err
 	}
 	var reply *listing.CountResponse
-	err = consistently(of.Token, of.FullyConsistent, func(at *v1.Consistency) (Token, error) {
+	err = consistently(ctx, of.Token, of.FullyConsistent, c.countOne(ctx, of), func(at *v1.Consistency) (Token, error) {
 		request.Consistency = at
 		reply, err = listing.NewListServiceClient(c).Count(ctx, request)
 		return Token(reply.GetCountedAt().GetToken()), err
 	})
 	return Count{int(reply.GetCount()), int(reply.GetConditionalCount()), reply.GetMore(), Token(reply.GetCountedAt().GetToken())}, err
+}
+
+// countOne is the least call that needs the access of a cover or a count. It is for a probe, which is fully consistent.
+func (c *Client) countOne(ctx context.Context, of Resources) standardCall {
+	return func(*v1.Consistency) (Token, error) {
+		of.Token = ""
+		count, err := c.Count(ctx, of, 1)
+		return count.Token, err
+	}
 }
 
 func (r *Resources) subject() *v1.SubjectReference {

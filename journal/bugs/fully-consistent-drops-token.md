@@ -24,6 +24,6 @@ An independent tester (a model), working on the clients, found the same in `Filt
 
 **Rejected.** Having the token judged first, by a call of its own: the client may move to another cluster between the two. A header for the token: nodes of the fifth version would ignore it.
 
-**Cost.** Such a call is made twice. Calls with only one of the two, and plain checks, are unchanged.
+**Cost.** Such a call takes [a small one](consistent-filter-never-fits-rate.md) first. Calls with only one of the two, and plain checks, are unchanged.
 
 **Test.** `TestEveryCallThatIsFullyConsistentHasItsTokenJudged` fails without the fix.
