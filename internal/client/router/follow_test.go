@@ -3,8 +3,10 @@ package router_test
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -204,6 +206,28 @@ func TestOneNodesRefusalOfAKeyFailsNoCallThatAnotherTakes(t *testing.T) {
 		began := time.Now()
 		if _, err := v1.NewSchemaServiceClient(r).ReadSchema(t.Context(), &v1.ReadSchemaRequest{}); status.Code(err) != codes.PermissionDenied || time.Since(began) > 0 {
 			t.Errorf("with only the refusing node up, a call gave %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+// The balancer gives a link's stream to the live cluster, and its connection for HTTP to the abandoned one.
+func TestHTTPDoesNotStayWithAStrayBehindABalancer(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		live, stray := named(cluster, "live"), named(testcluster.Start(t, testcluster.Options{}), "stray")
+		a := newAddresses(t, "balancer:1")
+		a.nodes.Store("balancer:1", live)
+		r := a.open()
+		a.expect(r, "definition live")
+		a.nodes.Store("balancer:1", stray)
+		time.AfterFunc(time.Millisecond, func() { a.nodes.Store("balancer:1", live) })
+
+		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://pemba/v1/schema/read", strings.NewReader("{}")))
+		request.Header.Set("Authorization", "Bearer "+testcluster.Key)
+		response, err := r.RoundTrip(request)
+		must.Do(err)
+		defer response.Body.Close()
+		if text := string(must.Get(io.ReadAll(response.Body))); !strings.Contains(text, "definition live") {
+			t.Errorf("got %d %s", response.StatusCode, text)
 		}
 	})
 }

@@ -2,6 +2,8 @@ package router
 
 import (
 	"context"
+	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,6 +75,10 @@ func (n *node) run(ctx context.Context) {
 		}
 		if err != nil && ctx.Err() == nil {
 			n.router.outage.noteTrouble(n, err)
+		}
+		if errors.Is(err, errAbandoned) || errors.Is(err, errOtherCluster) { // A balancer that deals in turn must not always pick that node.
+			pause.For(ctx, rand.N(wait))
+			continue
 		}
 		pause.For(ctx, wait)
 	}

@@ -1,8 +1,10 @@
 package router
 
 import (
+	"bufio"
 	"cmp"
 	"context"
+	"encoding/json"
 	"io"
 	"net/http"
 	"sync"
@@ -93,15 +95,37 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 		request.Header.Add(name, values[0])
 	}
 	response, err := l.web.roundTrip(request.WithContext(try))
+	var refusal error
+	if err == nil && response.StatusCode == http.StatusServiceUnavailable {
+		refusal = peekRefusal(response)
+	}
 	if !stop() && err == nil && request.GetBody != nil { // Its body is being cut off.
 		_ = response.Body.Close()
 		return nil, status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
 	}
-	if err == nil && response.StatusCode == http.StatusServiceUnavailable {
-		l.ping(try) // If the greeting is out of date, this ends the link.
+	if checkstream.Outdated(refusal) { // A balancer may have given this connection to another node than the stream's.
+		l.cancel(refusal)
 	}
 	if _, hasStatus := status.FromError(err); !hasStatus && request.Context().Err() == nil {
 		err = status.Errorf(codes.Unavailable, "%s did not answer: %v", l.node.addr, cmp.Or(context.Cause(try), err))
 	}
 	return response, err
+}
+
+// peekRefusal returns the error in a response of status 503, if that is short, and leaves the response whole.
+func peekRefusal(response *http.Response) error {
+	const shortBytes = 512
+	body := bufio.NewReaderSize(response.Body, shortBytes)
+	response.Body = struct {
+		io.Reader
+		io.Closer
+	}{body, response.Body}
+	text, _ := body.Peek(shortBytes) // It is usually shorter.
+	var refusal struct {
+		Message string
+		// Error is how a stream has it.
+		Error struct{ Message string }
+	}
+	_ = json.Unmarshal(text, &refusal) // A balancer's own page has no message.
+	return status.Error(codes.Unavailable, cmp.Or(refusal.Message, refusal.Error.Message))
 }
