@@ -98,7 +98,8 @@ func TestNoCutOfAnExportOrAReadIsImported(t *testing.T) {
 	p := testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0]
 	f := through(t, p, testSchema)
 	f.client.MustWrite(testcluster.Touch(viewers(3)...))
-	for path, body := range map[string]string{"exportbulk": `{"optionalLimit":1}`, "read": `{"relationshipFilter":{"resourceType":"doc"}}`} {
+	for path, field := range map[string]string{"exportbulk": `"optionalLimit":1`, "read": `"relationshipFilter":{"resourceType":"doc"}`} {
+		body := `{"consistency":{"fullyConsistent":true},` + field + "}"
 		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+p.API+"/v1/relationships/"+path, strings.NewReader(body)))
 		request.Header.Set("Authorization", "Bearer "+testcluster.Key)
 		response, err := http.DefaultClient.Do(request)
