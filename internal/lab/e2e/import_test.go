@@ -63,7 +63,7 @@ func TestATableIsImportedAndThenRecoveredAsOfATime(t *testing.T) {
 	old.Client().MustWriteSchema("use expiration\ndefinition user {}\ndefinition doc { relation viewer: user | user with expiration }")
 	file, dir := filepath.Join(t.TempDir(), "grants.csv"), filepath.Join(t.TempDir(), "backup")
 	must(t, os.WriteFile(file, []byte("id,resource_type,resource_id,relation,subject_type,subject_id,expiry\n"+
-		"1,doc,d1,viewer,user,u1,2999-01-01 00:00:00\n2,doc,d2,viewer,user,u2,\n3,doc,d3,viewer,user,u3,2999-01-01"), 0o600))
+		"1,doc,d1,viewer,user,u1,2999-01-01 00:00:00\n2,doc,d2,viewer,user,u2,\n3,doc,d3,viewer,user,u3,2999-01-01\n"), 0o600))
 	run(old, 1, "2 problems, and 1 sound", "import", file, "--dry-run", "--ignore-columns", "id")
 	run(old, 0, "Imported 3 ", "import", file, "--ignore-columns", "id", "--time-zone", "UTC")
 
