@@ -16,7 +16,8 @@ Counting connections alone would not do. A Go client behind a balancer has one, 
 **What the fix first missed.** It matched those names with one that the stray node gave in the same header. A second tester (a model) showed that a stray of the fifth version gives none, and an abandoned cluster is the one that nobody upgrades.
 The live cluster now works out the names that its ancestors' nodes have always given, so nothing is needed of the stray. The live cluster itself must have been upgraded.
 
-The same tester's script showed the proxy still refusing after the live cluster was back. Its connection for HTTP had been given to the stray, and stayed there for as long as the stream beside it was sound. That refusal now ends the link (`TestHTTPDoesNotStayWithAStrayBehindABalancer`).
+The same tester's script showed the proxy still refusing after the live cluster was back. Its connection for HTTP had been given to the stray, and stayed there for as long as the stream beside it was sound. After that refusal it now makes another (`TestHTTPDoesNotStayWithAStrayBehindABalancer`).
+Ending the whole link was tried first. A balancer that deals in turn then gave every stream to the live cluster, and every connection for HTTP to the stray.
 The pause after meeting a stray is now random, so that a balancer which deals in turn cannot keep step with it.
 
 **What remains.** If the two clusters are unrelated, as after an export and an import, the client cannot tell which is meant. A balancer that leads to a stray machine looks like one that has been pointed at a new cluster, which it must follow.

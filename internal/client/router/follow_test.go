@@ -210,16 +210,17 @@ func TestOneNodesRefusalOfAKeyFailsNoCallThatAnotherTakes(t *testing.T) {
 	})
 }
 
-// The balancer gives a link's stream to the live cluster, and its connection for HTTP to the abandoned one.
+// The balancer deals in turn. It gives the link's stream to the live cluster, and its connection for HTTP to a stray.
 func TestHTTPDoesNotStayWithAStrayBehindABalancer(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
-		live, stray := named(cluster, "live"), named(testcluster.Start(t, testcluster.Options{}), "stray")
-		a := newAddresses(t, "balancer:1")
-		a.nodes.Store("balancer:1", live)
-		r := a.open()
-		a.expect(r, "definition live")
-		a.nodes.Store("balancer:1", stray)
-		time.AfterFunc(time.Millisecond, func() { a.nodes.Store("balancer:1", live) })
+		behind, turns := []*testcluster.Process{named(testcluster.Start(t, testcluster.Options{}), "stray"), named(cluster, "live")}, new(atomic.Int32)
+		r := must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr != "balancer:1" {
+				return nil, errors.New("no route to host")
+			}
+			return behind[turns.Add(1)%2].Dial(ctx, addr)
+		}})).Open("Bearer " + testcluster.Key)
+		defer r.Close()
 
 		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "http://pemba/v1/schema/read", strings.NewReader("{}")))
 		request.Header.Set("Authorization", "Bearer "+testcluster.Key)

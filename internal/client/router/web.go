@@ -104,7 +104,8 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 		return nil, status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
 	}
 	if checkstream.Outdated(refusal) { // A balancer may have given this connection to another node than the stream's.
-		l.cancel(refusal)
+		l.web.retire()
+		l.ping(try) // If the greeting itself is out of date, this ends the link.
 	}
 	if _, hasStatus := status.FromError(err); !hasStatus && request.Context().Err() == nil {
 		err = status.Errorf(codes.Unavailable, "%s did not answer: %v", l.node.addr, cmp.Or(context.Cause(try), err))

@@ -104,6 +104,15 @@ func (w *webConn) reserve(ctx context.Context) (conn *http.ClientConn, err error
 	return conn, conn.Reserve()
 }
 
+// retire has the next request make a new connection, unless one is being made.
+func (w *webConn) retire() {
+	select {
+	case <-w.newest:
+		w.newest <- nil
+	default:
+	}
+}
+
 func (w *webConn) connect(ctx context.Context) (*http.ClientConn, error) {
 	addr := w.node.addr
 	if _, _, err := net.SplitHostPort(addr); err != nil { // An address of a network in memory has no port.
