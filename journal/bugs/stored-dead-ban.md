@@ -29,4 +29,4 @@ the arrow's name and the remedy. Lookups, covers, filters and counts of such a p
 or its condition fails. Where only subjects' lists hold that relation, every object is taken to have one. Trees and Grants show the schema as it is written.
 The random cases now have `nil` for such arrows, which leaves the reference's answers as they were.
 
-**Test.** `TestAStoredDeadArrowAllowsNobodyWhomItWasMeantToBan` and `TestAStoredDeadArrowIsNotLookedUpPast` fail without the fix.
+**Test.** `TestAStoredDeadArrowAllowsNobodyWhomItWasMeantToBan` and `TestAStoredDeadArrowIsNotLookedUpPast` fail without the fix. `TestNoCheckAllowsThatAnySpellingOfItsDeadBansWouldDeny` holds random schemas to the reference under several corrections.

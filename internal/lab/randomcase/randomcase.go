@@ -23,6 +23,8 @@ type Options struct {
 	NoConditions bool
 	// FailingConditions makes some conditions fail, by dividing by zero.
 	FailingConditions bool
+	// DeadBans leaves in the dead arrows that widen access, which only an early release could store.
+	DeadBans bool
 	// Now turns on expiry. Some relationships expire a day before it, and some a century after.
 	Now tuple.Time
 	// ExpireWithin makes others expire during this long after Now.

@@ -107,23 +107,25 @@ func (g *generator) nextSchema() Step {
 		}
 		text += "}\n"
 	}
-	g.schema = withoutDeadBans(mustCompile(text))
+	if g.schema = mustCompile(text); !g.DeadBans { // A server refuses the answers that depend on one.
+		g.schema = MendDeadBans(g.schema, func(schema.DeadArrow) string { return "nil" })
+	}
 	return Step{Schema: g.schema}
 }
 
-// withoutDeadBans writes nil for each dead arrow that widens access, since a server refuses the answers that depend on one.
-func withoutDeadBans(s *schema.Schema) *schema.Schema {
+// MendDeadBans writes another operand in place of each dead arrow that widens access in a generated schema.
+func MendDeadBans(s *schema.Schema, operandFor func(schema.DeadArrow) string) *schema.Schema {
 	text := s.Text
 	for _, d := range s.DeadArrows() {
 		if d.Widening() {
 			line := regexp.MustCompile(`(?s)(definition ` + d.In.Type + ` \{.*?permission ` + d.In.Name + ` = [^\n]*?)` + regexp.QuoteMeta(d.Arrow.String()) + `(\W)`)
-			text = line.ReplaceAllString(text, "${1}nil${2}")
+			text = line.ReplaceAllString(text, "${1}"+operandFor(d)+"${2}")
 		}
 	}
 	if text == s.Text {
 		return s
 	}
-	return withoutDeadBans(mustCompile(text))
+	return MendDeadBans(mustCompile(text), operandFor)
 }
 
 func (g *generator) operator(tangled float64) string {
