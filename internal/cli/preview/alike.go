@@ -1,8 +1,10 @@
 package preview
 
 import (
-	"context"
+	"crypto/sha256"
+	"fmt"
 	"slices"
+	"strings"
 
 	"quillhouse.example/pemba/internal/model/schema"
 )
@@ -14,7 +16,7 @@ import (
 const maxExpansions = 1000
 
 // unalike returns the members of both schemas that are not defined alike.
-func unalike(ctx context.Context, old, next *schema.Schema) map[schema.Member]bool {
+func unalike(old, next *schema.Schema) map[schema.Member]bool {
 	found := map[schema.Member]bool{}
 	for _, m := range membersOf(next) {
 		switch before, after := old.Member(m), next.Member(m); {
@@ -24,8 +26,8 @@ func unalike(ctx context.Context, old, next *schema.Schema) map[schema.Member]bo
 		case before.Expr == nil:
 			found[m] = changesCaveat(old, next, before)
 		default:
-			d := definitions{formulas: newFormulas(ctx), old: old, typeName: m.Type, variables: map[operand]formula{}}
-			found[m] = d.formulaOf(old, before.Expr, 0) != d.formulaOf(next, after.Expr, 0) || d.expanded > maxExpansions || d.Err() != nil
+			d := definitions{old: old, typeName: m.Type}
+			found[m] = d.termOf(old, before.Expr, 0).text != d.termOf(next, after.Expr, 0).text || d.expanded > maxExpansions
 		}
 	}
 	return found
@@ -43,64 +45,88 @@ func sameCaveat(a, b *schema.Caveat) bool {
 	return len(a.Parameters) == len(b.Parameters) && a.Compiled.String() == b.Compiled.String()
 }
 
-// operand is a leaf of an expression under some number of negations. Those do not cancel, since an operand may be
-// unknown or lie on a cycle: `a - a` is not `nil`.
-type operand struct {
-	op           schema.Op
-	name, target string
-	// types names those on an arrow's left that have its target.
-	types     string
-	negations int
+// term is an expression in a normal form: with negations moved to its leaves, nested unions and intersections joined,
+// and their operands in order, once each.
+//
+// No other law of logic is safe. An operand may be unknown, or lie on a cycle, so negations do not cancel, and `a - a` is
+// not `nil`. Nor is `a + (a & b)` just `a`, since it fails where a is conditional and b fails.
+type term struct {
+	// op is OpUnion or OpIntersect, which with no parts are false and true, or else that of a leaf.
+	op    schema.Op
+	parts []term
+	// text is equal only for equal terms.
+	text string
 }
 
-// definitions turns expressions of one type into formulas without negation, which are equal only if they mean the same.
+func join(op schema.Op, terms ...term) term {
+	t := term{op: op}
+	for _, part := range terms {
+		switch isCompound := part.op == schema.OpUnion || part.op == schema.OpIntersect; {
+		case part.op == op:
+			t.parts = append(t.parts, part.parts...)
+		case isCompound && len(part.parts) == 0:
+			return part
+		default:
+			t.parts = append(t.parts, part)
+		}
+	}
+	slices.SortFunc(t.parts, func(a, b term) int { return strings.Compare(a.text, b.text) })
+	if t.parts = slices.CompactFunc(t.parts, func(a, b term) bool { return a.text == b.text }); len(t.parts) == 1 {
+		return t.parts[0]
+	}
+	hash := sha256.New()
+	for _, part := range t.parts {
+		fmt.Fprintf(hash, "%q", part.text)
+	}
+	t.text = fmt.Sprintf("%d(%x)", op, hash.Sum(nil))
+	return t
+}
+
+// definitions turns the expressions of one type into terms.
 type definitions struct {
-	*formulas
-	old       *schema.Schema
-	typeName  string
-	variables map[operand]formula
+	old      *schema.Schema
+	typeName string
 	// expanded counts the times that a new permission was written out.
 	expanded int
 }
 
-func (d *definitions) formulaOf(s *schema.Schema, e *schema.Expr, negations int) formula {
-	none, either, both := never, d.Or, d.And
+func (d *definitions) termOf(s *schema.Schema, e *schema.Expr, negations int) term {
+	either, both := schema.OpUnion, schema.OpIntersect
 	if negations%2 == 1 {
-		none, either, both = always, d.And, d.Or
+		either, both = both, either
 	}
 	left := d.old.Member(schema.Member{Type: d.typeName, Name: e.Name})
-	leaf := operand{op: e.Op, name: e.Name, target: e.Target, negations: negations}
+	leaf := term{op: e.Op, text: fmt.Sprintf("%d %s %s %d", e.Op, e.Name, e.Target, negations)}
 	switch {
 	case e.Op == schema.OpExclude:
-		return both(d.formulaOf(s, e.Args[0], negations), d.formulaOf(s, e.Args[1], negations+1))
+		return join(both, d.termOf(s, e.Args[0], negations), d.termOf(s, e.Args[1], negations+1))
 	case len(e.Args) > 0:
-		combine := map[schema.Op]func(a, b formula) formula{schema.OpUnion: either, schema.OpIntersect: both}[e.Op]
-		f := d.formulaOf(s, e.Args[0], negations)
-		for _, arg := range e.Args[1:] {
-			f = combine(f, d.formulaOf(s, arg, negations))
+		var parts []term
+		for _, arg := range e.Args {
+			parts = append(parts, d.termOf(s, arg, negations))
 		}
-		return f
+		if e.Op == schema.OpUnion {
+			return join(either, parts...)
+		}
+		return join(both, parts...)
 	case e.Op == schema.OpSelf:
 	case e.Op == schema.OpNil:
-		return none
+		return join(either)
 	case left == nil: // No call that is answered today can have stored or assumed a new relation, or have a new name as its subject.
 		added := s.Member(schema.Member{Type: d.typeName, Name: e.Name})
 		if added.Expr == nil {
-			return none
+			return join(either)
 		}
 		if d.expanded++; d.expanded > maxExpansions {
-			return none
+			return join(either)
 		}
-		return d.formulaOf(s, added.Expr, negations)
+		return d.termOf(s, added.Expr, negations)
 	case e.Op != schema.OpRef:
 		for _, a := range left.Allowed {
 			if s.Member(schema.Member{Type: a.Type, Name: e.Target}) != nil {
-				leaf.types += a.Type + " "
+				leaf.text += " " + a.Type
 			}
 		}
 	}
-	if d.variables[leaf] == never {
-		d.variables[leaf] = d.variable(len(d.variables))
-	}
-	return d.variables[leaf]
+	return leaf
 }

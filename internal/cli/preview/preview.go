@@ -59,7 +59,7 @@ func Plan(ctx context.Context, conn grpc.ClientConnInterface, next *schema.Schem
 	}
 	if r.Refusal = refusal; r.Refusal == nil {
 		r.Unassumable, r.Assumable = assumableForms(strands), newlyAssumable(old, next)
-		isUnalike := unalike(ctx, old, next)
+		isUnalike := unalike(old, next)
 		r.Redefined = dependents(old, next, func(m schema.Member) bool { return isUnalike[m] })
 		if r.Blockers, err = findBlockers(ctx, data, strands); err == nil {
 			r.Effects, err = compareAll(ctx, data, affected(old, next, r.Blockers), limits)

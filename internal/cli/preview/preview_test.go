@@ -257,6 +257,8 @@ definition doc {
 			{"viewer - banned", "seer - banned\n permission seer = viewer + guest\n relation guest: user", preview.NoChange, "doc#guest is new."},
 			{"viewer - banned", "seer - banned\n permission seer = viewer + seer", preview.Unproved, "doc#view means something else"},
 			{"viewer - banned", "viewer - (banned - (banned - banned))", preview.Unproved, "doc#view means something else"},
+			{"viewer - banned", "viewer + (viewer & reader) - banned", preview.Unproved, "doc#view means something else"},
+			{"viewer - banned", "(viewer - nil) - (banned + nil)", preview.NoChange, "is the same"},
 			{"admin: user", "admin: user | service", preview.NoChange, "group#admin now takes service, so calls that assume that would no longer fail."},
 			{">= 3", ">= 1", preview.Changes, "doc#manage, on all 2 objects, changes.\n  These gain it: 1 subject, on 1 object.\n    user:ana"},
 			{"definition robot {}", "", preview.Changes, "robot is removed"},
