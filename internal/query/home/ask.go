@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -68,7 +69,7 @@ func (h *Homes) Search(ctx context.Context, home ident.Slot, set subproblem.Set,
 		return result, ErrCrowded
 	case !ok:
 		err := fault.Unavailable("the check needs a search of a %s's hierarchy, and the node that keeps that is down, behind or overloaded", set.Relation.Type.Name)
-		if ctx.Err() != nil {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) { // A node that is stopping has only cancelled it.
 			err.Reason = fault.Unreachable
 		}
 		return result, err
