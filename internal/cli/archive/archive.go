@@ -125,6 +125,8 @@ type run struct {
 	backup token.Lineage
 	// backupParts is the number of parts of a divided backup.
 	backupParts int
+	// inheritedLoads are the names of the backup's imports.
+	inheritedLoads []loading.ID
 	// replay is set if it restores a continuous backup.
 	replay *replay
 	// outOfRoom is set once the cluster has had no room for a part.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
@@ -26,7 +27,7 @@ const (
 	maxInheritedKeys = 8 << 20
 )
 
-// heritage is what a restored cluster gets besides the rows: the audit trail, and the idempotency keys.
+// heritage is what a restored cluster gets besides the rows: the audit trail, the idempotency keys, and the names of imports.
 //
 // Invariant: it has every key of the moment's last day, or the moment has a warning that says from when it does.
 // A base holds the keys up to its snapshot, and the changes hold the later ones, so no gap or pruning costs any.
@@ -38,6 +39,8 @@ type heritage struct {
 	keysSince time.Time
 	// clients has the names of the client keys that those may belong to.
 	clients map[string]bool
+	// lacksLoads is set if the base says that it may lack the names of some imports.
+	lacksLoads bool
 }
 
 func (m Manifest) hasKeys() bool { return m.SHA256[keysFile] != "" }
@@ -65,7 +68,7 @@ func (h *heritage) noteKey(c *trail.Change) {
 	if c.Key != nil {
 		h.keysAt[c.Time.UTC().Unix()]++
 	}
-	h.clients[c.Author] = true
+	h.clients[c.Author], h.lacksLoads = true, h.lacksLoads || c.LacksLoads
 }
 
 // chooseKeys picks the newest keys, and warns of any others. The moment has every change since a time.
@@ -74,6 +77,9 @@ func (m *Moment) chooseKeys(limit int, followedSince time.Time) {
 	maps.DeleteFunc(m.keysAt, func(second int64, _ int) bool { return second < m.keysSince.Unix() })
 	warn := func(which string, args ...any) {
 		m.Warnings = append(m.Warnings, fmt.Sprintf(which, args...)+" The retry of such a request would be applied again, and could undo a revocation.")
+	}
+	if m.lacksLoads {
+		warn("The backup may lack the names of some imports, since the node that it was taken through did.")
 	}
 	for _, second := range slices.Backward(slices.Sorted(maps.Keys(m.keysAt))) {
 		if limit <= 0 {
@@ -100,21 +106,24 @@ func (h *heritage) keyOwners() change.Clients {
 	return change.ClientsOf(slices.Collect(maps.Keys(h.clients))...)
 }
 
-// sendHeritage gives it to a cluster that is being restored.
-func (m *Moment) sendHeritage(ctx context.Context, nodes []grpc.ClientConnInterface) error {
+// sendHeritage gives it to a cluster that is being restored, but for the names of imports, which it returns.
+func (m *Moment) sendHeritage(ctx context.Context, nodes []grpc.ClientConnInterface) (loads []loading.ID, _ error) {
 	var chunk trail.Chunk
 	sizeBytes := 0
 	flush := func() error {
 		if len(chunk.Changes) == 0 {
 			return nil
 		}
-		request := loading.Inherit{Backup: m.lineage, Chunk: chunk.Encode()}
+		err := inherit(ctx, nodes, m.lineage, &chunk)
 		chunk.Changes, sizeBytes = chunk.Changes[:0], 0
-		return retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) error { return loading.Client{Conn: node}.Inherit(ctx, request) })
+		return err
 	}
 	add := func(c *trail.Change) error {
 		if c.Time.UTC().Before(m.keysSince) {
 			c.Key = nil
+		}
+		if c.Load != (loading.ID{}) {
+			loads, c.Load = append(loads, c.Load), loading.ID{}
 		}
 		if c.Kind == change.Tick && c.Key == nil {
 			return nil
@@ -126,26 +135,45 @@ func (m *Moment) sendHeritage(ctx context.Context, nodes []grpc.ClientConnInterf
 		return flush()
 	}
 	if err := m.each(m.files.changes, func(c *trail.Change) error { return add(m.inheritedOf(*c)) }); err != nil {
-		return err
+		return nil, err
 	}
 	// The base's keys come last, since the log keeps the first that it is given of a key that was used again after its day.
 	if err := flush(); err != nil {
-		return err
+		return nil, err
 	}
 	if err := m.base.eachKey(add); err != nil {
-		return err
+		return nil, err
 	}
-	return flush()
+	return loads, flush()
 }
 
-// inheritedOf returns what a restored cluster keeps of a change. That is a Tick if it is at most a key.
+// sendLoads gives a restore the names of imports. That is done just before its commit, since another restore that
+// took this one's place for a while would have dropped them.
+func (r *run) sendLoads(ctx context.Context) error {
+	for chunk := range trail.ChunksOfLoads(r.inheritedLoads) {
+		if err := inherit(ctx, r.Nodes, r.backup, chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func inherit(ctx context.Context, nodes []grpc.ClientConnInterface, backup token.Lineage, chunk *trail.Chunk) error {
+	request := loading.Inherit{Backup: backup, Chunk: chunk.Encode()}
+	return retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) error { return loading.Client{Conn: node}.Inherit(ctx, request) })
+}
+
+// inheritedOf returns what a restored cluster keeps of a change. That is a Tick if it is at most a key or a name.
 func (m *Moment) inheritedOf(c trail.Change) *trail.Change {
 	if !m.base.addsKey(&c) {
 		c.Key = nil
 	}
+	if m.base.hasKeys() && c.Revision() <= m.base.revision && !m.lacksLoads {
+		c.Load = loading.ID{}
+	}
 	partOfImport := c.Kind == change.Import && c.More
 	if partOfImport || c.Revision() <= m.trailAfter {
-		return &trail.Change{Kind: change.Tick, Time: c.Time, Key: c.Key}
+		return &trail.Change{Kind: change.Tick, Time: c.Time, Key: c.Key, Load: c.Load}
 	}
 	if c.Kind == change.Import {
 		c.Updates = nil

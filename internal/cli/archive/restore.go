@@ -54,7 +54,7 @@ func (im *Importer) Restore(ctx context.Context, m *Moment) (_ Totals, err error
 	case begun.Finished:
 		return totals, im.report(totals)
 	}
-	if err := m.sendHeritage(ctx, im.Nodes); err != nil {
+	if r.inheritedLoads, err = m.sendHeritage(ctx, im.Nodes); err != nil {
 		return Totals{}, &UnfinishedError{Cause: explain(err, nil), Restore: true}
 	}
 	return r.finish(ctx, begun.Cluster)

@@ -148,6 +148,9 @@ func (r *run) commitAlone(ctx context.Context, request loading.Commit) (outcome 
 	if r.Waiting != nil && len(request.Parts) > 1 {
 		r.Waiting(nil)
 	}
+	if err := r.sendLoads(ctx); err != nil {
+		return outcome, false, err
+	}
 	err = retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) (err error) {
 		if client := (loading.Client{Conn: node}); r.backup == "" {
 			outcome, err = client.Commit(ctx, request)

@@ -34,6 +34,9 @@ type Heir struct {
 	EndedAt tuple.Revision
 }
 
+// InheritedMark begins the Metadata of each record that a restore has inherited. No client's can begin so.
+const InheritedMark = 0
+
 // ErrHeir refuses to replace a restore that may have given the log its keys. The log would answer the repeat of a write
 // as if it had been saved, though the other backup may lack it.
 var ErrHeir error = fault.New(codes.FailedPrecondition, "", "the restore of another backup, or of another moment, is too far along to be replaced; "+
@@ -89,6 +92,11 @@ func SplitSchema(stored string) (o Origin, text string, _ error) {
 		_, err = fmt.Sscanf(line[len(lineage):], heirPattern, &o.Heir.Since, &o.Heir.EndedAt, &o.Heir.Clients)
 	}
 	return o, text, err
+}
+
+// BeginsRestore reports whether a record does, perhaps in the place of another.
+func BeginsRestore(r *Record) bool {
+	return r.Kind == Schema && strings.HasPrefix(r.Text, restoringMark)
 }
 
 // EndOfRestore returns the body that ends the restore, if one is under way.

@@ -115,7 +115,7 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 	}
 	filtered := s.Filter != tuple.Filter{}
 	err = t.replay(ctx, after, head.Revision, func(r *change.Record) error {
-		if !whole || (beginsRestore(r) && !s.endsBefore(r)) {
+		if !whole || (change.BeginsRestore(r) && !s.endsBefore(r)) {
 			whole = true
 			if err := visit(Change{Record: change.Record{Time: r.Time}, Gap: true}); err != nil {
 				return err
@@ -160,11 +160,6 @@ func (s *Selection) FiltersOf(r *change.Record) []tuple.Filter {
 // isConcernedBy reports whether a record has deleted by a filter that names the selected object or subject.
 func (s *Selection) isConcernedBy(r *change.Record) bool {
 	return slices.ContainsFunc(s.FiltersOf(r), func(f tuple.Filter) bool { return concerns(f, s.Filter) })
-}
-
-func beginsRestore(r *change.Record) bool {
-	origin, _, _ := change.SplitSchema(r.Text) // Every node has applied it.
-	return r.Kind == change.Schema && origin.Restoring
 }
 
 // start returns the revision to read after, and whether nothing that the selection picks is lost before it.

@@ -132,6 +132,9 @@ func (e *exporter) add(ctx context.Context, r *change.Record, key *trail.Key, la
 	if err != nil {
 		return err
 	}
+	if c.Load, err = loadOf(r); err != nil {
+		return err
+	}
 	c.Key = key
 	if split {
 		return sendPart(false)

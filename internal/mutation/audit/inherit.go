@@ -19,14 +19,15 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// A restored cluster inherits the trail and the idempotency keys of its backup, as Write records that have no updates.
-// They come before the restore ends, change nothing, and age like any others. The Metadata of each is inheritedMark,
-// with which no client's can begin, and then either a trail.Chunk or, in a record that only bears a key, nothing.
-const inheritedMark = 0
+// A restored cluster inherits the trail, the idempotency keys and the names of loads of its backup, as Write records that have no
+// updates. They come before the restore ends, and change no row. The Metadata of each is change.InheritedMark, and then a trail.Chunk,
+// the metadata of a load or, in a record that only bears a key, nothing. Loads need format.Level5.
 
 const (
 	// inheritingKeys is how many keys are proposed at once, and busyPause how long one that the log had no room for waits.
@@ -37,7 +38,7 @@ const (
 )
 
 func isInherited(r *change.Record) bool {
-	return r.Kind == change.Write && bytes.HasPrefix(r.Metadata, []byte{inheritedMark})
+	return r.Kind == change.Write && bytes.HasPrefix(r.Metadata, []byte{change.InheritedMark})
 }
 
 func errInherited() error {
@@ -59,14 +60,20 @@ func (t *Trail) Inherit(ctx context.Context, at *replica.Snapshot, backup token.
 	if err := budget.FromContext(ctx).Await(ctx, inheritingKeys*inheritingKeyBytes); err != nil {
 		return err
 	}
-	var keys []*trail.Key
-	for i := range chunk.Changes {
-		if c := &chunk.Changes[i]; c.Key != nil {
-			keys, c.Key = append(keys, c.Key), nil
-		}
-	}
 	inherited := func(content []byte) change.Proposal {
-		return change.Proposal{ReadAt: at.Revision, Body: change.Body{Kind: change.Write, Metadata: append([]byte{inheritedMark}, content...)}}
+		return change.Proposal{ReadAt: at.Revision, Body: change.Body{Kind: change.Write, Metadata: append([]byte{change.InheritedMark}, content...)}}
+	}
+	var keys []*trail.Key
+	var loads []loading.ID
+	for i := range chunk.Changes {
+		c := &chunk.Changes[i]
+		if c.Key != nil {
+			keys = append(keys, c.Key)
+		}
+		if c.Load != (loading.ID{}) && at.Format >= format.Level5 {
+			loads = append(loads, c.Load)
+		}
+		c.Key, c.Load = nil, loading.ID{}
 	}
 	chunk.Changes = slices.DeleteFunc(chunk.Changes, func(c trail.Change) bool { return c.Kind == change.Tick })
 	if len(chunk.Changes) > 0 {
@@ -80,6 +87,9 @@ func (t *Trail) Inherit(ctx context.Context, at *replica.Snapshot, backup token.
 		p := inherited(nil)
 		p.Idempotency, p.Result = change.Idempotency{Key: key.Key, Digest: key.Digest}, key.Result
 		group.Go(func() error { return t.commit(ctx, p) })
+	}
+	for _, load := range loads {
+		group.Go(func() error { return t.commit(ctx, inherited(store.ImportID(load).Metadata())) })
 	}
 	return group.Wait()
 }
@@ -119,7 +129,7 @@ func (t *Trail) CheckNothingInherited(ctx context.Context, at *replica.Snapshot,
 		return change.ErrHeir
 	}
 	return t.replay(ctx, after, through, func(r *change.Record) error {
-		if isInherited(r) {
+		if _, isLoad := store.LoadIn(r.Metadata); isInherited(r) && !isLoad { // The stores drop those.
 			return change.ErrHeir
 		}
 		return nil
@@ -162,7 +172,7 @@ type heritage struct {
 
 func (h *heritage) list(r *change.Record) error {
 	s := h.selection
-	if len(r.Metadata) == 1 || s.First != 0 {
+	if _, isLoad := store.LoadIn(r.Metadata); isLoad || len(r.Metadata) == 1 || s.First != 0 {
 		return nil
 	}
 	chunk, err := trail.DecodeChunk(r.Metadata[1:])

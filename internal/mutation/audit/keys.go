@@ -2,20 +2,23 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // chunkKeys is how many keys take about chunkBytes as changes.
 const chunkKeys = 2048
 
-// ExportKeys sends, for a backup, the names of some clients, and every idempotency key that still counts of the
-// records through a revision. A key may come twice.
+// ExportKeys sends, for a backup, the names of some clients, and of the records through a revision the name of every load
+// and every idempotency key that still counts. A key may come twice.
 func (t *Trail) ExportKeys(ctx context.Context, through tuple.Revision, clients change.Clients, send func(*trail.Chunk) error) error {
 	if err := budget.FromContext(ctx).Await(ctx, replayBytes+budget.Copies*chunkBytes); err != nil {
 		return err
@@ -28,6 +31,9 @@ func (t *Trail) ExportKeys(ctx context.Context, through tuple.Revision, clients 
 		if err := send(&chunk); err != nil {
 			return err
 		}
+	}
+	if err := t.exportLoads(ctx, through, send); err != nil {
+		return err
 	}
 	step := pace.Pacer(ctx)
 	return t.Log.KeptKeys(ctx, through, func(page []change.KeptKey) error {
@@ -46,4 +52,36 @@ func (t *Trail) ExportKeys(ctx context.Context, through tuple.Revision, clients 
 		}
 		return nil
 	})
+}
+
+// exportLoads does not fail for lack of some names. No node may have them, and a backup without them is far better than none.
+func (t *Trail) exportLoads(ctx context.Context, through tuple.Revision, send func(*trail.Chunk) error) error {
+	if err := t.Replica.AwaitDisk(ctx, through); err != nil {
+		return err
+	}
+	all, err := t.Replica.Store().LoadsThrough(through)
+	if errors.Is(err, store.ErrLoadsUnknown) {
+		err = send(&trail.Chunk{Changes: []trail.Change{{Kind: change.Tick, LacksLoads: true}}})
+	}
+	if err != nil {
+		return err
+	}
+	for chunk := range trail.ChunksOfLoads(all) {
+		if err := send(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadOf returns the name of the load that a record commits, if any.
+func loadOf(r *change.Record) (loading.ID, error) {
+	if r.Kind == change.Import {
+		load, err := store.LoadOf(r)
+		return loading.ID(load.ID), err
+	}
+	if load, named := store.LoadIn(r.Metadata); named {
+		return loading.ID(load), nil
+	}
+	return loading.ID{}, nil
 }

@@ -3,6 +3,8 @@ package trail
 import (
 	"cmp"
 	"fmt"
+	"iter"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -10,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 // FollowMethod keeps a continuous backup current. It takes a Follow, and streams encoded Chunks until it has caught up,
@@ -24,7 +27,7 @@ type Follow struct {
 }
 
 // KeysMethod gives a backup the idempotency keys of its snapshot. It takes a Keys, and streams encoded Chunks of Ticks
-// without tokens. Each has a Key and its Time, or as its Author a client that those may belong to. It needs format.Level5.
+// without tokens. Each has a Key and its Time, a Load, or as its Author a client that the keys may belong to. It needs format.Level5.
 const KeysMethod = "/" + Service + "/Keys"
 
 // Keys asks for the idempotency keys of the requests through a token.
@@ -62,6 +65,10 @@ type Change struct {
 	Key *Key `cbor:"11,keyasint,omitempty"`
 	// Cleared holds the filters that a write has cleared, one after another.
 	Cleared []byte `cbor:"12,keyasint,omitempty"`
+	// Load is the name of the load that the change commits, if any. Of several parts, only the last has it.
+	Load loading.ID `cbor:"13,keyasint,omitzero"`
+	// LacksLoads, among a snapshot's keys, says that its node did not know the names of all earlier loads.
+	LacksLoads bool `cbor:"14,keyasint,omitempty"`
 }
 
 // Key is what the log remembers of a request, to answer a repeat of it.
@@ -96,6 +103,22 @@ func (c *Change) Record() (change.Record, error) {
 		r.Cleared = append(r.Cleared, cleared.Filter())
 	}
 	return r, cmp.Or(d.Finish(), cleared.Finish())
+}
+
+// ChunksOfLoads returns Ticks that bear the names of some loads.
+func ChunksOfLoads(loads []loading.ID) iter.Seq[*Chunk] {
+	const chunkLoads = 2048
+	return func(yield func(*Chunk) bool) {
+		for some := range slices.Chunk(loads, chunkLoads) {
+			chunk := new(Chunk)
+			for _, load := range some {
+				chunk.Changes = append(chunk.Changes, Change{Kind: change.Tick, Load: load})
+			}
+			if !yield(chunk) {
+				return
+			}
+		}
+	}
 }
 
 // Last returns the chunk's last change.

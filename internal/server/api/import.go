@@ -225,7 +225,8 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 	}
 	outcome, err := s.commit(ctx, load, request.Pile, request.Parts)
 	if len(outcome.Lost) > 0 { // The commit has waited for this node's disk, to look for the load.
-		outcome.AllKnown = s.Replica.Store().HasOnlyLoads(request.Known)
+		isRestored := s.Replica.Head().Lineage != "" // Its backup may have lacked their names.
+		outcome.AllKnown = !isRestored && s.Replica.Store().HasOnlyLoads(request.Known)
 	}
 	return outcome, err
 }

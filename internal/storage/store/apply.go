@@ -52,7 +52,7 @@ func (s *Store) applyBatch(records []change.Record) error {
 
 // isLandmark reports whether Pebble keeps more of a record than its time. That must be stored with the applied revision.
 func isLandmark(record change.Record) bool {
-	_, isLoad := loadIn(record.Metadata)
+	_, isLoad := LoadIn(record.Metadata)
 	isCommon := record.Kind == change.Write || record.Kind == change.Tick
 	return isLoad || len(record.Terms) > 0 || !isCommon
 }

@@ -87,8 +87,9 @@ const loadMetadata = "\x0a\x32\x0a\x0cpemba_import\x12\x22\x1a\x20"
 // Metadata returns what watchers are told of an import. A Write record has it if it holds a whole load, which was too small to be staged.
 func (id ImportID) Metadata() []byte { return hex.AppendEncode([]byte(loadMetadata), id[:]) }
 
-func loadIn(metadata []byte) (load ImportID, ok bool) {
-	digits, ok := bytes.CutPrefix(metadata, []byte(loadMetadata))
+// LoadIn returns the load that a Write record's metadata names. That may follow change.InheritedMark, from format.Level5.
+func LoadIn(metadata []byte) (load ImportID, ok bool) {
+	digits, ok := bytes.CutPrefix(bytes.TrimPrefix(metadata, []byte{change.InheritedMark}), []byte(loadMetadata))
 	if !ok || len(digits) != hex.EncodedLen(len(load)) {
 		return load, false
 	}
@@ -137,6 +138,20 @@ func (s *Store) HasOnlyLoads(ids []loading.ID) bool {
 		}
 	})
 	return only && err == nil
+}
+
+// LoadsThrough returns the names of the loads up to a revision that has been applied. With ErrLoadsUnknown, they may not be all.
+func (s *Store) LoadsThrough(last tuple.Revision) (names []loading.ID, _ error) {
+	var unknown error
+	err := s.iterate(within(loads.key(0), loads.key(uint64(last)+1)), func(it *pebble.Iterator) {
+		unknown = checkLoadsKnown(it)
+		for valid := it.SeekGE(loads.key(1)); valid; valid = it.Next() {
+			var name loading.ID
+			copy(name[:], it.Value())
+			names = append(names, name)
+		}
+	})
+	return names, cmp.Or(err, unknown)
 }
 
 // checkLoadsKnown judges what one iterator sees, so that no Reset can come in between.

@@ -175,11 +175,14 @@ func (b *batch) advance(head *change.Checkpoint, records []change.Record) {
 		case change.Schema:
 			head.SchemaRevision, head.SchemaText = record.Revision, record.Text
 			b.set(schemas.key(uint64(record.Revision)), []byte(record.Text))
+			if change.BeginsRestore(record) { // Any loads so far were inherited by a restore that this one replaces.
+				b.deleteRange(loads.key(1), loads.key(uint64(record.Revision)))
+			}
 		case change.Placement:
 			head.PlacementRevision, head.Placement = record.Revision, bytes.Clone(record.Data)
 			b.set(placements.key(uint64(record.Revision)), record.Data)
 		case change.Write:
-			if load, ok := loadIn(record.Metadata); ok {
+			if load, ok := LoadIn(record.Metadata); ok {
 				b.set(loads.key(uint64(record.Revision)), load[:])
 			}
 		case change.Tick:

@@ -1,0 +1,18 @@
+# After a restore, a named import committed again
+
+State: fixed for backups from format 5 on. Earlier ones do not have the names.
+
+**Found by** a reading of the code of restores, for other ways in which a retry gives access back. The manual had listed it as a limit.
+
+**How it showed.** A job with `--id` and `--overwrite` committed, and a user whom it had granted access was then revoked. The job's repeat at the restored cluster, which the manual calls safe anywhere, gave that access back.
+
+**Cause.** Backups held idempotency keys, but not the names of imports.
+
+**Fix.** The names travel as the keys do: a base has those up to its snapshot, and each later change has its own. Just before its own commit, the restore commits one empty record for each, which the stores read as they read a small import's.
+A restore that takes the place of an unfinished one drops the names so far, since its backup may lack those imports. To refuse it, as is done once keys have come, would have stopped nearly every such replacement. The names were at first sent with the keys, and machines whose backups differed then never met to learn that.
+
+A node that lacks some names says so in the backup, and the restore warns. To fail the backup could leave a cluster that lost them under an earlier release with no backup at all.
+
+**Cost.** One record for each import that the cluster has ever had, at each restore. A copy of a cluster now refuses other rows under a name that the original has used.
+
+**Tests.** `TestANameIsCommittedOnceAcrossRestores` fails without the fix, and `TestARestoreThatWasReplacedLeavesNoNames` without the dropping.
