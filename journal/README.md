@@ -95,6 +95,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 
 ## Storage
 
+- [Leads on the store and on loads](leads-on-storage.md)
 - [The layout of the store, and the cost of a cold read](storage-layout.md)
 - [Segments, the delta and the history](segments.md)
 - [What a tuple takes on disk](segment-size.md)
@@ -135,6 +136,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Floods from grpc-go](grpc-go-floods.md)
 - [Fitting a process to its container](memory-limits.md)
 - [One budget of memory for requests](request-memory.md)
+- [Testing that calls are charged for what they hold](testing-the-memory-rule.md)
 - [Clients that do nothing, or seem to](idle-clients.md)
 - [What an idle node sends](resting-streams.md)
 - [Limiting a key by call and type](key-scopes.md)
@@ -143,6 +145,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 
 ## Clients
 
+- [One table of methods, and one test of every way in](ways-in.md)
 - [The proxy](proxy.md)
 - [Our own gRPC server](client-port.md)
 - [Where the Go client sends a check](client-routing.md)
@@ -156,6 +159,8 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Testing the skeleton](skeleton-tests.md)
 - [What the segment store's first model test missed](storage-tests.md)
 - [The tests of 0388a78 that were replaced](replaced-tests.md)
+- [The tests that the fifth version loosened](loosened-tests.md)
+- [Faults that are argued to have no fix](faults-without-a-fix.md)
 - [Workloads meant to hurt](hostile-workloads.md)
 - [Putting distance into a local cluster](local-cluster.md)
 - [Against a tuned SpiceDB](spicedb.md)
@@ -190,4 +195,6 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [Power cuts on real machines](runs-power-cuts.md)
 - [Making every call faster than SpiceDB's](call-timings.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [What the sixth version's fixes cost the main job](cost-of-the-sixth-versions-fixes.md)
+- [Verified runs while schemas change](verified-while-schemas-change.md)
 - [Porting the speed of 3be771b](port.md)

@@ -58,6 +58,12 @@ const (
 	//   - the call by which a node pages through a voter's idempotency keys, for backups.
 	//   - the names of the clients whose keys a restore has brought, in the origin of Schema records.
 	//   - the assumed relationships of a check that is handed over.
+	//   - terms that are never merged, in leaders' first records and in checkpoints.
+	//   - a write's claim to crowd an object.
+	//   - the mark of an earlier record, in a node's probe.
+	//   - the revision that ended a restore, beside those names.
+	//   - the call by which a node reads the rows of many imports in one pass.
+	//   - the order of a lookup that is nearest first throughout, in its cursors.
 	Level5
 
 	// Newest is the highest level that this program reads.
