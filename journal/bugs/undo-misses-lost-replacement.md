@@ -20,7 +20,7 @@ Making the write conflict with a replacement's expiry would let steady expiries 
 That costs one more read for each such relation of each row that is put back. `TestAnUndoBringsBackNoGrantOnceAnEarlierRoleHasExpired` fails without it, and the model has the rule.
 
 **A race, in a large undo.** Past 1 MiB of names the write depends on lists, which a racing deletion that finds nothing does not change. That matters for a replacement which the selection itself has removed.
-If one of those is left unnamed, the write now also reads `change.NoDeletion`, which the filter of any deletion overrules. So such an undo may be made again, and its reservation then holds back all deletions by filter for a few seconds.
+If [any replacement](undo-part-misses-deletion.md) is left unnamed, the write now also reads `change.NoDeletion`, which the filter of any deletion overrules. So such an undo may be made again, and its reservation then holds back all deletions by filter for a few seconds.
 To name them all could pass the size of a proposal, and to refuse would stop the undo of any long period with much churn. `TestAnUndoWithTooManyReplacementsToNameSeesADeletionThatFindsNothing` fails without this.
 
 A grant that only an unselected write made is [another bug](undo-of-half-a-transfer.md).

@@ -38,8 +38,8 @@ func (u *Undo) groundsOf(rows []*row, updates []tuple.Update, s *schema.Schema) 
 		for _, r := range u.replacements {
 			dependOn(r.Key)
 		}
-		// A deletion contests one that is gone already, though it then changes no list.
-		if slices.ContainsFunc(u.replacements, func(r *row) bool { return !r.left.Exists && !named[r.Key] && !updated[r] }) {
+		// A deletion contests even one that is gone, as by the selection or an earlier part, and it then changes no list.
+		if slices.ContainsFunc(u.replacements, func(r *row) bool { return !named[r.Key] && !updated[r] }) {
 			filters = append(filters, change.NoDeletion())
 		}
 	}
