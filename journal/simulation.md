@@ -51,3 +51,19 @@ Each is caught by one of the four seeds that `go test` runs, at commit 5985c86.
 
 The fourth was caught by only 2 seeds at first, and the four seeds of `go test` missed it. The graph is so small that every node
 soon holds a copy of all of it, so no subproblem failed. Nodes that are cut off from their peers are now restarted first.
+
+## Wrong clocks, the other calls, and refusals
+
+`TestClockSeeds` keeps a minority of the voters' clocks wrong through demotions, swaps and restarts, and judges expiry by the test's own clock. Four fixes were taken out, and the four seeds of `go test` were run.
+
+| Taken out | Found by | Reported as |
+|---|---|---|
+| A majority of all the clocks, by putting back the earlier `clock.go` | Seed 0 | The time of a revision is an hour ahead |
+| Keeping the time through elections, in the same way | Seed 1 | P4: expiry is judged by a time that is over 5 s old |
+| The writer's refusal of a schema while the time is in doubt | Seed 1 | A schema has dropped a ban that has not expired |
+| The leader's rejection of a precondition while the time is in doubt | Seed 3, in one run of three; 2 of 61 other seeds | A write was given a time from before it was sent |
+
+The last needs a write that is waiting as the log resumes, and a node that has not yet heard of the dispute, so it depends on the order of goroutines.
+
+Its first 700 fresh seeds found two bugs: [a leader whose clock kept jumping](bugs/jumping-clock-stops-the-log.md), and [a clock that was slightly slow](bugs/slightly-slow-clock-delays-expiry.md).
+Two more failed by the test's own fault. It took a voter for recovered 10 s after its start, while those that had to vouch for it were away. A fault that loses a disk as a vote changes now excuses refusals until it ends.

@@ -8,4 +8,6 @@ State: not reproduced, so the cause is unknown.
 
 **What was tried.** The same script has since run nine times, four of them on de224f49, the last two on a machine with a load of over 100. Writes resumed each time.
 
+It was then seen once more, after a pause of 55 s, again with no logs kept. In the next 104 runs, with pauses of 8 to 55 s and every choice of voters, writes resumed each time.
+
 **Test.** There is none.
