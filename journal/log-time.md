@@ -14,6 +14,6 @@ While the bounds are over a second apart, the time is trusted only if it has bee
 - *Bound the time by each report's likely age.* A report that was held up for 2 s would pull the time back by that much. The upper bound uses the report's greatest possible age instead.
 - *Keep 5 s as the limit of agreement.* Two voters that start 4.9 s apart would then use up all of the promised staleness.
 
-**What is left.** If a voter's machine is frozen, with both of its clocks, while the only other one is restarting, nothing contradicts its time.
+**A voter that is frozen,** with both of its clocks, while the only other one restarts, [used to go uncontradicted](bugs/frozen-voter-holds-time-back.md).
 
 **Cost.** A bare majority that starts with clocks over a second apart refuses what depends on expiry until they are corrected. The limit was 5 s.

@@ -67,9 +67,12 @@ const vaultSchema = "\ndefinition vault { relation banned: user | user with expi
 
 // clocks is the state of the voters' wall clocks.
 type clocks struct {
-	wrong   processes
-	stop    context.CancelFunc
-	running sync.WaitGroup
+	// ahead holds those of the wrong ones that may be ahead.
+	wrong, ahead processes
+	// endDispute, if set, ends the disturbance that noteBoot has begun for one of those.
+	endDispute func()
+	stop       context.CancelFunc
+	running    sync.WaitGroup
 	// Between mostWrongFrom and mostWrongUntil, the promises about expiry did not hold.
 	mostWrongFrom, mostWrongUntil time.Time
 }
@@ -77,6 +80,18 @@ type clocks struct {
 func (c *clocks) excuses(op *call) bool {
 	return c != nil && op.done.After(c.mostWrongFrom) && op.sent.Before(c.mostWrongUntil)
 }
+
+// noteBoot allows a dispute if a voter boots with a clock that is ahead, while another is away. The rest could have been frozen.
+func (w *world) noteBoot(p *testcluster.Process) {
+	isAway := func(d *disturbance) bool {
+		return d.until.IsZero() && slices.ContainsFunc(d.of, func(other *testcluster.Process) bool { return other != p && slices.Contains(w.Voters, other) })
+	}
+	if c := w.clocks; c != nil && c.endDispute == nil && slices.Contains(c.ahead, p) && slices.ContainsFunc(w.disturbances, isAway) {
+		c.endDispute = w.disturb(w.Voters...)
+	}
+}
+
+func (c *clocks) mayBeInDispute() bool { return c != nil && c.endDispute != nil }
 
 func (w *world) anyMinority() processes {
 	most := len(w.Voters) / 2
@@ -93,7 +108,10 @@ func (w *world) correctClocks() {
 	for _, p := range c.wrong {
 		p.Skew.Store(0)
 	}
-	c.wrong, c.stop = nil, nil
+	if c.endDispute != nil {
+		c.endDispute()
+	}
+	c.wrong, c.ahead, c.stop, c.endDispute = nil, nil, nil, nil
 	time.Sleep(3 * time.Second) // The others go by their last reports for a while.
 }
 
@@ -111,6 +129,9 @@ func (w *world) upsetClocks(these processes) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		way, step := pick(random, "steps", "steps", "creeps", "jumps about"), pick(random, steps...)
 		w.note("the clock of %s %s, by %v", p.Name, way, step)
+		if step > 0 || way == "jumps about" {
+			w.clocks.ahead = append(w.clocks.ahead, p)
+		}
 		w.clocks.running.Go(func() {
 			switch way {
 			case "steps":
@@ -134,7 +155,9 @@ func (w *world) stepClocks(step time.Duration, these ...*testcluster.Process) {
 	w.clocks.wrong, w.clocks.stop = these, func() {}
 	for _, p := range these {
 		w.note("the clock of %s steps by %v", p.Name, step)
-		p.Skew.Store(int64(step))
+		if p.Skew.Store(int64(step)); step > 0 {
+			w.clocks.ahead = append(w.clocks.ahead, p)
+		}
 		w.wait(0, time.Second)
 	}
 }

@@ -53,7 +53,9 @@ func (w *world) restartInOutage() func() {
 	began, before := time.Now(), w.log.last()
 	w.Await("the log to resume", func() bool { return survivor.Voter.Log.Status().Serving && w.log.last() > before+5 })
 	for _, p := range without(w.regionsOf(survivor), w.Voters) {
-		w.Await(p.Name+" to serve", p.Node.API.Serving)
+		if !w.clocks.mayBeInDispute() {
+			w.Await(p.Name+" to serve", p.Node.API.Serving)
+		}
 	}
 	if w.note("resumed after %v", time.Since(began)); time.Since(began) > 5*time.Second {
 		w.Error("that is over 5 s")

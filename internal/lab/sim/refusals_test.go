@@ -41,6 +41,7 @@ func (w *world) noteStart(p *testcluster.Process) {
 		end()
 		delete(w.down, p)
 	}
+	w.noteBoot(p)
 }
 
 // disturbedDuring returns the regions whose voter, and those where some node, may not have worked during a call.

@@ -34,6 +34,7 @@ type timing struct {
 	logAtStart tuple.Time
 	reckoning  reckoning
 	lone       loneClock
+	anchoring
 	// clockError is how far the wall clock is ahead of the time that the voters vouch for, or zero if they do not.
 	clockError Offset
 	// suspendedTime returns how long the machine has been suspended in all, and suspended is its last reading.
@@ -89,7 +90,8 @@ func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
 	if !trusted {
 		return now, Disputed, true
 	}
-	c.clockError = Offset(c.wallAtStart - c.logAtStart)
+	c.clockError, c.inherited = Offset(c.wallAtStart-c.logAtStart), nil
+	c.renewAnchor()
 	if off = Offset(max(c.machine.Time-now, 0)); !off.TooLarge() {
 		off -= Offset(c.reckoning.slack)
 	}
@@ -141,7 +143,8 @@ func (c *core) timeWitnesses() (heard []witness, majority int) {
 		}
 		all++
 		if id := member.ID(); id == c.id {
-			heard = append(heard, witness{clock: estimate{own, own}})
+			remembered := c.rememberedTime()
+			heard = append(heard, witness{clock: estimate{own, own}, isNew: !c.reckoning.settled, remembered: estimate{remembered, remembered}})
 		} else if w, known := c.witnessOf(c.peers[id], own); known {
 			heard = append(heard, w)
 		}
@@ -163,6 +166,9 @@ func (c *core) witnessOf(p *peer, own tuple.Time) (w witness, known bool) {
 	since := func(told tuple.Time) estimate { return estimate{told + micros(age), told + micros(oldest)} }
 	if w.clock = since(p.report.Clock); w.clock.distance(own) == 0 {
 		w.clock.likely = own // If the two clocks may agree, they are taken to.
+	}
+	if w.isNew = p.report.SettledTime == 0; p.report.RememberedTime != 0 {
+		w.remembered = since(p.report.RememberedTime)
 	}
 	if p.report.SettledTime != 0 && !c.life.Diverged(p.id) {
 		w.reckoned, w.slack, w.contested = since(p.report.SettledTime), p.report.TimeSlack, p.report.TimeContested

@@ -32,6 +32,9 @@ type witness struct {
 	reckoned  estimate
 	slack     tuple.Time
 	contested bool
+	// isNew is set while it has not settled on a time. If its machine has not restarted, it has then remembered one.
+	isNew      bool
+	remembered estimate
 }
 
 // reckoning says how far a voter can trust the time that it keeps by its monotonic clock.
@@ -62,7 +65,8 @@ func (r *reckoning) correct(kept tuple.Time, witnesses []witness, majority int) 
 		*r = reckoning{settled: true, slack: max(notPassed-kept, 0)}
 		return kept, true
 	}
-	if !r.settled {
+	wasSettled := r.settled
+	if !wasSettled {
 		kept, r.slack, r.settled = borrowTime(kept, witnesses)
 	}
 	latest := kept + r.slack
@@ -82,7 +86,19 @@ func (r *reckoning) correct(kept tuple.Time, witnesses []witness, majority int) 
 	if slices.ContainsFunc(witnesses, witness.isSettled) {
 		r.contested = slices.ContainsFunc(witnesses, func(w witness) bool { return w.isSettled() && w.reckoned.distance(kept) > micros(agreeTime) })
 	}
+	if slices.ContainsFunc(witnesses, func(w witness) bool { return w.contradicts(kept) }) {
+		r.settled, r.contested = wasSettled, true
+	}
 	return kept, !r.contested && r.slack <= micros(maxSlack)
+}
+
+// contradicts reports whether a voter that has restarted shows that those who kept a time may have been frozen meanwhile,
+// with their clocks. What it remembers cannot vouch for a time, since its own machine may have been.
+func (w witness) contradicts(kept tuple.Time) bool {
+	if w.remembered != (estimate{}) {
+		return w.remembered.distance(kept) > micros(maxSlack)
+	}
+	return w.isNew && w.clock.likely-kept > micros(maxSlack)
 }
 
 func (w witness) isSettled() bool { return w.reckoned != estimate{} }

@@ -59,6 +59,10 @@ func TestTwoWrongClocksOfFiveDoNotMoveTheTime(t *testing.T) {
 func TestElectionsBetweenTwoClocksLoseNoTime(t *testing.T) {
 	for _, skew := range []time.Duration{-time.Hour, -3 * time.Second, time.Hour} {
 		withOutage(t, 3, func(g *group, alive, _ []*host) {
+			if skew > 0 { // After a power cut, a fast clock looks like a right one beside a voter that was frozen.
+				g.onOneBoot(alive[0])
+				g.onOneBoot(alive[1])
+			}
 			alive[1].skew.Store(int64(skew))
 			for round := range 6 {
 				leader, _ := g.split()
@@ -66,7 +70,10 @@ func TestElectionsBetweenTwoClocksLoseNoTime(t *testing.T) {
 				for i := 0; pause.For(busy, 10*time.Millisecond); i++ {
 					go leader.Propose(busy, touch(leader, fmt.Sprint(round, "-", i))) //nolint:errcheck // Only the batches matter.
 				}
-				g.kill(leader)
+				disk := leader.disk
+				if g.kill(leader); skew > 0 {
+					leader.disk = disk
+				}
 				g.start(leader)
 				g.awaitServing(alive...)
 				g.wantTrueTime(leader, fmt.Sprint(round))
@@ -94,6 +101,57 @@ func TestTwoVotersDoubtTheTimeOnceTheClocksOfOneHaveStoodStill(t *testing.T) {
 			alive[frozen].skew.Store(0)
 			time.Sleep(time.Second)
 			g.wantTrueTime(alive[0], "corrected")
+		})
+	}
+}
+
+// freezeDuringRestart stops both clocks of one voter for a minute, in which the other one that is left restarts.
+func freezeDuringRestart(t *testing.T, reboots bool) {
+	for frozen := range 2 {
+		withOutage(t, 3, func(g *group, alive, _ []*host) {
+			woken, restarted := alive[frozen], alive[1-frozen]
+			reboot := g.onOneBoot(restarted)
+			time.Sleep(time.Second)
+			restarted.Close()
+			restarted.endpoint.Close()
+			time.Sleep(2 * healthyTime)
+			woken.post(g.Context(), func(c *core) {
+				woken.skew.Store(int64(-time.Minute))
+				c.logAtStart -= micros(time.Minute)
+			})
+			if time.Sleep(2 * time.Minute); reboots {
+				reboot()
+			}
+			g.start(restarted)
+			for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(10 * time.Millisecond) {
+				if head, err := woken.Confirm(g.within(10 * time.Millisecond)); err == nil && !head.Offset.TooLarge() && head.Lag < maxOffset {
+					g.Fatalf("the voters vouch for a time that is %v behind", time.Since(head.Now.UTC()))
+				}
+			}
+			g.wantDispute(woken)
+			woken.skew.Store(0)
+			time.Sleep(time.Second)
+			g.wantTrueTime(woken, "corrected")
+		})
+	}
+}
+
+func TestAVoterThatRestartsContradictsOneWhoseClocksStoodStill(t *testing.T) {
+	freezeDuringRestart(t, false)
+	freezeDuringRestart(t, true)
+}
+
+func TestAVoterThatRestartsOnOneBootStillTakesTheTimePastAWrongClock(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		withOutage(t, 3, func(g *group, alive, _ []*host) {
+			g.onOneBoot(alive[0])
+			g.onOneBoot(alive[1])
+			alive[1].skew.Store(int64(skew))
+			for i := range 4 {
+				g.restartAfter(alive[i%2], time.Minute)
+				time.Sleep(time.Second)
+				g.wantTrueTime(alive[0], fmt.Sprint(i))
+			}
 		})
 	}
 }

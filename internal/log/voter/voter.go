@@ -119,7 +119,7 @@ func Open(config Config) (*Voter, error) {
 	c.start()
 	v.workers.Go(func() { v.stop(c.run()) })
 	v.workers.Go(func() { v.writeDisk(c.toDisk) })
-	v.workers.Go(func() { v.saveAnchors(c.lone.anchors) })
+	v.workers.Go(func() { v.saveAnchors(c.anchors) })
 	v.startKeys()
 	v.startTrail()
 	if v.diskBytes != 0 {

@@ -57,6 +57,8 @@ type report struct {
 	Cost  time.Duration
 	// SettledTime is the log's time by its monotonic clock, or zero if it is not sure of that. See clock.go.
 	SettledTime tuple.Time `cbor:",omitempty"`
+	// RememberedTime is the log's time by its anchor, until it has vouched for one in this run. See anchor.go.
+	RememberedTime tuple.Time `cbor:",omitempty"`
 	// TimeSlack is how far the true time may be ahead of that.
 	TimeSlack tuple.Time `cbor:",omitempty"`
 	// TimeContested is set if another voter has kept a different time. See reckoning.go.

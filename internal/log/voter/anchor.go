@@ -1,0 +1,93 @@
+package voter
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+)
+
+// anchorFile is in the voter's folder. It is not synced, since it is of no use once the machine has restarted.
+const anchorFile = "clock"
+
+// Boot is a reading of a clock that nobody can set, and that outlasts a process.
+type Boot struct {
+	// ID names one start of the machine, or is empty if that is unknown.
+	ID string
+	// Age is how long ago that was, with the time for which the machine has been suspended.
+	Age time.Duration
+}
+
+// anchor ties the log's time to a Boot, so that a voter which restarts can tell a step from the time for which it was down.
+type anchor struct {
+	Boot
+	Time, Stepped tuple.Time
+}
+
+type anchoring struct {
+	// inherited is the anchor of an earlier run on this boot, as of this one's start, until the voter knows better.
+	inherited *anchor
+	// anchoredAt is the logAtStart of the last anchor that was given to anchors.
+	anchoredAt tuple.Time
+	anchors    chan anchor
+}
+
+// rememberedTime returns the log's time by the inherited anchor, or zero.
+func (c *core) rememberedTime() tuple.Time {
+	if c.inherited == nil {
+		return 0
+	}
+	return c.inherited.Time + micros(c.clockReadAt)
+}
+
+func (c *core) renewAnchor() {
+	if moved := c.logAtStart - c.anchoredAt; max(moved, -moved) <= micros(jumpTime) {
+		return
+	}
+	c.anchoredAt = c.logAtStart
+	select {
+	case <-c.anchors:
+	default:
+	}
+	if boot := c.config.Boot(); boot.ID != "" {
+		c.anchors <- anchor{boot, c.logAtStart + micros(c.uptime()), c.lone.stepped}
+	}
+}
+
+// recallAnchor takes an anchor that is missing or damaged for one from before the machine restarted.
+func (c *core) recallAnchor() {
+	c.anchors = make(chan anchor, 1)
+	var a anchor
+	data, err := disk.ReadChecked(c.config.FS, c.config.FS.PathJoin(c.config.Dir, anchorFile))
+	if now := c.config.Boot(); err == nil && decode(data, &a) == nil && a.ID == now.ID && a.Age <= now.Age {
+		a.Time += micros(now.Age - a.Age - c.uptime())
+		c.inherited = &a
+	}
+}
+
+func (v *Voter) saveAnchors(anchors <-chan anchor) {
+	for {
+		select {
+		case a := <-anchors:
+			if err := saveAnchor(v.config.FS, v.config.FS.PathJoin(v.config.Dir, anchorFile), a); err != nil {
+				v.config.Logger.Warn("the clock's reading could not be saved, so the next start may misjudge it", "cause", err)
+			}
+		case <-v.running.Done():
+			return
+		}
+	}
+}
+
+func saveAnchor(fs vfs.FS, path string, a anchor) error {
+	file, err := disk.CreateChecked(fs, path+".new", encode(a))
+	if err != nil {
+		return err
+	}
+	if err := file.Close(); err != nil {
+		return errors.Join(err, fs.Remove(path+".new"))
+	}
+	return fs.Rename(path+".new", path)
+}
