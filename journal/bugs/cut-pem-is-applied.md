@@ -13,3 +13,10 @@ State: fixed.
 **Cost.** None.
 
 **Test.** `TestAFileThatIsCutInsideALaterCertificateIsRefused` cuts at every byte, and fails without the fix.
+
+## What the fix broke
+
+An independent tester (a model), working on the clients, withdrew an authority by putting `#` before its lines. The reader counted `-----BEGIN` anywhere, so it took the file for damaged: the process went on trusting that authority, and could not restart. That was never released.
+It now counts only at the start of a line, as Go's decoder does. A block that another has been joined to still fails, since it has no end. `TestAnAuthorityThatIsCommentedOutIsWithdrawn` fails without this.
+
+A file that really is damaged still keeps the authorities that were loaded before, with only a warning in the log.

@@ -17,8 +17,8 @@ func readPEM(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	text = bytes.ReplaceAll(text, []byte("\ufeff"), nil) // Each of several files that were joined may have had one.
-	unread := bytes.Count(text, []byte(pemBegin))
+	text = bytes.ReplaceAll(text, []byte("\ufeff"), nil)                        // Each of several files that were joined may have had one.
+	unread := bytes.Count(append([]byte("\n"), text...), []byte("\n"+pemBegin)) // Elsewhere in a line it is a comment.
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
 		unread--
 	}
