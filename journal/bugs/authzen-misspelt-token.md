@@ -15,3 +15,8 @@ State: fixed.
 **Cost.** One more pass over each request. A caveat can take a token as an argument only if the request also heeds that token.
 
 **Test.** `TestATokenIsHeededOrRefusedWhereverItStands` fails without the fix.
+
+## Three more places
+
+An independent tester (a model), working on the clients, found tokens that were still ignored: an item's, at a call that reads no items; one under any field named `id`; and one of SpiceDB's. Items now count only at `evaluations`, and only the ids of a subject and a resource are exempt.
+A token of SpiceDB's is refused in a field with `token` or `zookie` in its name. Its form alone is too common: by a rough count, one random base64 text in a million has it, and such a nonce would fail its request. The same test has the three cases.

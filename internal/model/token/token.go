@@ -136,7 +136,7 @@ func (l Lineage) Decode(c *ident.Cluster, text string) (Stamp, error) {
 			return at, nil
 		}
 	}
-	if isSpiceDB(text) {
+	if IsSpiceDB(text) {
 		return Stamp{}, ErrSpiceDB
 	}
 	return Stamp{}, fault.New(codes.InvalidArgument, "", "invalid token: %v", cause)
@@ -185,9 +185,9 @@ func verify(c *ident.Cluster, format byte, raw []byte) (Stamp, []byte, error) {
 	return Stamp{Revision: tuple.Revision(binary.BigEndian.Uint64(signed[1:])), Epoch: epoch}, signed[headerBytes:], nil
 }
 
-// isSpiceDB recognises SpiceDB's tokens: padded base64 of a protobuf message. After an optional version
+// IsSpiceDB recognises SpiceDB's tokens: padded base64 of a protobuf message. After an optional version
 // number comes field 2 (the old form) or 3, which is itself a message whose field 1 is the revision.
-func isSpiceDB(text string) bool {
+func IsSpiceDB(text string) bool {
 	if len(text) > maxForeignChars {
 		return false
 	}

@@ -64,7 +64,7 @@ func Endpoints() []Endpoint {
 
 // Answer returns the JSON that answers a request.
 func (s Service) Answer(ctx context.Context, e Endpoint, request *structpb.Struct) ([]byte, error) {
-	if err := refuseUnheeded(request); err != nil {
+	if err := refuseUnheeded(request, e.Path == PathPrefix+"evaluations"); err != nil {
 		return nil, err
 	}
 	response, err := e.answer(s, ctx, newObject(request))

@@ -192,6 +192,8 @@ func TestATokenIsHeededOrRefusedWhereverItStands(t *testing.T) {
 				{"context": body{"pembaToken": token[1:], "pemba_token": token}},
 				{"context": body{"pemba-token": token}},
 				{"context": body{"zedToken": token + "." + token}},
+				{"context": body{"zedToken": "GgQKAmFi"}},
+				{"context": body{"token": body{"id": token}}},
 				{"pemba_token": token},
 				{"options": body{"tokens": []string{token}}},
 				{"consistency": body{"atLeastAsFresh": body{"token": token}}},
@@ -204,8 +206,13 @@ func TestATokenIsHeededOrRefusedWhereverItStands(t *testing.T) {
 				c.expect(call, request, "400")
 			}
 		}
-		batch := ask("doc:plan", "view", "user:ana", body{"pemba_token": token[1:]})
+		c.expect("evaluation", ask("doc:"+token, "view", "user:"+token, body{"nonce": "GgQKAmFi"}), "false")
+		batch := ask("doc:plan", "view", "user:ana", nil)
 		batch["evaluations"] = []body{{"context": body{"pemba_token": token}}}
+		for _, call := range []string{"evaluation", "search/resource", "search/subject", "search/action"} {
+			c.expect(call, batch, "400") // These read no items.
+		}
+		batch["context"] = body{"pemba_token": token[1:]}
 		c.expect("evaluations", batch, "400") // So an item's own token does not displace the batch's.
 	})
 }

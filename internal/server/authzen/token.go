@@ -37,39 +37,50 @@ func atLeastAsFresh(text string) *v1.Consistency {
 
 // refuseUnheeded fails a request that asks for freshness in a place where unknown fields are ignored.
 // It knows a token by its value, since no list of misspellings is complete.
-func refuseUnheeded(request *structpb.Struct) error {
+func refuseUnheeded(request *structpb.Struct, readsItems bool) error {
 	heeded := map[string]bool{}
 	whole := structpb.NewStructValue(request)
-	for _, part := range append([]*structpb.Value{whole}, request.GetFields()["evaluations"].GetListValue().GetValues()...) {
+	parts := []*structpb.Value{whole}
+	if readsItems {
+		parts = append(parts, request.GetFields()["evaluations"].GetListValue().GetValues()...)
+	}
+	for _, part := range parts {
 		for text := range strings.SplitSeq(newObject(part.GetStructValue()).token(), token.Separator) {
 			heeded[text] = true
 		}
 	}
-	if name, found := findUnheeded("", whole, heeded); found {
+	if name, found := findUnheeded("", "", whole, heeded); found {
 		return status.Errorf(codes.InvalidArgument, "the field %.64q would not make the answer fresh; send a token as context.%s", name, tokenKey)
 	}
 	return nil
 }
 
 // findUnheeded returns the name of a field that holds a token other than the heeded ones, or asks for full consistency.
-func findUnheeded(name string, value *structpb.Value, heeded map[string]bool) (string, bool) {
+func findUnheeded(parent, name string, value *structpb.Value, heeded map[string]bool) (string, bool) {
 	if value.GetBoolValue() && (name == "fullyConsistent" || name == "fully_consistent") {
 		return name, true
 	}
+	isID := name == "id" && (parent == "subject" || parent == "resource")
 	for text := range strings.SplitSeq(value.GetStringValue(), token.Separator) {
-		if name != "id" && token.IsPlausible(text) && !heeded[text] {
+		if !isID && !heeded[text] && (token.IsPlausible(text) || (namesToken(name) && token.IsSpiceDB(text))) {
 			return name, true
 		}
 	}
 	for _, item := range value.GetListValue().GetValues() {
-		if in, found := findUnheeded(name, item, heeded); found {
+		if in, found := findUnheeded(parent, name, item, heeded); found {
 			return in, true
 		}
 	}
-	for name, field := range value.GetStructValue().GetFields() {
-		if in, found := findUnheeded(name, field, heeded); found {
+	for inner, field := range value.GetStructValue().GetFields() {
+		if in, found := findUnheeded(name, inner, field, heeded); found {
 			return in, true
 		}
 	}
 	return "", false
+}
+
+// namesToken is needed for SpiceDB's tokens, whose form is that of many small protobuf messages.
+func namesToken(name string) bool {
+	name = strings.ToLower(name)
+	return strings.Contains(name, "token") || strings.Contains(name, "zookie")
 }
