@@ -13,3 +13,8 @@ State: fixed.
 **Cost.** One or two more look-ups of the key in each call that is not answered at once.
 
 **Tests.** `TestACallThatWaitsForTheLogIsNotAnsweredForARemovedKey` and `TestACheckThatWaitsForAPeerIsNotAnsweredForARemovedKey` failed before the fix.
+
+## On the check stream
+
+An independent tester (a model), working on the clients, found that a check which waited on the stream was answered after its key had lost `check`, or the resource's type. The stream itself needs no access, and each check was judged only as it arrived.
+A check that is not answered at once is now judged again before its reply, which costs it one more look-up of the key. `TestNoWayAnswersAKeyThatLosesItsCallsInMidCall` and its twin for types fail without this.

@@ -126,7 +126,7 @@ func (b *streamBatch) startChecks(batch *check.Batch) {
 	for i := range b.queries {
 		q := &b.queries[i]
 		if !key.May(auth.Check) || !key.Covers(q.Resource.Type) {
-			b.refuse(q, cmp.Or(key.Require(auth.Check), key.RequireType(q.Resource.Type)))
+			b.refuse(q, permitQuery(key, q))
 			continue
 		}
 		if err := key.Spend(1); err != nil {
@@ -147,6 +147,10 @@ func (b *streamBatch) startChecks(batch *check.Batch) {
 		}
 	}
 	key.Account.Count(pace.Checks, admitted)
+}
+
+func permitQuery(key *auth.Key, q *checkstream.Query) error {
+	return cmp.Or(key.Require(auth.Check), key.RequireType(q.Resource.Type))
 }
 
 // sendReady sends the replies of the checks that did not have to wait.
@@ -244,11 +248,17 @@ func (b *streamBatch) checkSlowly(q *checkstream.Query, spared bool) {
 
 // answer returns how long the query took.
 func (b *streamBatch) answer(q *checkstream.Query, answer v1.CheckPermissionResponse_Permissionship, missing []string, at string, err error) time.Duration {
+	key, removed := b.caller.key() // The check may have waited, and the stream itself needs no access.
+	if removed != nil {
+		key, err = b.key, removed
+	} else if key != b.key {
+		err = cmp.Or(permitQuery(key, q), err)
+	}
 	r := checkstream.Reply{Missing: missing}
 	if err == nil {
 		b.fillReply(&r, q, answer, at)
 	} else {
-		status := statusOf(conceal(b.key, v1.PermissionsService_CheckPermission_FullMethodName, err))
+		status := statusOf(conceal(key, v1.PermissionsService_CheckPermission_FullMethodName, err))
 		r = checkstream.Reply{ID: q.ID, Code: status.Code(), Reason: fault.ReasonOf(status), Message: status.Message()}
 		if b.level2 {
 			r.Metadata = fault.MetadataOf(status)

@@ -235,12 +235,22 @@ func TestEveryWayHoldsAKeyToItsAccess(t *testing.T) {
 	}
 }
 
-func TestNoWayAnswersAKeyThatIsRemovedInMidCall(t *testing.T) {
+func TestNoWayAnswersAKeyThatIsRemovedInMidCall(t *testing.T) { narrowInMidCall(t, "") }
+
+func TestNoWayAnswersAKeyThatLosesItsCallsInMidCall(t *testing.T) {
+	narrowInMidCall(t, "status,assume")
+}
+
+func TestNoWayAnswersAKeyThatLosesItsTypesInMidCall(t *testing.T) {
+	narrowInMidCall(t, "read-write,assume:user")
+}
+
+func narrowInMidCall(t *testing.T, access string) {
 	simulate(t, 3, true, func(s *scene) {
 		s.connect()
 		s.lag(2 * time.Second)
 		s.revoke()
-		s.setAccess("")
+		s.setAccess(access)
 		s.expect(mayDiffer, func(c call, w way) []codes.Code {
 			if c.Effect != methods.OnlyReads && !c.hasToken() { // It may be with the log already.
 				return s.sound(c, codes.PermissionDenied, codes.Unavailable)
