@@ -20,7 +20,11 @@ The same tester's script showed the proxy still refusing after the live cluster 
 Ending the whole link was tried first. A balancer that deals in turn then gave every stream to the live cluster, and every connection for HTTP to the stray.
 The pause after meeting a stray is now random, so that a balancer which deals in turn cannot keep step with it.
 
-**What remains.** If the two clusters are unrelated, as after an export and an import, the client cannot tell which is meant. A balancer that leads to a stray machine looks like one that has been pointed at a new cluster, which it must follow.
+That tester then showed a third gap. A client that had greeted the new cluster while it was still empty kept that greeting through a quick restore, and so knew of no ancestor.
+A node now ends its streams as a restore begins, and whenever its lineage is not the one that it greeted with (`TestAGroupThatMetItsClusterBeforeTheRestoreLearnsOfIt`).
+
+**What remains.** A client knows of a restore only once it has greeted the restored cluster, which takes it up to a second after the restore ends.
+If the two clusters are unrelated, as after an export and an import, the client cannot tell which is meant. A balancer that leads to a stray machine looks like one that has been pointed at a new cluster, which it must follow.
 A client that starts behind such a balancer may also meet the old cluster first. So the manual still says to stop the old cluster. `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` is expected to fail.
 
 **Cost.** To go back from a restored cluster to the original, applications and proxies must be restarted. Their errors say so.

@@ -94,6 +94,24 @@ func TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom(t *testing.T) {
 	})
 }
 
+func TestAGroupThatMetItsClusterBeforeTheRestoreLearnsOfIt(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, old *testcluster.Cluster) {
+		abandoned, live := named(old, "abandoned"), testcluster.Start(t, testcluster.Options{})
+		a := newAddresses(t, "balancer:1")
+		a.nodes.Store("balancer:1", live.Nodes[0])
+		r := a.open()
+		a.expect(r, "no schema")
+		time.Sleep(time.Second)
+		live.RestoreFrom(old)
+		named(live, "live")
+		time.Sleep(2 * time.Second) // An idle client pings only every 10 s.
+
+		a.nodes.Store("balancer:1", abandoned)
+		live.Nodes[0].Crash()
+		a.expect(r, "was restored from")
+	})
+}
+
 // earlierGreeting has only the headers that the fifth version greets with.
 type earlierGreeting struct{ grpc.ClientStream }
 

@@ -26,6 +26,7 @@ var unprovedUses = map[string]string{
 	"health.go canAnswer":        "it also asks whether the head is fresh",
 	"inline_write.go start":      "the log rejects a write whose schema is outdated",
 	"restore.go unlessRestoring": "it refuses only by the latest",
+	"stream.go awaitRestore":     "it only has a client greet again",
 	"watch.go start":             "it refuses only by the latest",
 }
 

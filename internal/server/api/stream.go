@@ -57,8 +57,9 @@ type checkStream struct {
 	replies *streamReplies
 	// level2 is as in package checkstream.
 	level2 bool
-	// epoch is that of the history which the client was told of.
-	epoch token.EpochID
+	// epoch and lineage are those of the history which the client was told of.
+	epoch   token.EpochID
+	lineage token.Lineage
 	// placement is the revision of the last directory sent.
 	placement atomic.Uint64
 	// waiting counts the checks that wait, as for a token, in memory that the node can spare. They never keep the stream from being read.
@@ -92,7 +93,7 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 		}
 		notice = nil
 	}
-	c.epoch = s.Feed.Epochs().Last().ID
+	c.epoch, c.lineage = s.Feed.Epochs().Last().ID, s.Replica.Head().Lineage
 	if err := stream.SetHeader(s.greeting(c.level2, header(checkstream.RoutingKeyHeader))); err != nil {
 		return err
 	}
@@ -103,6 +104,7 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 		inline.Offer(c.serveInline)
 	}
 	go func() { end(c.read()) }()
+	go c.awaitRestore()
 	for {
 		select {
 		case <-c.replies.backlogged:
@@ -117,6 +119,18 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 			}
 			return context.Cause(ctx)
 		}
+	}
+}
+
+// awaitRestore ends the stream of a cluster with no schema once a restore begins. Even an idle client must greet again,
+// and learn which cluster it may never go back to.
+func (c *checkStream) awaitRestore() {
+	head, err := c.Replica.Head(), error(nil)
+	for err == nil && !head.HasSchema() && !head.Restoring {
+		head, err = c.Replica.Await(c.ctx, head.Revision+1)
+	}
+	if err == nil && (head.Restoring || head.Lineage != c.lineage) {
+		c.end(checkstream.ErrOtherHistory)
 	}
 }
 
@@ -186,7 +200,7 @@ func (c *checkStream) checkNode() error {
 	if !c.canAnswer() {
 		return fault.Unavailable("this node is starting, being restored or cut off from the log; try another")
 	}
-	if c.Feed.Epochs().Last().ID != c.epoch {
+	if c.Feed.Epochs().Last().ID != c.epoch || c.Replica.Head().Lineage != c.lineage {
 		return checkstream.ErrOtherHistory
 	}
 	return nil
