@@ -24,6 +24,7 @@ import (
 	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/examples/postgres/library"
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -253,5 +254,35 @@ func TestARepeatedChangeDoesNotSetTheTokenBack(t *testing.T) {
 	must.Get(l.DB.Exec(ctx, repeated)) // As when its first delivery was saved, and its transaction was not.
 	if again := must.Get(l.Deliver(ctx)); client.Newer(moved, again) != again {
 		t.Error("the token no longer reflects the move")
+	}
+}
+
+func TestADeletionGoesOnFromWhereItStoppedAndWaitsOutAQuota(t *testing.T) {
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder("wide", "plan")
+	for batch := range 5 {
+		var shares []*v1.RelationshipUpdate
+		for i := range 1000 {
+			shares = append(shares, library.Add("document:wide", "viewer", fmt.Sprint("user:", batch, "-", i)))
+		}
+		must.Get(l.Write(ctx, shares...))
+	}
+	must.Do(errors.Join(l.Delete(ctx, "wide"), l.Move(ctx, "plan", "private")))
+	overQuota := fault.New(codes.ResourceExhausted, fault.OverQuota, "over the quota").With(fault.RetryAfterMillis, "1").GRPCStatus().Err()
+	err := errors.New("the server has stopped")
+	for delivery := 0; err != nil && delivery < 5; delivery++ {
+		calls := 0
+		_, err = s.before(func(any) error {
+			switch calls++; {
+			case calls > 8:
+				return errors.New("the server has stopped")
+			case calls%2 == 0:
+				return overQuota
+			}
+			return nil
+		}).Deliver(ctx)
+	}
+	if got := parents(ctx, l, wire.Latest()); err != nil || !slices.Equal(got, []string{"plan in private"}) {
+		t.Errorf("Pemba has %d relationships: %v", len(got), err)
 	}
 }

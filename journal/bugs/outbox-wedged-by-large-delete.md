@@ -13,3 +13,8 @@ State: fixed.
 **Cost.** A deletion takes at least three calls, where it took one.
 
 **Test.** `TestAWidelySharedDocumentIsDeletedAndItsBansLast` and `TestAChangeThatIsRefusedHoldsUpOnlyItsOwnDocument` fail without the fix.
+
+## Under a quota
+
+An independent tester (a model), working on the clients, found that a deletion with more rounds than its key's `rate` never ended. Each delivery replayed the earlier rounds under their keys, and spent the quota before it reached a new one.
+A document's id is not used again, so its rounds now have no stored key, and a delivery goes on from where the last stopped. It also waits out a quota, so later changes are not refused for it. `TestADeletionGoesOnFromWhereItStoppedAndWaitsOutAQuota` fails without this.

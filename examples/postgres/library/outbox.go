@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/jackc/pgx/v5"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -99,7 +101,7 @@ func (l Library) send(ctx context.Context, c change, saved func(client.Token) er
 	if c.oldFolder != "" {
 		updates = append(updates, Remove("document:"+c.document, "parent", "folder:"+c.oldFolder))
 	}
-	token, err := l.Write(client.WithIdempotencyKey(ctx, c.key), updates...)
+	token, err := withinQuota(ctx, func() (client.Token, error) { return l.Write(client.WithIdempotencyKey(ctx, c.key), updates...) })
 	if err != nil {
 		return err
 	}
@@ -108,13 +110,17 @@ func (l Library) send(ctx context.Context, c change, saved func(client.Token) er
 
 // sendDeletion works in rounds, since a document may have more shares than one call can delete.
 // The grants go first, or a banned user would be let in between two rounds. The last filter takes all that is left.
+//
+// The id is not used again, so a late round does no harm and needs no stored key. Under one, each try would replay all the rounds so far.
 func (l Library) sendDeletion(ctx context.Context, c change, saved func(client.Token) error) error {
 	for _, relation := range []string{"parent", "viewer", ""} {
-		rounds := client.WithIdempotencyKey(ctx, c.key+"/"+relation)
+		request := &v1.DeleteRelationshipsRequest{
+			RelationshipFilter:            &v1.RelationshipFilter{ResourceType: "document", OptionalResourceId: c.document, OptionalRelation: relation},
+			OptionalAllowPartialDeletions: true, OptionalLimit: roundRows,
+		}
 		for complete := false; !complete; {
-			deleted, err := v1.NewPermissionsServiceClient(l.Pemba).DeleteRelationships(rounds, &v1.DeleteRelationshipsRequest{
-				RelationshipFilter:            &v1.RelationshipFilter{ResourceType: "document", OptionalResourceId: c.document, OptionalRelation: relation},
-				OptionalAllowPartialDeletions: true, OptionalLimit: roundRows,
+			deleted, err := withinQuota(ctx, func() (*v1.DeleteRelationshipsResponse, error) {
+				return v1.NewPermissionsServiceClient(l.Pemba).DeleteRelationships(ctx, request)
 			})
 			if err == nil {
 				err = saved(client.Token(deleted.GetDeletedAt().GetToken()))
@@ -126,4 +132,33 @@ func (l Library) sendDeletion(ctx context.Context, c change, saved func(client.T
 		}
 	}
 	return nil
+}
+
+// withinQuota repeats a call while its key is over a quota, for less time than a stalled server keeps its turn.
+func withinQuota[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for {
+		reply, err := call()
+		wait := retryAfter(err)
+		if wait == 0 {
+			return reply, err
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return reply, err
+		}
+	}
+}
+
+// retryAfter is zero for any error but a quota's.
+func retryAfter(err error) time.Duration {
+	for _, detail := range status.Convert(err).Details() {
+		if info, ok := detail.(*errdetails.ErrorInfo); ok {
+			millis, _ := strconv.Atoi(info.GetMetadata()["retry_after_ms"])
+			return time.Duration(millis) * time.Millisecond
+		}
+	}
+	return 0
 }
