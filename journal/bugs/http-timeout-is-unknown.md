@@ -13,3 +13,8 @@ State: fixed.
 **Cost.** None.
 
 **Test.** `TestACallThatRunsOutOfTimeSaysSo` fails without the fix.
+
+## Through the proxy over HTTP/2
+
+The [test of every way in](../ways-in.md) once got a reset in place of `DEADLINE_EXCEEDED`. The port of HTTP/2 still ended such a call at its deadline, as if it were gRPC. So the proxy could cut off the node's own report of that deadline.
+The port now leaves the header to the gateway, as it does over HTTP/1.1. It was a race, which `TestEveryWayKeepsItsDeadline` showed in about one run of 30, and in none of 300 after.

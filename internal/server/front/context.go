@@ -39,8 +39,8 @@ func (call *Call) newContext() (context.Context, context.CancelFunc) {
 	return context.WithCancel(call.conn.ctx)
 }
 
-// Deadline returns when the caller will give up, if it has said.
+// Deadline returns when the caller will give up, if it has said. Over HTTP that is the gateway's to act on, and to report.
 func (call *Call) Deadline() (_ time.Time, ok bool) {
 	timeout, _ := parseTimeout(call.timeout) // An ordinary handler refuses a malformed one.
-	return call.readAt.Add(timeout), timeout > 0
+	return call.readAt.Add(timeout), timeout > 0 && !call.method.web
 }
