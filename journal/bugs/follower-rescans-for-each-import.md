@@ -20,4 +20,4 @@ So a backlog takes one pass for each 8 to 16 MiB of imported rows, and no longer
 **Cost.** The log ahead is read twice, and the export holds 38 MiB more. If that memory is not free, or the cluster is below format 5, each import has its own pass. A Watch still takes a pass for each merged import, as the manual says.
 
 **Tests.** `TestAFollowerThatIsBehindSharesOnePassAmongImports` fails without the fix. `TestOnePassFindsWhatEachImportsOwnDoes` and `TestAGatheringHasWholeImportsAndLeavesOutOnlyTheLargeAndTheLate` cover the parts.
-They replace an expected failure that asked for one import to be listed without a pass, which this fix does not do.
+One import by itself still takes a pass, which is now [the Watch's fault](work-that-may-never-end.md).

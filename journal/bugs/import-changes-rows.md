@@ -36,6 +36,9 @@ A field `"last": false` was built first, and dropped since strict readers refuse
 For the rest, take two histories. In one, a program means to write rows A and B, and dies after A's newline. In the other it means to write only A. The importer gets the same bytes from both, and through a pipe the same end of input, since the shell keeps the writer's exit code to itself.
 The first must be refused and the second imported. Only a form that has an end tells them apart, and text, CSV and JSON Lines have none, by standards that other programs write to.
 
+In an OpenFGA store's YAML a tuple takes several lines, so such a cut can change a row: the last tuple may lose its condition, if the model allows it with none, or values of its context. What is left is again a whole store that someone could have meant.
+To refuse a last tuple that could have had more would refuse whole stores as OpenFGA exports them. `TestAStoreThatIsCutBeforeATuplesConditionIsRefused` is expected to fail.
+
 | Design | How it fails |
 |---|---|
 | Require a closing line or a count of rows | It refuses every file that psql's CSV, pandas, a spreadsheet or zed writes |

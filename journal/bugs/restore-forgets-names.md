@@ -15,4 +15,9 @@ A node that lacks some names says so in the backup, and the restore warns. To fa
 
 **Cost.** One record for each import that the cluster has ever had, at each restore. A copy of a cluster now refuses other rows under a name that the original has used.
 
-**Tests.** `TestANameIsCommittedOnceAcrossRestores` fails without the fix, and `TestARestoreThatWasReplacedLeavesNoNames` without the dropping.
+**Tests.** `TestANameIsCommittedOnceAcrossRestores` fails without the fix, and `TestARestoreThatWasReplacedLeavesNoNames` without the dropping. `TestANameOutlivesTheRestoreOfABackupFromBeforeTheUpgrade` is expected to fail.
+
+## Why no fix is possible
+
+An earlier backup is the same whether a job has committed, and its rows have since been deleted, or the job has never run. The first must be skipped and the second applied.
+To refuse every named run with `--resume` in such a cluster would stop all new jobs for good, since the manual has them pass that flag from their first try.

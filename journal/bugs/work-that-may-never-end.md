@@ -14,6 +14,8 @@ State: partly fixed. X39.
 **The Watch, looked at again.** Rows do have an order that every node shares, so a token could hold a position, and a watch could go on after it. That was not built, because it breaks the released manual's word that resuming from an earlier message gives the whole commit again.
 A watcher that gathers a commit, and drops the part that it has when it reconnects, would then silently lack rows, and bans among them. Its request is the same as that of one that kept them. So it needs a new option, and such tokens must then work in every call that takes one.
 
+A Watch that is behind also takes a pass over the watched types for each merged import, however small, so it may never catch up. A backup [shares one pass](follower-rescans-for-each-import.md), but many watchers could not each hold 16 MiB for that. `TestASmallImportIsListedWithoutAPassOverItsBase` is expected to fail.
+
 **Imports that were outrun.** An import of 2 million rows took 15 s alone, and lost every attempt beside two short imports, or 17 changes of schema, a second. It now takes under 19 s beside either.
 
 - A validator remembers the forms of its rows, and checks those against each new schema. It reads each other import's rows of the same relations, and checks them as it does writes.

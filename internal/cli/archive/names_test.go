@@ -7,9 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 func (f fixture) runJob(name string, rows ...string) (Totals, error) {
@@ -93,4 +96,19 @@ func TestARestoreThatWasReplacedLeavesNoNames(t *testing.T) {
 	must.Get(f.runJob("monday", viewers(1)...))
 	must.Get(f.runJob("tuesday", eve))
 	f.want([]string{eve})
+}
+
+func TestANameOutlivesTheRestoreOfABackupFromBeforeTheUpgrade(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "restore-forgets-names", "undid a revocation", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, cluster *testcluster.Cluster) {
+			old := through(t, cluster.Nodes[0], testSchema)
+			must.Get(old.runJob("monday", eve))
+			old.client.MustWrite(testcluster.Delete(eve))
+			restored := start(t, "").mustRestore(old.backup())
+			if _, err := restored.runJob("monday", eve); restored.client.MustAllow(wire.Latest(), eve) {
+				t.Errorf("the repeat of a job undid a revocation (%v)", err)
+			}
+		})
+	})
 }

@@ -97,7 +97,7 @@ func (r *run) unfinished(ctx context.Context, cause error) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, adviceTimeout)
 	defer cancel()
-	if isNew, _ := r.neverCommitted(ctx); !isNew { // If it cannot tell, the other advice works too.
+	if isNew, err := r.neverCommitted(ctx); err == nil && !isNew { // A run that was stopped, or lost its nodes, needs no mending.
 		e.NeedsSameFiles, e.Bequeathed = true, r.ledger.note(entry{Bequeathed: true}) == nil && r.ledger.bequeathsTo(r.input)
 	}
 	return e

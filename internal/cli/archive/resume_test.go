@@ -350,7 +350,7 @@ func TestPartsInCommonDoNotMakeANoteThisJobs(t *testing.T) {
 		}
 		f.failAfter(rows[:200])
 		f.Resume = true
-		if _, err := f.load(rows); !errors.Is(err, errOtherJob) && !errors.Is(err, errMayHaveCommitted) {
+		if _, err := f.load(rows); !errors.Is(err, map[bool]error{true: errOtherJob, false: errMayHaveCommitted}[overwrite]) {
 			t.Errorf("with --overwrite=%v, the run gave %v", overwrite, err)
 		}
 		f.want(nil)
@@ -440,4 +440,15 @@ func TestANewRunFromAPipeDependsOnNoPartThatACommitMayHaveUsedUp(t *testing.T) {
 		t.Errorf("the mended pipe gave %+v and %v", totals, err)
 	}
 	f.want(rows)
+}
+
+func TestARunThatWasStoppedIsToldToResumeWhateverTheClusterHasImported(t *testing.T) {
+	f, rows := start(t, testSchema), viewers(300)
+	f.mustLoad(viewersOf("menu", 5))
+	ctx, stop := context.WithCancel(t.Context())
+	f.Streams, f.Progress = 1, func(Totals) { stop() }
+	_, err := f.Import(ctx, File{Name: "rows.txt", Reader: strings.NewReader(strings.Join(rows, "\n") + "\n")})
+	if f.Resume = true; !strings.Contains(fmt.Sprint(err), "with --resume") || f.mustLoad(rows).Resumed == 0 {
+		t.Errorf("the stopped run gave %v", err)
+	}
 }

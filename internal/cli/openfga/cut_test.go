@@ -1,4 +1,4 @@
-package openfga
+package openfga_test
 
 import (
 	"os"
@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"quillhouse.example/pemba/internal/cli/openfga"
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 )
 
@@ -23,12 +25,33 @@ func TestNoFileOfAStoreThatIsImportedMayLackItsLastNewline(t *testing.T) {
 	for name, text := range files {
 		put(name, text)
 	}
-	must.Do(CheckEnds(filepath.Join(dir, "store.fga.yaml")))
+	must.Do(openfga.CheckEnds(filepath.Join(dir, "store.fga.yaml")))
 	for name, text := range files {
 		put(name, strings.TrimSuffix(text, "\n"))
-		if err := CheckEnds(filepath.Join(dir, "store.fga.yaml")); err == nil || !strings.HasPrefix(err.Error(), name+": ") {
+		if err := openfga.CheckEnds(filepath.Join(dir, "store.fga.yaml")); err == nil || !strings.HasPrefix(err.Error(), name+": ") {
 			t.Errorf("with %s cut, the store gave %v", name, err)
 		}
 		put(name, text)
 	}
+}
+
+func TestAStoreThatIsCutBeforeATuplesConditionIsRefused(t *testing.T) {
+	knownbug.Expect(t, "import-changes-rows", "has lost its condition", func(t *testing.T) {
+		path := storeOf(t, "s.fga.yaml", `model: |
+  model
+    schema 1.1
+  type user
+  type doc
+    relations
+      define viewer: [user, user with near]
+  condition near(place: string) { place == "here" }
+tuples:
+- user: user:eve
+  relation: viewer
+  object: doc:plan
+`)
+		if store, err := openfga.Convert(path); err == nil && openfga.CheckEnds(path) == nil {
+			t.Errorf("%v has lost its condition", store.Tuples)
+		}
+	})
 }
