@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/log/voter"
 )
 
 // useWorks reports whether a client can make a grant under an idempotency key, and then have a check allow by it.
@@ -85,5 +87,52 @@ func disturb(t *testing.T, cluster *testcluster.Cluster, impaired map[*testclust
 		if impaired[v] != "dead" {
 			time.Sleep(8 * time.Second) // Nothing can show that a part is slow before it has been.
 		}
+	}
+}
+
+// Status is asked from the moment at which the new voter of a swap has its vote, and the old one still has too.
+func TestAStopThatIsAllowedInTheMiddleOfASwapCostsClientsNothing(t *testing.T) {
+	for seed := range *stopSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 2))
+			simulate(t, testcluster.Options{Regions: 3 + 2*random.IntN(2), Delays: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+				from, voters := cluster.Nodes[0], slices.Clone(cluster.Voters)
+				client, old := from.Client(), voters[1+random.IntN(len(voters)-1)]
+				client.MustWriteSchema("definition user {}\ndefinition doc { relation viewer: user }")
+				fresh, admin := cluster.ListVoter("fresh", "fresh", old.Region, old), cluster.Admin()
+				fresh.Start()
+				voters = append(voters, fresh)
+				ctx, cancel := context.WithCancel(t.Context())
+				var swapping sync.WaitGroup
+				defer swapping.Wait()
+				defer cancel()
+				swapping.Go(func() { _ = admin.ChangeMembers(ctx, voter.MemberChange{Add: &fresh.Seat, Remove: old.Name}) }) // It may never end.
+				for began := time.Now(); !slices.ContainsFunc(voters, hasVotes(len(voters))); time.Sleep(time.Millisecond) {
+					if time.Since(began) > time.Minute {
+						t.Fatal("both voters of the swap were never seen to vote")
+					}
+				}
+				if victim := random.IntN(len(voters)); victim > 0 {
+					t.Log(voters[victim].Name, "is dead")
+					voters[victim].Crash()
+				}
+				for _, i := range random.Perm(len(voters)) {
+					if v := report(t, from).Voter(voters[i].Name); v != nil && v.SafeToStop && voters[i].Running() {
+						t.Log(voters[i].Name, "stops")
+						voters[i].Stop()
+						time.Sleep(8 * time.Second)
+						if err := useWorks(t, client, fmt.Sprint("user", i)); err != nil {
+							t.Fatalf("%v. %s", err, report(t, from).Problems)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
+func hasVotes(votes int) func(*testcluster.Process) bool {
+	return func(p *testcluster.Process) bool {
+		return len(slices.DeleteFunc(slices.Clone(p.Voter.Log.Status().Peers), func(p voter.Peer) bool { return !p.Votes() })) == votes
 	}
 }

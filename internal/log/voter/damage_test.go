@@ -1,8 +1,10 @@
 package voter
 
 import (
+	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,6 +86,69 @@ func TestDamageToAnyFileOfAVoterCostsNoKeyAndNoWrite(t *testing.T) {
 				g.mustHold(h, revision, "kept")
 				g.kill(h)
 			}
+		}
+	})
+}
+
+// damageKeys stops a voter, and flips a bit in the manifest of its idempotency keys.
+func (g *group) damageKeys(h *host) {
+	g.kill(h)
+	for _, path := range filesUnder(h.disk, "log/"+keysFolder) {
+		if strings.Contains(path, "/MANIFEST-") {
+			content := must.Get(disk.ReadFile(h.disk, path))
+			content[10] ^= 1
+			file := must.Get(h.disk.Create(path, vfs.WriteCategoryUnspecified))
+			must.Get(file.Write(content))
+			g.must(errors.Join(file.Sync(), file.Close(), disk.SyncDir(h.disk, "log/"+keysFolder)))
+		}
+	}
+}
+
+func TestAVoterThatRemovalsHaveLeftAloneKeepsItsDamagedKeys(t *testing.T) {
+	withForgottenKey(t, 2, func(g *group, _ func(...*host)) {
+		h := g.hosts[0]
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Remove: g.hosts[1].member.Name}))
+		time.Sleep(time.Second)
+		config := h.config // It still lists both.
+		g.damageKeys(h)
+		config.FS = h.disk
+		v, err := Open(config)
+		if err == nil {
+			v.Close()
+		}
+		if err == nil || !strings.Contains(err.Error(), "to go on without the older idempotency keys") {
+			g.Errorf("the start gave %v", err)
+		}
+	})
+}
+
+// sealFirst removes a folder's seal before its other files, and is then killed.
+type sealFirst struct{ vfs.FS }
+
+func (fs sealFirst) RemoveAll(dir string) error {
+	if _, err := fs.Stat(dir); err != nil {
+		return nil //nolint:nilerr // There is nothing to remove.
+	}
+	return errors.Join(errors.New("killed"), fs.Remove(fs.PathJoin(dir, "seal")))
+}
+
+func TestAKillWhileKeysAreDiscardedLeavesNoneOfTheirFiles(t *testing.T) {
+	withForgottenKey(t, 3, func(g *group, wantKept func(...*host)) {
+		h := g.hosts[0]
+		config := h.config
+		g.damageKeys(h)
+		config.FS = sealFirst{h.disk}
+		if v, err := Open(config); err == nil {
+			v.Close()
+			g.Fatal("nothing was discarded")
+		}
+		if left, _ := h.disk.List("log/" + keysFolder); len(left) > 0 {
+			g.Errorf("the index is left with %v", left)
+		}
+		g.startUntilItLasts(h)
+		wantKept(h)
+		if _, err := h.disk.Stat("log/" + keysFolder + discardedSuffix); err == nil {
+			g.Error("the discarded files are still there")
 		}
 	})
 }

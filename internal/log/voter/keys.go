@@ -25,9 +25,10 @@ import (
 // that has left new keys to the others while its disk was short of space.
 
 const (
-	keysFolder    = "keys"
-	findKeyMethod = "voter.findKey"
-	keyPageMethod = "voter.keyPage"
+	keysFolder      = "keys"
+	discardedSuffix = ".discarded"
+	findKeyMethod   = "voter.findKey"
+	keyPageMethod   = "voter.keyPage"
 	// keyPause separates two looks for a voter to copy keys from.
 	keyPause = 250 * time.Millisecond
 	// keySurveyTimeout is how long the voters have to say what their indexes hold.
@@ -67,8 +68,11 @@ func (v *Voter) openKeys() (err error) {
 	config := keyindex.Config{
 		FS: v.config.FS, Dir: v.keysDir(), MemoryBytes: v.config.bufferBytes() / 2, Logger: v.config.Logger, LeaveToOthers: v.leavesKeys.Load,
 	}
+	if err := v.config.FS.RemoveAll(v.keysDir() + discardedSuffix); err != nil {
+		return err
+	}
 	v.keys, err = keyindex.Open(config)
-	if v.refillable(err) {
+	if v.mayDiscardKeys(err) {
 		if err = v.discardKeys(err); err == nil {
 			v.keys, err = keyindex.Open(config)
 		}
@@ -77,21 +81,38 @@ func (v *Voter) openKeys() (err error) {
 }
 
 func (v *Voter) adviseOnKeys(err error) error {
-	if disk.IsCorrupt(err) && !v.refillable(err) {
+	if disk.IsCorrupt(err) && !v.mayDiscardKeys(err) {
 		// Not wrapped: the log itself is sound.
 		return fmt.Errorf("%s; to go on without the older idempotency keys, remove %s", err.Error(), v.keysDir())
 	}
 	return err
 }
 
+// mayDiscardKeys goes by the log as well as the config file, which may still list voters that have been removed.
+func (v *Voter) mayDiscardKeys(cause error) bool {
+	if !v.refillable(cause) {
+		return false
+	}
+	members, err := v.loggedMembers()
+	return err != nil || !members.OnlyVoter(Member{Name: v.config.Name}.ID()) // A log that cannot be read is refilled too.
+}
+
+// discardKeys takes all the files away at once, since what a crash left of them could pass for a whole index.
 func (v *Voter) discardKeys(cause error) error {
 	v.config.Logger.Error("discarding the idempotency keys, to copy those of another voter", "cause", cause)
-	return v.config.FS.RemoveAll(v.keysDir())
+	fs, discarded := v.config.FS, v.keysDir()+discardedSuffix
+	if err := fs.Rename(v.keysDir(), discarded); err != nil {
+		return err
+	}
+	if err := disk.SyncDir(fs, v.config.Dir); err != nil {
+		return err
+	}
+	return fs.RemoveAll(discarded)
 }
 
 func (v *Voter) closeKeys() {
 	v.keys.Close()
-	if cause := v.keys.Err(); v.refillable(cause) {
+	if cause := v.keys.Err(); v.mayDiscardKeys(cause) {
 		if err := v.discardKeys(cause); err != nil {
 			v.config.Logger.Error("the damaged idempotency keys could not be removed", "cause", err)
 		}

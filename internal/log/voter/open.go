@@ -125,8 +125,32 @@ func (c *core) replay() error {
 	return c.loadUnapplied()
 }
 
-func (c *core) snapshotAt(m raftlog.Mark) (*snapshot, error) {
-	state, err := c.log.State(m)
+// loggedMembers returns the last members on disk that are known to be committed. The core must not be running.
+func (v *Voter) loggedMembers() (members membership, _ error) {
+	newest := v.log.MarkAtMost(math.MaxUint64)
+	if newest.Index == 0 {
+		return members, nil
+	}
+	s, err := v.snapshotAt(newest)
+	if err != nil {
+		return members, err
+	}
+	members = s.Members
+	for from, commit := newest.Index+1, v.log.HardState().GetCommit(); from <= commit; {
+		entries, err := v.log.Entries(from, commit+1, maxMessageBytes)
+		changes, decodeErr := membershipsIn(entries)
+		if err := errors.Join(err, decodeErr); err != nil {
+			return members, err
+		}
+		if from += uint64(len(entries)); len(changes) > 0 {
+			members = changes[len(changes)-1]
+		}
+	}
+	return members, nil
+}
+
+func (v *Voter) snapshotAt(m raftlog.Mark) (*snapshot, error) {
+	state, err := v.log.State(m)
 	if err != nil {
 		return nil, err
 	}
