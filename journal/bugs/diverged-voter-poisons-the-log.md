@@ -59,5 +59,5 @@ The four disks and all their messages are the same in both. Only the operator's 
 Three other designs were considered, and none was built:
 
 - Ignoring a stray that nobody has vouched for fails in the second history, where d has only restarted.
-- Noticing that a folder is a copy, by its seat, says that a disk was put back, but not that this was meant. That is so in both.
+- Noticing that a folder is a copy, by its inode, says that a disk was put back, but not that this was meant. That is so in both.
 - Having every cold start declare a rollback by itself would make the second history permanent.

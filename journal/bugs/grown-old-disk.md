@@ -39,5 +39,5 @@ The disks of a whole membership start with their config files, and nothing that 
 1. They were stopped by a power cut when those disks were current. The promises say that they resume.
 2. The log went on and changed its voters, and these are copies from before. They must not resume.
 
-No message arrives in either. A copy of the files can be told by its [seat](two-voters-at-one-address.md), but a snapshot of the device cannot, and the manual's own way to put a whole cluster back is a copy that must resume.
+No message arrives in either. A copy of the files could be told by their inodes, but a snapshot of the device cannot, and the manual's own way to put a whole cluster back is a copy that must resume.
 A limit on the time since the last record would refuse the first history after a long outage, and would rest safety on clocks. Waiting for the operator at every cold start moves the question to somebody who has just started the wrong disks.

@@ -93,7 +93,7 @@ func (q quorum) remedy() string {
 	case len(displaced) >= q.majority():
 		return awaitsMove
 	case len(doubting) > 0 && len(displaced) == 0:
-		return fmt.Sprintf("That does not end by itself, since a voter is at an unexpected address: do as %s says.", list(doubting))
+		return fmt.Sprintf("That does not end by itself, since a voter is at an unexpected address, or has been rebooted: do as %s says.", list(doubting))
 	case len(q)-len(silent) == q.majority()-1 && q.demoted() != "":
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s. %s is demoted, and cannot stand in. "+
 			"In place of a voter that is lost, start one with its name and an empty disk. Empty no disk that still works: it may have the only copy of some writes.", list(silent), q.demoted())

@@ -74,7 +74,7 @@ func newCore(v *Voter, self Member) *core {
 func (c *core) start() {
 	c.readClock()
 	config := life.Config{Self: c.self, Listed: c.config.Members, Reachable: c.config.Endpoint != nil && !c.config.Private, Private: c.config.Private}
-	config.Seat = c.config.seat()
+	config.Seat = c.config.seat(bootName())
 	c.tell(life.Started{Config: config, Note: c.recall(), Clock: c.config.Clock(), Seed: rand.Uint64()})
 	c.tickLife()
 	c.publishStatus()

@@ -1,30 +1,38 @@
 package voter
 
 import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
 	"hash/fnv"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/log/voter/life"
 )
 
-// seat says what this process holds alone. The voter's folder must be open.
-func (c Config) seat() (s life.Seat) {
+// seat says what this process holds alone, under the kernel of a name. What it cannot name is random, so as to match no
+// other run's. The voter's folder must be open.
+func (c Config) seat(boot string) (s life.Seat) {
 	if c.Endpoint == nil || c.Private {
 		return s
 	}
-	s.Socket = digest(networkName() + c.Endpoint.Addr())
-	if vfs.Root(c.FS) != vfs.Default {
-		return s
+	boot = cmp.Or(boot, rand.Text())
+	network, err := networkName()
+	if err != nil {
+		network = rand.Text()
 	}
-	if name := folderName(c.Dir); name != "" {
-		s.Folder = digest(name)
+	s.Socket = digest(boot, network, c.Endpoint.Addr())
+	var folder syscall.Stat_t
+	if vfs.Root(c.FS) == vfs.Default && syscall.Stat(c.Dir, &folder) == nil {
+		s.Folder = digest(boot, folder.Dev, folder.Ino)
 	}
 	return s
 }
 
-func digest(name string) uint64 {
+func digest(parts ...any) uint64 {
 	h := fnv.New64a()
-	h.Write([]byte(name))
+	fmt.Fprintln(h, parts...)
 	return h.Sum64()
 }

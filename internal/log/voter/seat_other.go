@@ -1,7 +1,7 @@
-//go:build !linux
+//go:build !linux && !darwin
 
 package voter
 
-func folderName(string) string { return "" }
+func bootName() string { return "" }
 
-func networkName() string { return "" }
+func networkName() (string, error) { return "", nil }

@@ -1,18 +1,19 @@
 package voter
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -102,28 +103,59 @@ func TestAnOverrideAdmitsAStrangerForGood(t *testing.T) {
 	})
 }
 
-func TestASeatTellsAFolderFromItsCopy(t *testing.T) {
-	original := filepath.Join(t.TempDir(), "voter")
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
+// reboot stops voters, and starts them in other seats at the same addresses.
+func (g *group) reboot(hosts ...*host) {
+	g.kill(hosts...)
+	for _, rebooted := range hosts {
+		rebooted.bind = cmp.Or(rebooted.bind, rebooted.member.Addr) + "0"
+		for _, h := range g.hosts {
+			h.resolves.Store(rebooted.member.Addr, rebooted.bind)
 		}
 	}
-	must(os.Mkdir(original, 0o700))
-	if folderName(original) == "" {
-		t.Skipf("folders have no names on %s", runtime.GOOS)
-	}
-	endpoint, err := mesh.Listen(mesh.NewMemory().Host("a"), "a:1", nil)
-	must(err)
+	g.start(hosts...)
+}
+
+func TestAnEvenNumberResumesByItselfAfterAPowerCut(t *testing.T) {
+	withEvenVotes(t, func(g *group, voters []*host) {
+		for i := range 3 {
+			id := fmt.Sprint("kept", i)
+			revision := g.write(voters[0], id)
+			g.reboot(voters...)
+			for _, h := range voters {
+				g.mustHold(h, revision, id)
+			}
+		}
+	})
+}
+
+func TestOneOfTwoThatHasBeenRebootedWaitsThoughTheOtherRestarts(t *testing.T) {
+	withGroup(t, 2, func(g *group) {
+		g.kill(g.hosts[1])
+		g.reboot(g.hosts[0])
+		g.start(g.hosts[1])
+		g.mustStayDown(g.hosts...)
+		if problem := g.hosts[0].Status().Problem; !strings.Contains(problem, "rebooted") || !strings.Contains(problem, "override") {
+			g.Fatalf("it says: %s", problem)
+		}
+	})
+}
+
+func TestASeatOutlastsNeitherACopyNorABoot(t *testing.T) {
+	original := filepath.Join(t.TempDir(), "voter")
+	must.Do(os.Mkdir(original, 0o700))
+	endpoint := must.Get(mesh.Listen(mesh.NewMemory().Host("a"), "a:1", nil))
 	defer endpoint.Close()
-	folder := func(fs vfs.FS, dir string) uint64 { return Config{FS: fs, Dir: dir, Endpoint: endpoint}.seat().Folder }
-	first := folder(disk.Local(), original)
-	must(os.CopyFS(original+"-copy", os.DirFS(original)))
-	must(os.WriteFile(filepath.Join(original, "new"), nil, 0o600))
-	must(os.Chmod(original, 0o750))
-	must(os.Rename(original, original+"-renamed"))
-	if same, copied := folder(vfs.Default, original+"-renamed"), folder(vfs.Default, original+"-copy"); first == 0 || same != first || copied == first {
-		t.Errorf("the folder was %x, is now %x, and its copy is %x", first, same, copied)
+	seat := func(dir, boot string) life.Seat {
+		return Config{FS: disk.Local(), Dir: dir, Endpoint: endpoint}.seat(boot)
+	}
+	first := seat(original, "first")
+	must.Do(os.CopyFS(original+"-copy", os.DirFS(original)))
+	if same, copied := seat(original, "first"), seat(original+"-copy", "first"); first.Folder == 0 || same != first || copied.Folder == first.Folder {
+		t.Errorf("the seat was %x, is now %x, and the copy's is %x", first, same, copied)
+	}
+	for _, boots := range [][2]string{{"first", "second"}, {"", ""}} {
+		if a, b := seat(original, boots[0]), seat(original, boots[1]); a.Folder == b.Folder || a.Socket == b.Socket {
+			t.Errorf("under the kernels %q, the seats are %x and %x", boots, a, b)
+		}
 	}
 }

@@ -220,7 +220,7 @@ func (f *fingerprint) addLog(log []entry) {
 
 // hasTwin reports whether a host's name has a second host, or may get one. Otherwise its seat decides nothing.
 func (f *fingerprint) hasTwin(h *host) bool {
-	return f.left.Twins+f.left.Strays > 0 || f.hostsWhere(func(other *host) bool { return other.Name == h.Name }).size() > 1
+	return f.reboots || f.left.Twins+f.left.Strays > 0 || f.hostsWhere(func(other *host) bool { return other.Name == h.Name }).size() > 1
 }
 
 func (f *fingerprint) addHost(h *host) {
@@ -228,7 +228,7 @@ func (f *fingerprint) addHost(h *host) {
 	f.addLog(h.log)
 	f.add(f.rank[h.Name[0]-'a'], h.commit, int(h.term), h.starts, bit(h.forgot), bit(h.leads), bit(m.displaced()))
 	f.add(int(m.phase[0]), len(m.phase), bit(m.note.Lossy), bit(m.warm), int(m.membership.Index), bit(h.strayed), int(m.note.Rollback.Revision))
-	f.add(int(m.note.Unanimous))
+	f.add(int(m.note.Unanimous), bit(h.superseded))
 	if m.phase.InRaft() {
 		f.add(int(m.surveyed)*bit(!m.warm), int(m.floor.Term)*bit(!m.Sound()), int(m.floor.Index)*bit(!m.Sound()))
 	}
@@ -241,6 +241,7 @@ func (f *fingerprint) addHost(h *host) {
 		}
 		seat := m.note.Seats.of(other.machine.id)
 		f.add(bit(seat == severalSeats), bit(seat != Seat{} && f.hasTwin(other)), bit(seat == other.seat && f.hasTwin(other)))
+		f.add(bit(m.bothStrangers(other.machine.id)))
 		p := m.peer(other.machine.id)
 		f.add(bit(p != nil), bit(m.lists(other.Name)), bit(m.listing(other.Name).Addr == other.Addr), max(h.match[i], h.commit)*bit(h.leads))
 		if p == nil {

@@ -62,6 +62,7 @@ func spend(left *int8) bool {
 //	a locates d      a proposes the address of the host d for the voter of its name
 //	a tends bc 4     a hears b and c, and demotes or promotes a voter. Of the silent ones, the fourth was heard last
 //	a restarts       with its disk
+//	a reboots        the same, in a new seat
 //	a forgets 3 2    a restarts with an old disk that has 3 entries, 2 of them committed, or with an empty one
 //	a doubles 3 2    a new host starts under a's name with such a disk, while a lives on
 //	a overrides b    a hears b, and the operator tells it to go on without accepting a loss
@@ -108,7 +109,18 @@ func (w *world) play(m move) bool {
 			}
 		}
 	}
-	return possible
+	return possible && (!w.reboots || w.oldAtOnce() <= int(w.left.Forgetful))
+}
+
+// oldAtOnce counts the voters that have yet to recover from an old disk. That of a superseded host is one, once it has to be vouched for.
+func (w *world) oldAtOnce() int {
+	names := map[string]bool{}
+	for _, h := range w.hosts {
+		if h.forgot || (h.superseded && !h.machine.Sound() && h.machine.phase != Stopped) {
+			names[h.Name] = true
+		}
+	}
+	return len(names)
 }
 
 func (w *world) attempt(m move) bool {
@@ -146,6 +158,9 @@ func (w *world) attempt(m move) bool {
 		return spend(&w.left.Strays)
 	case "promotes", "swaps", "removes", "locates":
 		return spend(&w.left.Changes) && w.changeMembers(m)
+	case "reboots":
+		w.edit(m.who).seat = seatOf(int(h.seat.Socket) + maxHosts - 1)
+		fallthrough
 	case "restarts":
 		w.start(m.who, w.listFor(h))
 		return spend(&w.left.Restarts)
@@ -153,9 +168,7 @@ func (w *world) attempt(m move) bool {
 		return spend(&w.left.Losses) && w.forget(m.who, m)
 	case "doubles":
 		twin := *h
-		if twin.seat = seatOf(len(w.hosts)); w.clones {
-			twin.seat.Folder = h.seat.Folder
-		}
+		twin.seat = seatOf(len(w.hosts))
 		if !w.oneAddress {
 			twin.Addr = hostSet(1 << len(w.hosts)).String()
 		}
@@ -259,7 +272,9 @@ func (w *world) moves() (all []move) {
 				all = append(all, m)
 			}
 		}
-		offer(w.left.Restarts, move{verb: "restarts"})
+		if offer(w.left.Restarts, move{verb: "restarts"}); w.reboots {
+			offer(w.left.Restarts, move{verb: "reboots"})
+		}
 		if i < len(w.discarded) {
 			offer(w.left.Strays, move{verb: "strays"})
 		}

@@ -33,6 +33,8 @@ type Testimony struct {
 	Displaced bool `cbor:",omitempty"`
 	// Stranger is set if another process under the asker's name may live on. See Seat.
 	Stranger bool `cbor:",omitempty"`
+	// BothStrangers is set if that holds of the voter itself too, or did until it joined the asker. InRaft tells which.
+	BothStrangers, InRaft bool `cbor:",omitempty"`
 	// Saw is how far the asker's log reached when it was last seen to be sound.
 	Saw recovery.Position
 	// Epochs are those of its history. A release before format.Level5 does not say.
@@ -228,7 +230,8 @@ func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level)
 	return Testimony{
 		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads, Epochs: []byte(m.view.History.Epochs),
 		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Membership: told, Unapplied: slices.Clone(m.view.Unapplied),
-		Stranger: m.note.Seats.of(asker) == severalSeats, Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
+		Stranger: m.note.Seats.of(asker) == severalSeats, BothStrangers: m.bothStrangers(asker), InRaft: m.phase.InRaft(),
+		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
 	}
 }
 

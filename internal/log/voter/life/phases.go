@@ -87,7 +87,10 @@ func (m *Machine) rejoinIfVouched() {
 	if s.Witnesses(recovery.Sound) < s.Needed() && m.countWitnesses(func(t *Testimony) bool { return !t.NotLeading }) > 0 {
 		s.term++
 	}
-	m.floor = s.floor
+	m.floor, m.fellow = s.floor, Incarnation{}
+	if fellow, found := m.fellowStranger(m.membership); found {
+		m.fellow = fellow
+	}
 	m.do(StartRaft{Term: s.term, Founding: s.IsVoter && !recovery.Founding.Before(s.floor) && m.view.AppliedIndex == 0})
 }
 

@@ -34,7 +34,7 @@ func (m *Machine) doubtfulRelocation() (_ relocation, found bool) {
 			continue
 		}
 		moved, found := m.relocationIn(r, possible)
-		if !found && m.stranger(r) && !m.gather(r).unfounded() {
+		if _, together := m.fellowStranger(r); !found && !together && m.stranger(r) && !m.gather(r).unfounded() {
 			moved, found = relocation{Member: m.config.Self, expected: m.config.Self.Addr}, true
 		}
 		if found {
@@ -72,8 +72,8 @@ func (r relocation) advice() string {
 		remedy = "Start or reconnect " + strings.Join(r.missing, ", ") + ". If you cannot, make"
 	}
 	if r.expected == r.Addr {
-		return fmt.Sprintf("waits because it has neither the folder nor the running machine of the last process at %s, which could still be counted. "+
-			"%s sure that that process has stopped and will never start again, and run `pemba voter override`", r.Addr, remedy)
+		return fmt.Sprintf("waits because it has been rebooted or moved, or else is a second process at %s beside one that could still be counted. "+
+			"%s sure that no other runs under its name, or ever will, and run `pemba voter override`", r.Addr, remedy)
 	}
 	return fmt.Sprintf("waits because %s is at %s, and the log or the config file has it at %s, where a process could still be counted. "+
 		"%s sure that none runs there or ever will, give every voter the present config file, and run `pemba voter override`",

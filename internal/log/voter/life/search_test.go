@@ -15,11 +15,11 @@ var deep = flag.Bool("deep", false, "also run the searches that take minutes")
 
 // search is every order of moves that a budget allows, from a healthy log and after some first moves.
 type search struct {
-	name                                                   string
-	voters, learners                                       int
-	first                                                  string
-	gossip                                                 gossip
-	coarse, epochs, onlyEmpty, replays, oneAddress, clones bool
+	name                                                    string
+	voters, learners                                        int
+	first                                                   string
+	gossip                                                  gossip
+	coarse, epochs, onlyEmpty, replays, oneAddress, reboots bool
 	// deciding, if set, takes the place of Membership.Deciding.
 	deciding func(applied, last Membership, self uint64) Membership
 	budget
@@ -28,7 +28,7 @@ type search struct {
 func (s search) run(t *testing.T, without flaw) (counterexample string) {
 	t.Helper()
 	w := newWorld(s.voters, s.learners)
-	w.epochs, w.onlyEmpty, w.oneAddress, w.clones = s.epochs, s.onlyEmpty, s.oneAddress, s.clones
+	w.epochs, w.onlyEmpty, w.oneAddress, w.reboots = s.epochs, s.onlyEmpty, s.oneAddress, s.reboots
 	for line := range strings.SplitSeq(s.first, ",") {
 		if line != "" && !w.play(parseMove(line)) {
 			t.Fatalf("the move %q is not possible", line)
@@ -70,6 +70,7 @@ const firstOfTwoReplaced = "a promotes c, a sends b 5, a sends c 5, a removes b,
 var (
 	demotedAndDoubled = search{name: "three, one demoted and a copy", voters: 3, coarse: true, first: demotedOfThree + ", a doubles", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}}
 	fourAndDoubled    = search{name: "four, a copy and a disk", voters: 4, coarse: true, onlyEmpty: true, first: "b doubles, a writes, a sends c 3", budget: budget{Elections: 1, Losses: 1, Forgetful: 1}}
+	rebooted          = search{name: "two, a reboot, a clone and a disk", voters: 2, coarse: true, oneAddress: true, reboots: true, budget: budget{Writes: 1, Elections: 2, Restarts: 1, Twins: 1, Losses: 1, Forgetful: 1}}
 	halfSwapped       = search{name: "three, half a swap", voters: 3, learners: 1, gossip: instant, coarse: true, first: "a swaps d 3, a sends b 4, a sends c 4, a writes", budget: budget{Elections: 1, Losses: 1, Forgetful: 1}}
 	replayedChanges   = search{name: "two, each replaced", voters: 2, learners: 2, gossip: instant, coarse: true, onlyEmpty: true, replays: true, first: firstOfTwoReplaced, budget: budget{Changes: 2, Losses: 1, Forgetful: 1}}
 
@@ -108,6 +109,8 @@ var deepSearches = []search{
 	{name: "three, a promotion, a copy and a disk", voters: 3, coarse: true, onlyEmpty: true, first: demotedOfThree, budget: budget{Writes: 1, Elections: 1, Demotions: 1, Twins: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, a change, a copy and a disk", voters: 3, coarse: true, onlyEmpty: true, first: "b doubles", budget: budget{Writes: 1, Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "two, a copy and a disk", voters: 2, budget: budget{Writes: 1, Elections: 2, Twins: 1, Losses: 1, Forgetful: 1}},
+	{name: "two, a power cut, a clone and disks", voters: 2, coarse: true, oneAddress: true, reboots: true, first: "a reboots, b reboots", budget: budget{Elections: 2, Twins: 1, Losses: 2, Forgetful: 1}},
+	{name: "two, reboots, a clone and a disk", voters: 2, coarse: true, oneAddress: true, reboots: true, budget: budget{Elections: 2, Restarts: 2, Twins: 1, Losses: 1, Forgetful: 1}},
 	{name: "four, a copy anywhere and a disk", voters: 4, coarse: true, first: "b doubles", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}},
 	{name: "four, a new address, a change and a disk", voters: 4, coarse: true, onlyEmpty: true, first: "b doubles, e hears acd, a sends e 2", budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "five, one demoted, a copy and a disk", voters: 5, coarse: true, onlyEmpty: true, first: demotedOfFive + ", a sends d 3, b doubles, a writes, a sends c 4, f hears acd, a sends f 4, a forgets", budget: budget{Elections: 1}},
@@ -221,13 +224,26 @@ func TestTwoProcessesAtOneAddressNeverSplitAnEvenNumber(t *testing.T) {
 	}
 }
 
-func TestTheCloneOfAWholeDeviceAtOneAddressNeverSplitsAnEvenNumber(t *testing.T) {
-	knownbug.Expect(t, "two-voters-at-one-address", "those moves break a promise", func(t *testing.T) {
-		shared := demotedAndDoubled
-		if shared.oneAddress, shared.clones = true, true; shared.run(t, nil) != "" {
-			t.Error("those moves break a promise")
+func TestTwoStrangersGoOnOnlyIfNoPredecessorCanRejoinThem(t *testing.T) {
+	w := newWorld(2, 0)
+	for line := range strings.SplitSeq("a reboots, b reboots, a hears b, b hears a, a wins b", ",") {
+		if !w.play(parseMove(line)) {
+			t.Fatalf("the move %q is not possible", line)
 		}
-	})
+	}
+	if rebooted.run(t, nil) != "" {
+		t.Error("those moves break a promise")
+	}
+	credulous := func(_ *View, e Event) Event {
+		if answered, ok := e.(Answered); ok {
+			answered.Testimony.BothStrangers, answered.Testimony.InRaft = true, true
+			return answered
+		}
+		return e
+	}
+	if rebooted.run(t, credulous) == "" {
+		t.Error("the search finds no loss if one stranger is enough")
+	}
 }
 
 func TestVotersThatArePutBackWithTheirMemoryGiveNoTokenTwice(t *testing.T) {

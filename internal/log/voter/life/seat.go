@@ -13,12 +13,12 @@ import (
 // Every voter notes the seat of each name, its own included, so one lost disk does not hide a stranger.
 
 // Seat is what a process holds alone for as long as it runs. A part that is not known is zero.
+//
+// Neither part outlasts a boot, since nothing on a disk tells its machine's reboot from a clone that runs beside it.
 type Seat struct {
 	_ struct{} `cbor:",toarray"`
-	// Folder stands for the folder that it has locked. A copy of the files is another folder, but a clone of the whole device is not.
-	Folder uint64
-	// Socket stands for the one at which it listens, until its machine next boots.
-	Socket uint64
+	// Folder stands for the folder that it has locked, and Socket for the one at which it listens.
+	Folder, Socket uint64
 }
 
 // severalSeats is noted for a name from when a stranger has claimed it, until a run of that name takes part in Raft.
@@ -73,4 +73,28 @@ func (m *Machine) takenSeat() Seat {
 func (m *Machine) stranger(r Membership) bool {
 	doubts := func(p *peer) bool { return p.said.Stranger && m.believes(p) }
 	return m.note.Seats.of(m.id) == severalSeats || slices.ContainsFunc(m.witnesses(r), doubts)
+}
+
+// Two voters that are both strangers, as after a power cut, need not wait. If the predecessor of one lives on, it last knew
+// the other in a seat that has been left, so it takes every later run of that one for a stranger, and those wait.
+//
+// Either disk may be old, and call a run a stranger that the predecessor has known. So both must say so of both.
+
+// bothStrangers reports whether this voter's disk says that of itself and a peer, or did when it joined that peer's present run.
+func (m *Machine) bothStrangers(other uint64) bool {
+	if m.phase.InRaft() {
+		return m.fellow == Incarnation{Voter: other, Run: m.note.Claims.Of(other).Run}
+	}
+	return m.note.Seats.of(m.id) == severalSeats && m.note.Seats.of(other) == severalSeats
+}
+
+// fellowStranger returns the other of two voters, if both are strangers. One that is in Raft has made sure of that already.
+func (m *Machine) fellowStranger(r Membership) (_ Incarnation, found bool) {
+	others := m.witnesses(r)
+	if r.Voters() != 2 || len(others) != 1 {
+		return Incarnation{}, false
+	}
+	p := others[0]
+	agreed := p.said.BothStrangers && (p.said.InRaft || m.bothStrangers(p.id))
+	return Incarnation{Voter: p.id, Run: m.note.Claims.Of(p.id).Run}, agreed && m.believes(p)
 }

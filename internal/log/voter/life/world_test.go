@@ -32,8 +32,8 @@ type world struct {
 	onlyEmpty bool
 	// oneAddress has a second host under a name answer at the address of the first.
 	oneAddress bool
-	// clones has its disk be a clone of the first's whole device.
-	clones bool
+	// reboots lets a restart be in a new seat.
+	reboots bool
 	// replays has a search go on once no entry can be lost, for what a voter tells Raft as it catches up.
 	replays bool
 	histories
@@ -87,6 +87,8 @@ type host struct {
 	starts int
 	// forgot is set from the loss of a disk until the voter has recovered.
 	forgot bool
+	// superseded is set, in a world with reboots, once another host has recovered under its name since it did.
+	superseded bool
 	// strayed is set if its disk is of a discarded history.
 	strayed bool
 	// firstNote is the note on an old copy of the disk.
@@ -264,6 +266,9 @@ func (w *world) step(i int, v View, e Event) (refusal error) {
 			w.noteStop(h)
 		case Serve:
 			h.forgot = false
+			for j := range w.hostsWhere(func(other *host) bool { return w.reboots && other.Name == h.Name }).each {
+				w.edit(j).superseded = j != i
+			}
 		case CommitMembership:
 			if r := h.machine.membership; int(r.Index) <= len(h.log) && h.log[r.Index-1].term == r.Term {
 				w.apply(i, int(r.Index), 0)
