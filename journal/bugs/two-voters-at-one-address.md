@@ -11,7 +11,7 @@ Those two go on without the writes that the replacement acknowledged. They begin
 
 **Fix.** A run names its *seat*: two things that one running kernel lets only one process hold. One is the folder that it has locked, by its device and inode. The other is its listening socket, by the network namespace and the bound address. Both include the name of the boot.
 A run that has either of its predecessor's has shown that one to be over. Any other is a stranger, and waits as a voter at a new address does (`voter/life/seat.go`).
-Every voter notes each name's seat. A stranger's greeting marks the name until some run of it is in Raft, so starting the stranger twice does not make it known.
+Every voter notes the seat in which each name last took part in Raft, so starting a stranger twice does not make it known.
 
 **The first version** named a folder by its inode and time of birth, so that it outlasted a reboot and a move of its volume. A snapshot of the whole device has both, so that still split the log. Nothing tells such a clone from an evicted pod's own volume, and safety comes first, so both now wait.
 

@@ -159,3 +159,16 @@ func TestASeatOutlastsNeitherACopyNorABoot(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplacementThatWasGivenUpMakesNoStrangerOfOneOfTwo(t *testing.T) {
+	withGroup(t, 2, func(g *group) {
+		revision, down := g.write(g.hosts[0], "kept"), g.hosts[1]
+		twin := g.addTwin(down)
+		g.kill(down)
+		g.start(twin)
+		g.mustStayDown(twin)
+		g.kill(twin)
+		g.start(down)
+		g.mustHold(down, revision, "kept")
+	})
+}

@@ -239,14 +239,14 @@ func (f *fingerprint) addHost(h *host) {
 			f.add(int(c.Disk), int(c.Generation), int(c.Used))
 			f.addRun(c.Run)
 		}
-		seat := m.note.Seats.of(other.machine.id)
-		f.add(bit(seat == severalSeats), bit(seat != Seat{} && f.hasTwin(other)), bit(seat == other.seat && f.hasTwin(other)))
-		f.add(bit(m.bothStrangers(other.machine.id)))
+		noted, matters := m.note.Seats.of(other.machine.id), f.hasTwin(other)
+		f.add(bit(noted.Contested), bit(noted.Seat != Seat{} && matters), bit(noted.Seat == other.seat && matters))
 		p := m.peer(other.machine.id)
 		f.add(bit(p != nil), bit(m.lists(other.Name)), bit(m.listing(other.Name).Addr == other.Addr), max(h.match[i], h.commit)*bit(h.leads))
 		if p == nil {
 			continue
 		}
+		f.add(bit(m.bothStrangers(p)), bit(m.strange(p.id, p.seat)))
 		answerMatters := f.gossip != instant || !m.membership.Votes(p.id)
 		f.add(bit(p.Addr == other.Addr), bit(p.said != nil && !m.warm && answerMatters), int(p.missed.Revision))
 		if f.gossip == instant {

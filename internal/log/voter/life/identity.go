@@ -90,7 +90,7 @@ func (h Hello) happen(m *Machine) {
 		return
 	}
 	p := m.connect(h.From)
-	m.hearSeat(p.id, h.Seat)
+	m.hearSeat(p, h.Seat)
 	m.hearClaim(h.Cluster, h.claim())
 	m.hearOf(p, h.Incarnation)
 }
@@ -139,7 +139,7 @@ func (m *Machine) judge(h Hello) *Refusal {
 		return refuse("voter %s at %s has a disk from a history that `pemba voter rollback` has discarded: start it with an empty one", h.From.Name, h.From.Addr)
 	case m.uninformed(h.Cluster, h.Rollback):
 		return refuse("voter %s has an empty disk, and must first hear that the log was put back", h.From.Name)
-	case h.forgot(m.note.Declaration) && !h.Seat.follows(m.note.Seats.of(h.From.ID())):
+	case h.forgot(m.note.Declaration) && m.strange(h.From.ID(), h.Seat):
 		r := refuse("voter %s at %s has a disk from before `pemba voter rollback`, and another process has had that name since. "+
 			"Stop this one, or if it is to take the other's place, start it with an empty disk", h.From.Name, h.From.Addr)
 		r.Stranger = true

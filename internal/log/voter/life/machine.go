@@ -119,7 +119,7 @@ func (m *Machine) Step(v View, e Event) []Action {
 	m.settleHearsay()
 	m.settleRollback()
 	m.useDisk()
-	m.setSeat(m.id, m.takenSeat())
+	m.setSeat(seated{Voter: m.id, Seat: m.takenSeat()})
 	if m.noteChanged || m.shared.Cluster != v.History.Cluster || m.shared.Seat != m.takenSeat() {
 		m.shared = &Identity{Cluster: v.History.Cluster, Claims: m.note.Claims, Hearsay: m.note.Hearsay, Seat: m.takenSeat()}
 	}

@@ -66,6 +66,8 @@ type peer struct {
 	Member
 	id       uint64
 	pastRuns []uint64
+	// seat is that of its last greeting.
+	seat Seat
 	// activeAt is when the peer last sent anything, and heardAt when it sent said, which may be nil and is immutable.
 	activeAt, heardAt time.Duration
 	said              *Testimony
@@ -173,7 +175,7 @@ func (m *Machine) dropNonMembers() {
 
 func (e Received) happen(m *Machine) {
 	if e.Identity != nil {
-		m.setSeat(e.From.Voter, e.Identity.Seat)
+		m.setSeat(seated{Voter: e.From.Voter, Seat: e.Identity.Seat})
 		m.hearIdentity(e.Identity)
 	}
 	p := m.peer(e.From.Voter)
@@ -230,7 +232,7 @@ func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level)
 	return Testimony{
 		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads, Epochs: []byte(m.view.History.Epochs),
 		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Membership: told, Unapplied: slices.Clone(m.view.Unapplied),
-		Stranger: m.note.Seats.of(asker) == severalSeats, BothStrangers: m.bothStrangers(asker), InRaft: m.phase.InRaft(),
+		Stranger: m.doubts(m.peer(asker)), BothStrangers: m.bothStrangers(m.peer(asker)), InRaft: m.phase.InRaft(),
 		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
 	}
 }

@@ -25,7 +25,6 @@ func (e Started) happen(m *Machine) {
 		m.note.Binding.Addr = m.config.Self.Addr
 	}
 	m.note.Binding = m.note.Binding.completed(m.config.Self, m.view.Members)
-	m.hearSeat(m.id, m.config.Seat)
 	m.claimAbove(m.Claim())
 	m.adoptMembership(m.view.Members)
 	m.adoptMembership(MembershipOf(m.config.Listed))

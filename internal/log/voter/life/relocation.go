@@ -72,7 +72,7 @@ func (r relocation) advice() string {
 		remedy = "Start or reconnect " + strings.Join(r.missing, ", ") + ". If you cannot, make"
 	}
 	if r.expected == r.Addr {
-		return fmt.Sprintf("waits because it has been rebooted or moved, or else is a second process at %s beside one that could still be counted. "+
+		return fmt.Sprintf("waits because it has been rebooted or moved, or another process has started under its name, so one besides this at %s could still be counted. "+
 			"%s sure that no other runs under its name, or ever will, and run `pemba voter override`", r.Addr, remedy)
 	}
 	return fmt.Sprintf("waits because %s is at %s, and the log or the config file has it at %s, where a process could still be counted. "+

@@ -1,9 +1,6 @@
 package life
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 // An address is not an identity: a host name may lead to a replacement from one side of a cut, and to the process that it
 // replaced from the other. So each run also says what it holds that no second process can. If it holds the same as the
@@ -21,44 +18,54 @@ type Seat struct {
 	Folder, Socket uint64
 }
 
-// severalSeats is noted for a name from when a stranger has claimed it, until a run of that name takes part in Raft.
-var severalSeats = Seat{Folder: math.MaxUint64}
-
 // follows reports whether a run shows that an earlier one has ended. If either names no seat, their addresses must do.
 func (s Seat) follows(earlier Seat) bool {
 	unknown := s == Seat{} || earlier == Seat{}
 	return unknown || (s.Folder != 0 && s.Folder == earlier.Folder) || (s.Socket != 0 && s.Socket == earlier.Socket)
 }
 
+// seated is where a name's last run to take part in Raft has done so.
 type seated struct {
 	_     struct{} `cbor:",toarray"`
 	Voter uint64
 	Seat  Seat
+	// Contested is set once a stranger has claimed the name since.
+	Contested bool
 }
 
-// seats holds the seat of each name. It is replaced, never changed.
+// seats is replaced, never changed.
 type seats []seated
 
-func (all seats) of(voter uint64) Seat {
+func (all seats) of(voter uint64) seated {
 	if i := slices.IndexFunc(all, func(s seated) bool { return s.Voter == voter }); i >= 0 {
-		return all[i].Seat
+		return all[i]
 	}
-	return Seat{}
+	return seated{Voter: voter}
 }
 
-// hearSeat notes where a run has claimed a name.
-func (m *Machine) hearSeat(voter uint64, seat Seat) {
-	if !seat.follows(m.note.Seats.of(voter)) {
-		seat = severalSeats
-	}
-	m.setSeat(voter, seat)
+// strange reports whether a run under a name is a stranger to this voter's disk.
+func (m *Machine) strange(voter uint64, seat Seat) bool {
+	return !seat.follows(m.note.Seats.of(voter).Seat)
 }
 
-func (m *Machine) setSeat(voter uint64, seat Seat) {
-	if seat != (Seat{}) && seat != m.note.Seats.of(voter) {
-		others := slices.DeleteFunc(slices.Clone(m.note.Seats), func(s seated) bool { return s.Voter == voter })
-		m.note.Seats, m.noteChanged = append(others, seated{Voter: voter, Seat: seat}), true
+// hearSeat notes where a peer's run has claimed its name.
+func (m *Machine) hearSeat(p *peer, seat Seat) {
+	if p.seat = seat; m.strange(p.id, seat) {
+		m.setSeat(seated{Voter: p.id, Seat: m.note.Seats.of(p.id).Seat, Contested: true})
 	}
+}
+
+func (m *Machine) setSeat(latest seated) {
+	if latest.Seat != (Seat{}) && latest != m.note.Seats.of(latest.Voter) {
+		others := slices.DeleteFunc(slices.Clone(m.note.Seats), func(s seated) bool { return s.Voter == latest.Voter })
+		m.note.Seats, m.noteChanged = append(others, latest), true
+	}
+}
+
+// doubts reports whether another process under a peer's name may live on. A stranger that has only claimed the name may
+// have gone on with other voters, unless this one is the only other.
+func (m *Machine) doubts(p *peer) bool {
+	return m.strange(p.id, p.seat) || (m.note.Seats.of(p.id).Contested && m.membership.Voters() > 2)
 }
 
 // takenSeat returns this run's seat once it takes part in Raft. Whatever ran before it has then been dealt with.
@@ -72,7 +79,7 @@ func (m *Machine) takenSeat() Seat {
 // stranger reports whether this voter's disk, or a witness, knows of a run under its name that may live on.
 func (m *Machine) stranger(r Membership) bool {
 	doubts := func(p *peer) bool { return p.said.Stranger && m.believes(p) }
-	return m.note.Seats.of(m.id) == severalSeats || slices.ContainsFunc(m.witnesses(r), doubts)
+	return m.strange(m.id, m.config.Seat) || slices.ContainsFunc(m.witnesses(r), doubts)
 }
 
 // Two voters that are both strangers, as after a power cut, need not wait. If the predecessor of one lives on, it last knew
@@ -81,11 +88,11 @@ func (m *Machine) stranger(r Membership) bool {
 // Either disk may be old, and call a run a stranger that the predecessor has known. So both must say so of both.
 
 // bothStrangers reports whether this voter's disk says that of itself and a peer, or did when it joined that peer's present run.
-func (m *Machine) bothStrangers(other uint64) bool {
+func (m *Machine) bothStrangers(p *peer) bool {
 	if m.phase.InRaft() {
-		return m.fellow == Incarnation{Voter: other, Run: m.note.Claims.Of(other).Run}
+		return m.fellow == Incarnation{Voter: p.id, Run: m.note.Claims.Of(p.id).Run}
 	}
-	return m.note.Seats.of(m.id) == severalSeats && m.note.Seats.of(other) == severalSeats
+	return m.strange(m.id, m.config.Seat) && m.strange(p.id, p.seat)
 }
 
 // fellowStranger returns the other of two voters, if both are strangers. One that is in Raft has made sure of that already.
@@ -95,6 +102,6 @@ func (m *Machine) fellowStranger(r Membership) (_ Incarnation, found bool) {
 		return Incarnation{}, false
 	}
 	p := others[0]
-	agreed := p.said.BothStrangers && (p.said.InRaft || m.bothStrangers(p.id))
+	agreed := p.said.BothStrangers && (p.said.InRaft || m.bothStrangers(p))
 	return Incarnation{Voter: p.id, Run: m.note.Claims.Of(p.id).Run}, agreed && m.believes(p)
 }
