@@ -29,6 +29,8 @@ type core struct {
 	started time.Time
 	ticks   int
 	cadence cadence
+	// tickedAt is the uptime of the last tick, and wokeAt that of the last one to end a pause, or zero.
+	tickedAt, wokeAt time.Duration
 
 	life life.Machine
 	// raft is nil until the others have vouched for this voter.
@@ -119,7 +121,10 @@ func (c *core) run() (err error) {
 }
 
 func (c *core) tick() {
-	c.ticks++
+	if c.uptime()-c.tickedAt > healthyTime {
+		c.wokeAt = c.uptime()
+	}
+	c.ticks, c.tickedAt = c.ticks+1, c.uptime()
 	c.tickClock()
 	c.tickPeers()
 	c.tickLimit()
@@ -231,6 +236,12 @@ func (c *core) leads() bool {
 	}
 	status := c.raft.BasicStatus()
 	return status.RaftState == raft.StateLeader && status.GetTerm() == c.term
+}
+
+// justWoke reports whether answers that waited through a pause of this voter may still pass for recent ones.
+func (c *core) justWoke() bool {
+	now := c.uptime()
+	return now-c.tickedAt > healthyTime || (c.wokeAt != 0 && now-c.wokeAt < 2*healthyTime)
 }
 
 // uptime is the voter's monotonic clock.

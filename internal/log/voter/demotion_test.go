@@ -301,3 +301,26 @@ func TestTwoVotersThatStartWithDifferentClocksDoubtTheTime(t *testing.T) {
 		g.eventually("a third clock decides", func() bool { return !doubted() && time.Since(alive[0].Status().Time.UTC()) < time.Second })
 	})
 }
+
+// The last answer of a voter that has died waits for the leader through a long pause. That of the one that lives is lost.
+func TestALeaderThatWakesDemotesNoVoterOnOldAnswers(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.raiseFormat(format.Level4)
+		time.Sleep(time.Minute)
+		leader, others := g.split()
+		living, dying := others[0], others[1]
+		heal := g.cut([]*host{living}, []*host{leader})
+		time.Sleep(200 * time.Millisecond)
+		leader.post(g.Context(), func(c *core) {
+			c.ping(c.peers[dying.member.ID()])
+			c.flushPeers()
+			time.Sleep(time.Minute)
+		})
+		time.Sleep(150 * time.Millisecond)
+		g.kill(dying)
+		time.Sleep(time.Minute)
+		heal()
+		time.Sleep(5 * time.Second)
+		g.write(living, "later")
+	})
+}

@@ -193,9 +193,10 @@ func (c *core) removeMember(name string) {
 
 func (c *core) changingMembers() bool { return c.proposed.Index > c.members.Index }
 
-// proposeMembers does nothing while another change is under way.
+// proposeMembers does nothing while another change is under way. A change counts at once and cannot be taken back, so it
+// also waits until it is known who is up.
 func (c *core) proposeMembers(members []memberState) {
-	if c.changingMembers() {
+	if c.changingMembers() || c.justWoke() {
 		return
 	}
 	if err := c.raft.ProposeConfChange(&raftpb.ConfChange{Context: encode(c.readdressed(c.members.Toward(members)))}); err != nil {
