@@ -30,14 +30,15 @@ type explorer struct {
 		sync.Mutex
 		hashes map[uint64]struct{}
 	}
-	states  atomic.Int64
-	spare   chan struct{}
-	workers sync.WaitGroup
-	failure atomic.Pointer[[]move]
+	// states counts the worlds, and cut those of them that are past maxOutbids.
+	states, cut atomic.Int64
+	spare       chan struct{}
+	workers     sync.WaitGroup
+	failure     atomic.Pointer[[]move]
 }
 
-// explore returns the number of worlds that it visited, and a short script that breaks a promise, if there is one.
-func explore(first *world) (states int64, counterexample string) {
+// explore returns the numbers of worlds that it visited and that it did not go on from, and a short script that breaks a promise, if there is one.
+func explore(first *world) (states, cut int64, counterexample string) {
 	e := &explorer{seed: maphash.MakeSeed(), spare: make(chan struct{}, runtime.GOMAXPROCS(0))}
 	for i := range e.seen {
 		e.seen[i].hashes = map[uint64]struct{}{}
@@ -47,7 +48,7 @@ func explore(first *world) (states int64, counterexample string) {
 	if path := e.failure.Load(); path != nil {
 		counterexample = shrink(first, *path)
 	}
-	return e.states.Load(), counterexample
+	return e.states.Load(), e.cut.Load(), counterexample
 }
 
 func (e *explorer) visit(w *world, path []move) {
@@ -59,7 +60,11 @@ func (e *explorer) visit(w *world, path []move) {
 	if len(path) > maxMoves {
 		panic(fmt.Sprint("the search has no end, as when two processes that both lack witnesses outbid each other for a name: ", path[:40]))
 	}
-	if w.decided() || w.outbids > maxOutbids {
+	if w.decided() {
+		return
+	}
+	if w.outbids > maxOutbids {
+		e.cut.Add(1)
 		return
 	}
 	for _, m := range w.moves() {
@@ -240,7 +245,7 @@ func (f *fingerprint) addHost(h *host) {
 			f.addRun(c.Run)
 		}
 		noted, matters := m.note.Seats.of(other.machine.id), f.hasTwin(other)
-		f.add(bit(noted.Contested), bit(noted.Seat != Seat{} && matters), bit(noted.Seat == other.seat && matters))
+		f.add(bit(noted.Contested), bit(noted.Seat == unsettledSeat), bit(noted.Seat != Seat{} && matters), bit(noted.Seat == other.seat && matters))
 		p := m.peer(other.machine.id)
 		f.add(bit(p != nil), bit(m.lists(other.Name)), bit(m.listing(other.Name).Addr == other.Addr), max(h.match[i], h.commit)*bit(h.leads))
 		if p == nil {

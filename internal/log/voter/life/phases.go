@@ -89,6 +89,7 @@ func (m *Machine) rejoinIfVouched() {
 	m.floor, m.fellow = s.floor, Incarnation{}
 	if fellow, found := m.fellowStranger(m.membership); found {
 		m.fellow = fellow
+		m.setSeat(seated{Voter: fellow.Voter, Seat: unsettledSeat})
 	}
 	m.do(StartRaft{Term: s.term, Founding: s.IsVoter && !recovery.Founding.Before(s.floor) && m.view.AppliedIndex == 0})
 }

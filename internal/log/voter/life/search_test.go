@@ -38,8 +38,8 @@ func (s search) run(t *testing.T, without flaw) (counterexample string) {
 	if w.replays = s.replays; s.deciding != nil {
 		w.deciding = s.deciding
 	}
-	states, counterexample := explore(w)
-	t.Logf("%d states\n%s", states, counterexample)
+	states, cut, counterexample := explore(w)
+	t.Logf("%d states, %d cut\n%s", states, cut, counterexample)
 	return counterexample
 }
 
@@ -111,6 +111,7 @@ var deepSearches = []search{
 	{name: "two, a copy and a disk", voters: 2, budget: budget{Writes: 1, Elections: 2, Twins: 1, Losses: 1, Forgetful: 1}},
 	{name: "two, a power cut, a clone and disks", voters: 2, coarse: true, oneAddress: true, reboots: true, first: "a reboots, b reboots", budget: budget{Elections: 2, Twins: 1, Losses: 2, Forgetful: 1}},
 	{name: "two, reboots, a clone and a disk", voters: 2, coarse: true, oneAddress: true, reboots: true, budget: budget{Elections: 2, Restarts: 2, Twins: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, one demoted, a power cut, a clone and a disk", voters: 3, coarse: true, oneAddress: true, reboots: true, first: demotedOfThree + ", a reboots, b reboots, c reboots", budget: budget{Elections: 2, Twins: 1, Losses: 1, Forgetful: 1}},
 	{name: "four, a copy anywhere and a disk", voters: 4, coarse: true, first: "b doubles", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}},
 	{name: "four, a new address, a change and a disk", voters: 4, coarse: true, onlyEmpty: true, first: "b doubles, e hears acd, a sends e 2", budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "five, one demoted, a copy and a disk", voters: 5, coarse: true, onlyEmpty: true, first: demotedOfFive + ", a sends d 3, b doubles, a writes, a sends c 4, f hears acd, a sends f 4, a forgets", budget: budget{Elections: 1}},
@@ -243,6 +244,16 @@ func TestTwoStrangersGoOnOnlyIfNoPredecessorCanRejoinThem(t *testing.T) {
 	}
 	if rebooted.run(t, credulous) == "" {
 		t.Error("the search finds no loss if one stranger is enough")
+	}
+}
+
+func TestAVoterThatHasJoinedAStrangerTrustsNoSeatOfItsUntilItIsTold(t *testing.T) {
+	for _, first := range []string{"b reboots, a restarts, a doubles 2 2", "a reboots, b reboots, a hears b, a doubles 2 2"} {
+		joined := rebooted
+		joined.first, joined.budget = first, budget{Elections: 2, Losses: 1, Forgetful: 1}
+		if joined.run(t, nil) != "" {
+			t.Error("those moves break a promise")
+		}
 	}
 }
 

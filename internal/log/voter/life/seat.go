@@ -1,6 +1,9 @@
 package life
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // An address is not an identity: a host name may lead to a replacement from one side of a cut, and to the process that it
 // replaced from the other. So each run also says what it holds that no second process can. If it holds the same as the
@@ -17,6 +20,10 @@ type Seat struct {
 	// Folder stands for the folder that it has locked, and Socket for the one at which it listens.
 	Folder, Socket uint64
 }
+
+// unsettledSeat is followed by no run. It is noted for a stranger beside which this voter has joined Raft, until that one
+// says that it has joined too. It may have done so unheard, or it may join another run of this voter's name.
+var unsettledSeat = Seat{Folder: math.MaxUint64}
 
 // follows reports whether a run shows that an earlier one has ended. If either names no seat, their addresses must do.
 func (s Seat) follows(earlier Seat) bool {

@@ -61,7 +61,7 @@ func (m *Machine) stranded() bool {
 
 // Complaint is the Problem, with its remedy if it will not end by itself.
 func (m *Machine) Complaint() string {
-	if !m.stranded() || m.view.Now < StartingTime || m.doubtsAddress() {
+	if !m.stranded() || m.view.Now < StartingTime || m.doubtsAddress() || m.hasRival() {
 		return m.Problem()
 	}
 	advice := OverrideAdvice
