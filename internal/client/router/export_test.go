@@ -14,3 +14,14 @@ func (r *Router) LoseTime(lost time.Duration) {
 		l.mu.Unlock()
 	}
 }
+
+// LoseTimeOverHTTP is LoseTime for the other nodes that a link's HTTP has reached.
+func (r *Router) LoseTimeOverHTTP(lost time.Duration) {
+	for l := range r.routes.Load().preferred(0, 0) {
+		l.webClocks.mu.Lock()
+		for i, g := range l.webClocks.greetings {
+			l.webClocks.greetings[i].clock = g.clock.Add(lost)
+		}
+		l.webClocks.mu.Unlock()
+	}
+}

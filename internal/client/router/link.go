@@ -38,8 +38,9 @@ type link struct {
 	node *node
 	conn *grpc.ClientConn
 	// key sends the authorization header.
-	key grpc.CallOption
-	web *webConn
+	key       grpc.CallOption
+	web       *webConn
+	webClocks webClocks
 	greeting
 	// life is the connection's, and ctx the stream's, which is no longer.
 	life, ctx     context.Context

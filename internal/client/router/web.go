@@ -94,7 +94,12 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 	for name, values := range metadata.Pairs(l.ties(time.Now())...) {
 		request.Header.Add(name, values[0])
 	}
+	l.webClocks.addTo(request.Header)
+	sent := time.Now()
 	response, err := l.web.roundTrip(request.WithContext(try))
+	if err == nil {
+		l.webClocks.takeFrom(response.Header, sent)
+	}
 	var refusal error
 	if err == nil && response.StatusCode == http.StatusServiceUnavailable {
 		refusal = peekRefusal(response)
@@ -105,6 +110,7 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 	}
 	if checkstream.Outdated(refusal) { // A balancer may have given this connection to another node than the stream's.
 		l.web.retire()
+		l.webClocks.forget()
 		l.ping(try) // If the greeting itself is out of date, this ends the link.
 	}
 	if _, hasStatus := status.FromError(err); !hasStatus && request.Context().Err() == nil {

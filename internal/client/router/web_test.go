@@ -1,9 +1,13 @@
 package router_test
 
 import (
+	"context"
+	"errors"
 	"io"
+	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,5 +38,46 @@ func TestANodeWhoseClockStoodStillRefusesHTTPToo(t *testing.T) {
 			}
 			must.Do(response.Body.Close())
 		}
+	})
+}
+
+// The balancer gives the link's stream to one node, and all its HTTP to another, which lags.
+func TestHTTPThatReachesAnotherNodeThanTheStreamIsGuardedToo(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		first, other, dials := cluster.Nodes[0], cluster.Nodes[1], new(atomic.Int32)
+		first.Client().MustWriteSchema("definition old {}")
+		r := must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			switch {
+			case addr != "balancer:1":
+				return nil, errors.New("no route to host")
+			case dials.Add(1) == 1:
+				return first.Dial(ctx, addr)
+			}
+			return other.Dial(ctx, addr)
+		}})).Open("Bearer " + testcluster.Key)
+		defer r.Close()
+		time.Sleep(3 * time.Second)
+		expect := func(want string, atOnce bool) {
+			t.Helper()
+			request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/schema/reflectschema", strings.NewReader("{}")))
+			request.Header.Set("Authorization", "Bearer "+testcluster.Key)
+			request.GetBody = nil
+			began := time.Now()
+			response, err := r.RoundTrip(request)
+			must.Do(err)
+			defer response.Body.Close()
+			if body := must.Get(io.ReadAll(response.Body)); !strings.Contains(string(body), want) || atOnce != (time.Since(began) == 0) {
+				t.Errorf("after %v the node said %s; want %s", time.Since(began), body, want)
+			}
+		}
+		for _, p := range cluster.Processes() {
+			cluster.Network.Delay(p.Name, other.Name, 500*time.Millisecond)
+		}
+		first.Client().MustWriteSchema("definition newer {}")
+		expect("newer", false)
+		expect("newer", true)
+		r.LoseTimeOverHTTP(time.Second)
+		expect("clock has stood still", true)
+		expect("newer", false)
 	})
 }

@@ -34,6 +34,7 @@ const (
 	// ClockHeader is the node's Clock at the greeting. On a standard call, it is what the client expects that to show.
 	ClockHeader = "pemba-clock"
 	// CatchUpHeader asks a node to greet only once it holds every write that has been acknowledged.
+	// Over HTTP it asks that of a node whose clock the request does not have, which then gives that in its response.
 	CatchUpHeader = "pemba-catch-up"
 	// RoutingKeyHeader is the secret of a key with route access. It authorizes nothing but HashKeyHeader.
 	RoutingKeyHeader = "pemba-routing-key"

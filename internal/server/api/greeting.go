@@ -3,6 +3,8 @@ package api
 import (
 	"context"
 	"crypto/rand"
+	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -70,6 +72,28 @@ func (s *Server) lostTime(value string) bool {
 	}
 	now, expected := s.clock(), checkstream.ParseClock(value)
 	return expected.Incarnation == now.Incarnation && now.Trails(expected.Millis)
+}
+
+// greetOverHTTP is for a proxy whose HTTP a balancer has given to another node than the one that greeted it.
+func (s *Server) greetOverHTTP(ctx context.Context, request, response http.Header) error {
+	if request.Get(checkstream.CatchUpHeader) == "" {
+		return nil
+	}
+	if s.Replica.Cluster() == nil {
+		return errStarting
+	}
+	clocks, own := request.Values(checkstream.ClockHeader), s.clock().Incarnation
+	switch i := slices.IndexFunc(clocks, func(value string) bool { return checkstream.ParseClock(value).Incarnation == own }); {
+	case i >= 0 && s.lostTime(clocks[i]):
+		return checkstream.ErrClockStopped
+	case i >= 0 || !s.inHistory(request.Values(checkstream.HistoryHeader)): // The guard refuses the second.
+		return nil
+	}
+	if _, err := s.proved.Latest(ctx); err != nil {
+		return statusOf(err).Err()
+	}
+	response.Set(checkstream.ClockHeader, s.clock().String())
+	return nil
 }
 
 // prove answers a call's challenge, if it has one.

@@ -158,6 +158,7 @@ func (s *Server) HTTP() http.Handler {
 			client, _ := s.Identify(header)
 			return s.Budget.Open(client, methods.Of(method).Memory)
 		},
+		Greet:           s.greetOverHTTP,
 		ValidateChecks:  s.validateChecks,
 		MaxMessageBytes: MaxMessageBytes,
 	})

@@ -41,6 +41,8 @@ type Config struct {
 	Register func(grpc.ServiceRegistrar)
 	// Authenticate vets an Authorization header, so that no body is read for an anonymous client.
 	Authenticate func(header string) error
+	// Greet, if set, acts on the headers by which a proxy ties a request to this node. It may wait, and add to the response's.
+	Greet func(ctx context.Context, request, response http.Header) error
 	// Open returns the grant that a call is charged to.
 	Open func(header, method string) *budget.Grant
 	// ValidateChecks is for AuthZEN's batches.
@@ -82,7 +84,11 @@ func New(cfg Config) http.Handler {
 			return
 		}
 		if r.URL.Path != healthPath {
-			if err := cmp.Or(cfg.authenticate(r), refuseQuery(r.URL)); err != nil {
+			err := cmp.Or(cfg.authenticate(r), refuseQuery(r.URL))
+			if err == nil && cfg.Greet != nil {
+				err = cfg.Greet(r.Context(), r.Header, w.Header())
+			}
+			if err != nil {
 				runtime.HTTPError(r.Context(), mux, codec, w, r, err)
 				return
 			}
