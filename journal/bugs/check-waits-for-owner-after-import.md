@@ -10,6 +10,6 @@ State: fixed. de224f49 has it. No answer was wrong.
 
 **Fix.** A node that applies an import asks the others of its cell to say when they have too. Until then, and for at most 2 s, it answers at the snapshot before the import wherever the token allows and that is still fresh, as a busy node already did while its skeleton read one.
 
-**Cost.** In a cell of several nodes, a check without a token may miss an import for that long, within the 5 s that it is allowed anyway. Each import costs each node one call to each of its cell. Peers of an earlier release are not waited for. Checks that go through the full handler, such as those over HTTP, still use the head.
+**Cost.** In a cell of several nodes, a check without a token may miss an import for that long, within the 5 s that it is allowed anyway. Each import costs each node one call to each of its cell. Peers of an earlier release are not waited for. A check that goes through the full handler, as over HTTP, stays before the import only if it has no token.
 
 **Test.** `TestAPlainCheckAfterAnImportDoesNotWaitForAnOwnerThatTrails` fails without the fix.

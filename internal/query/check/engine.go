@@ -147,7 +147,8 @@ func (e *Engine) Close() {
 // Then checks stay before the import, as long as that is recent enough for their tokens and for the promise of freshness.
 func (e *Engine) Snapshot(head *replica.Snapshot, token tuple.Revision) *replica.Snapshot {
 	mayServe := func(s *replica.Snapshot) bool {
-		return s != nil && token <= s.Revision && s.Revision < head.Revision && s.Plan == head.Plan && e.Replica.IsFresh(s)
+		// A restore ends with a schema's record too, so no snapshot from inside one is chosen.
+		return s != nil && token <= s.Revision && s.Revision < head.Revision && s.SchemaRevision == head.SchemaRevision && s.Plan == head.Plan && e.Replica.IsFresh(s)
 	}
 	chosen, s := head, e.skeleton.Newest()
 	if before := e.halo.Newest(); before != nil && s != nil && before.Revision < s.Revision {

@@ -93,6 +93,9 @@ func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.
 	if snap, err = s.snapshot(ctx, call.GetConsistency()); err != nil {
 		return nil, nil, err
 	}
+	if c := call.GetConsistency(); c.GetRequirement() == nil || c.GetMinimizeLatency() {
+		snap = s.proved.Rather(s.Checker.Snapshot(snap, 0), snap)
+	}
 	for i := range requests {
 		if err := snap.Schema.CheckIDs(requests[i].Resource.ID, requests[i].Subject.ID); err != nil {
 			if _, bulk := call.(*v1.CheckBulkPermissionsRequest); bulk {

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 func TestAPlainCheckAfterAnImportDoesNotWaitForAnOwnerThatTrails(t *testing.T) {
@@ -21,6 +24,9 @@ func TestAPlainCheckAfterAnImportDoesNotWaitForAnOwnerThatTrails(t *testing.T) {
 			began := time.Now()
 			for i := range 20 {
 				c.MustAllow(nil, fmt.Sprintf("doc:%s%d#viewer@user:ana", prefix, i))
+				r := requestOf(fmt.Sprintf("doc:%s%d#viewer@user:ana", prefix, 20+i))
+				traced := &v1.CheckPermissionRequest{Resource: wire.Object(r.Resource), Permission: r.Permission, Subject: wire.Subject(r.Subject), WithTracing: true}
+				must(c.CheckPermission(t.Context(), traced)) // That takes the handlers' way, as HTTP does.
 			}
 			return time.Since(began)
 		}
