@@ -161,3 +161,24 @@ func TestANodeThatIsReadingItsSkeletonRefusesNoMoreThanAWarmOne(t *testing.T) {
 		})
 	})
 }
+
+func TestChecksThatWaitForALostOwnerEndWithTheirNode(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		asker, owner := cluster.Nodes[0], cluster.Nodes[1]
+		asker.Client().MustWriteSchema("definition user {}\ndefinition doc { relation viewer: user }")
+		docs := ownObjects(owner, "doc", 100)
+		owner.Crash()
+		batch, ended := asker.Node.Engine.NewBatch(), make(outcomeChannel, len(docs))
+		for _, doc := range docs {
+			q := tuple.MustParse(doc + "#viewer@user:ana")
+			batch.Start(asker.Node.Replica.Head(), &check.Request{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Client: "app"}, ended, 0)
+		}
+		batch.Flush()
+		time.Sleep(time.Second)
+		asker.Stop()
+		if synctest.Wait(); len(ended) != len(docs) {
+			t.Errorf("%d of %d checks have ended", len(ended), len(docs))
+		}
+	})
+}

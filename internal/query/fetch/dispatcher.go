@@ -282,6 +282,18 @@ func (d *dispatcher) failed(p *peer, cause error) {
 	d.flush()
 }
 
+// abandon ends what no link's failure has, once the dispatcher has stopped, and neither ticks nor reads will come.
+func (d *dispatcher) abandon() {
+	for number, r := range d.disk.pending.all() {
+		d.disk.pending.take(number)
+		d.missed(r.flight, errSilent)
+	}
+	for _, fl := range d.resting {
+		d.proceed(fl)
+	}
+	d.resting = nil
+}
+
 // tick does all that depends on the time.
 func (d *dispatcher) tick() {
 	d.tickAt = time.Time{}

@@ -122,13 +122,14 @@ func New(config Config) *Fetcher {
 	return f
 }
 
-// Close stops the fetcher. Checks that still wait may never hear of their requests.
+// Close stops the fetcher. The requests that are left fail.
 func (f *Fetcher) Close() {
 	f.mu.Lock()
 	f.stop() // Under the lock, so that no link starts after the wait has.
 	f.ticker.Stop()
 	f.mu.Unlock()
 	f.tasks.Wait()
+	f.step((*dispatcher).abandon)
 }
 
 // Counts returns the totals since the start.
