@@ -169,7 +169,7 @@ func TestAPlanNamesEveryPermissionThatAnyEditChangesAndItsExamplesAreTrue(t *tes
 			}
 			client.MustWrite(c.rows)
 		}
-		if min(verdicts[preview.NoChange], verdicts[preview.Changes], verdicts[preview.Blocked], examples) < 10 {
+		if min(verdicts[preview.NoChange], verdicts[preview.Changes], verdicts[preview.Blocked], examples) < 10 || verdicts[preview.Unproved] > verdicts[preview.NoChange] {
 			t.Errorf("the verdicts were %v, with %d examples of assumed memberships", verdicts, examples)
 		}
 	})
