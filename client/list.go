@@ -51,11 +51,19 @@ func (c *Client) Cover(ctx context.Context, of Resources, through ...string) (co
 	if request.Context, err = of.arguments(); err != nil {
 		return Cover{}, err
 	}
-	err = consistently(ctx, of.Token, of.FullyConsistent, c.countOne(ctx, of), func(at *v1.Consistency) (Token, error) {
+	call := func(at *v1.Consistency) (Token, error) {
 		request.Consistency = at
 		cover, err = c.wholeCover(ctx, request)
 		return cover.Token, err
-	})
+	}
+	probe := func(at *v1.Consistency) (Token, error) {
+		newest, err := c.countOne(ctx, of)(at)
+		if code := status.Code(err); code == codes.InvalidArgument || code == codes.FailedPrecondition { // A check that fails only widens a cover.
+			return call(at)
+		}
+		return newest, err
+	}
+	err = consistently(ctx, of.Token, of.FullyConsistent, probe, call)
 	return cover, err
 }
 

@@ -13,3 +13,5 @@ State: fixed. It came with [the fix that has such a token judged](fully-consiste
 **Cost.** None. A cover or a count with both is no longer computed twice.
 
 **Test.** `TestAFullyConsistentCallWithATokenFitsAnyRateOfARestedKey` fails without the fix.
+
+**A fault of that fix,** which an independent tester (a model) saw in the code: a count fails on a caveat that fails, where a cover is only inexact. A cover whose count fails in that way is now its own first call, as it was before. `TestAFullyConsistentCoverWithATokenOutlivesACaveatThatFails` fails without that.
