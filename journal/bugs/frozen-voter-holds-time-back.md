@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** A voter that restarts beside one whose clock differs takes that one's time, since it has kept none of its own.
 
-**Fix.** While the clocks disagree, a voter that has restarted can contradict the time that the others have kept, which puts it in dispute.
+**Fix.** While the clocks disagree, a voter that has restarted can contradict the time that the others have kept, which puts it in dispute. It cannot if those are a majority, which seed 8026 of `TestClockSeeds` showed to be a needless refusal.
 
 - Every voter now keeps the file that [ties the time to its machine's boot](lone-voter-clock-ahead.md). If only its process has restarted, it goes by that. The file never vouches for a time, since a machine may be frozen while the voter is down.
 - After a reboot it has only its wall clock, and contradicts a time that is over 1.5 s behind that. The others may have been frozen, or its clock may be fast, and every voter reads the same in both cases. A freeze cannot put a time ahead, so a slow clock contradicts nothing.

@@ -86,7 +86,8 @@ func (r *reckoning) correct(kept tuple.Time, witnesses []witness, majority int) 
 	if slices.ContainsFunc(witnesses, witness.isSettled) {
 		r.contested = slices.ContainsFunc(witnesses, func(w witness) bool { return w.isSettled() && w.reckoned.distance(kept) > micros(agreeTime) })
 	}
-	if slices.ContainsFunc(witnesses, func(w witness) bool { return w.contradicts(kept) }) {
+	keepers := len(slices.DeleteFunc(slices.Clone(witnesses), func(w witness) bool { return w.isNew })) // A majority cannot all be wrong.
+	if keepers < majority && slices.ContainsFunc(witnesses, func(w witness) bool { return w.contradicts(kept) }) {
 		r.settled, r.contested = wasSettled, true
 	}
 	return kept, !r.contested && r.slack <= micros(maxSlack)

@@ -156,6 +156,25 @@ func TestAVoterThatRestartsOnOneBootStillTakesTheTimePastAWrongClock(t *testing.
 	}
 }
 
+func TestAFastClockThatBootsDoesNotDisputeWhatAMajorityHasKept(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		g.raiseFormat(format.Newest)
+		time.Sleep(10 * time.Second)
+		leader, others := g.split()
+		g.kill(others[0], others[1])
+		others[1].skew.Store(int64(time.Hour))
+		others[2].skew.Store(int64(time.Hour))
+		g.start(others[1])
+		for range 300 {
+			head, err := leader.Confirm(g.within(time.Second))
+			if g.must(err); head.Offset.TooLarge() {
+				g.Fatal(head.Offset.Problem())
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+}
+
 func TestTheSlowClockOfTwoVotersHoldsNoTimeBackInTheFirstFormat(t *testing.T) {
 	withGroup(t, 2, func(g *group) {
 		time.Sleep(time.Second)
