@@ -30,13 +30,13 @@ import (
 // A backup is a directory of three or four files. The manifest is written last.
 const (
 	// A part of a divided backup has partFormat, so that no earlier release takes it for the whole.
-	backupFormat, partFormat = 1, 2
+	// One with a keysFile, whole or not, has keysFormat, so that none restores it without that.
+	backupFormat, partFormat, keysFormat = 1, 2, 3
 
 	schemaFile        = "schema.zed"
 	relationshipsFile = "relationships.txt.gz"
 	manifestFile      = "backup.json"
 	// keysFile has the chunks of trail.KeysMethod, in the frames of a file of changes. Of several parts, only the first has it.
-	// Earlier releases neither write nor read it.
 	keysFile = "idempotency-keys"
 )
 
@@ -117,6 +117,7 @@ func backUp(
 		return m, plain(err)
 	}
 	if snapshot.OffersKeys && part.Index == 0 {
+		m.Format = keysFormat
 		if m.SHA256[keysFile], err = saveKeys(ctx, nodes, dir, snapshot.Token); err != nil {
 			return m, plain(err)
 		}
@@ -209,8 +210,8 @@ func readManifest(dir string) (m Manifest, _ error) {
 	if err = cmp.Or(err, json.Unmarshal(text, &m)); err != nil {
 		return m, fmt.Errorf("read the backup's %s: %w", path, err)
 	}
-	if m.Format != backupFormat && m.Format != partFormat {
-		return m, fmt.Errorf("the backup in %s has format %d, and this release reads only up to %d; restore it with a newer one", dir, m.Format, partFormat)
+	if m.Format < backupFormat || m.Format > keysFormat {
+		return m, fmt.Errorf("the backup in %s has format %d, and this release reads only up to %d; restore it with a newer one", dir, m.Format, keysFormat)
 	}
 	if m.Checksum != "" && m.Checksum != m.checksum() {
 		return m, fmt.Errorf("the backup's %s is not as it was written: it is damaged or edited", path)

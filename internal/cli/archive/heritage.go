@@ -39,8 +39,8 @@ type heritage struct {
 	keysSince time.Time
 	// clients has the names of the client keys that those may belong to.
 	clients map[string]bool
-	// lacksLoads is set if the base says that it may lack the names of some imports.
-	lacksLoads bool
+	// hasLoads is set if it has the names of any imports, and lacksLoads if the base says that it may lack some.
+	hasLoads, lacksLoads bool
 }
 
 func (m Manifest) hasKeys() bool { return m.SHA256[keysFile] != "" }
@@ -68,7 +68,11 @@ func (h *heritage) noteKey(c *trail.Change) {
 	if c.Key != nil {
 		h.keysAt[c.Time.UTC().Unix()]++
 	}
-	h.clients[c.Author], h.lacksLoads = true, h.lacksLoads || c.LacksLoads
+	h.clients[c.Author] = true
+}
+
+func (h *heritage) noteLoad(c *trail.Change) {
+	h.hasLoads, h.lacksLoads = h.hasLoads || c.Load != loading.ID{}, h.lacksLoads || c.LacksLoads
 }
 
 // chooseKeys picks the newest keys, and warns of any others. The moment has every change since a time.

@@ -75,7 +75,7 @@ func OpenPart(dir string, until Until, machine loading.Member) (m *Moment, err e
 		return nil, fmt.Errorf("%s lacks its %s, which says how far its changes must reach. To restore those that are there, "+
 			`which may not be all, write {"format":%d} into that file`, dir, continuousFile, continuousFormat)
 	default:
-		if m, err = momentOf(base{dir: dir}); err == nil && m.base.Format == partFormat {
+		if m, err = momentOf(base{dir: dir}); err == nil && m.base.Part.Of > 1 {
 			return nil, fmt.Errorf("%s is only part %v of a backup; name the directory that it is in", dir, m.base.Part)
 		}
 	}
@@ -159,6 +159,7 @@ func momentOf(b base) (_ *Moment, err error) {
 	m.heritage = heritage{keysAt: map[int64]int{}, clients: map[string]bool{}}
 	return m, b.eachKey(func(c *trail.Change) error {
 		m.noteKey(c)
+		m.noteLoad(c)
 		return nil
 	})
 }

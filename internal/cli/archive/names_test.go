@@ -1,16 +1,22 @@
 package archive
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -111,4 +117,59 @@ func TestANameOutlivesTheRestoreOfABackupFromBeforeTheUpgrade(t *testing.T) {
 			}
 		})
 	})
+}
+
+func TestARestoreWithNamesWaitsForTheUpgrade(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		must.Get(f.runJob("monday", eve))
+		f.client.MustWrite(testcluster.Delete(eve))
+		f.settle()
+		for _, dir := range []string{f.dir, f.backup()} {
+			cluster := testcluster.Start(f.T, testcluster.Options{Format: format.Level4})
+			restored := through(f.T, cluster.Nodes[0], "")
+			if _, err := restored.restore(dir); err == nil || !strings.Contains(err.Error(), "names of imports") {
+				f.Fatalf("during the upgrade, the restore gave %v", err)
+			}
+			cluster.RaiseFormat()
+			must.Get(restored.mustRestore(dir).runJob("monday", eve))
+			restored.want(viewers(20))
+		}
+	})
+}
+
+// fifthRelease is a node that reads of a BeginRestore only what that release does.
+type fifthRelease struct{ grpc.ClientConnInterface }
+
+func (n fifthRelease) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	if method == loading.BeginRestoreMethod {
+		var begin loading.BeginRestore
+		must.Do(json.Unmarshal(request.(*wrapperspb.BytesValue).GetValue(), &begin))
+		request = must.Get(loading.Encode(loading.BeginRestore{Backup: begin.Backup, Schema: begin.Schema}))
+	}
+	return n.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+}
+
+func TestNoOldNodeBeginsARestoreThatBringsKeys(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		for name, caller := range map[string]string{"renamed": "app", "not renamed": ""} {
+			old, as := startWithClients(t, testSchema, strings.Fields(caller)...)
+			if caller != "" {
+				old = as(caller)
+			}
+			old.grantAndRevokeEve()
+			p := testcluster.Start(t, testcluster.Options{Format: format.Level4}).Nodes[0]
+			f := through(t, p, "")
+			f.Nodes = []grpc.ClientConnInterface{fifthRelease{f.Nodes[0]}, f.Nodes[0]}
+			if _, err := f.restore(old.backup()); (err != nil) != (name == "renamed") || must.Get(p.Node.Replica.Sync(t.Context())).Restoring {
+				t.Errorf("with a client that is %s, the restore gave %v", name, err)
+			}
+		}
+	})
+}
+
+func TestNoEarlierReleaseReadsABackupThatHasKeys(t *testing.T) {
+	const newestOfFifthRelease = 2
+	if m := must.Get(VerifyBackup(start(t, testSchema).backup())); !m.hasKeys() || m.Format <= newestOfFifthRelease {
+		t.Errorf("the backup is %+v", m)
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -41,11 +43,7 @@ func (im *Importer) Restore(ctx context.Context, m *Moment) (_ Totals, err error
 			return Totals{}, err
 		}
 	}
-	var begun loading.Begun
-	err = retry(ctx, im.Nodes, 0, func(node grpc.ClientConnInterface) (err error) {
-		begun, err = loading.Client{Conn: node}.BeginRestore(ctx, loading.BeginRestore{Backup: r.backup, Schema: []byte(m.schema), Clients: []byte(m.keyOwners())})
-		return err
-	})
+	begun, err := m.begin(ctx, im.Nodes)
 	switch totals := (Totals{Rows: m.Rows, Repeated: true}); {
 	case err != nil:
 		return Totals{}, explain(err, nil)
@@ -58,4 +56,20 @@ func (im *Importer) Restore(ctx context.Context, m *Moment) (_ Totals, err error
 		return Totals{}, &UnfinishedError{Cause: explain(err, nil), Restore: true}
 	}
 	return r.finish(ctx, begun.Cluster)
+}
+
+// begin passes over the nodes that would not heed what the moment brings, and has those change nothing.
+func (m *Moment) begin(ctx context.Context, nodes []grpc.ClientConnInterface) (begun loading.Begun, _ error) {
+	request := loading.BeginRestore{Backup: m.lineage, Schema: []byte(m.schema), Clients: []byte(m.keyOwners()), BringsLoads: m.hasLoads}
+	if len(request.Clients) > 0 || request.BringsLoads {
+		request.Backup, request.HeirOf = "", m.lineage
+	}
+	err := retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) (err error) {
+		if begun, err = (loading.Client{Conn: node}).BeginRestore(ctx, request); status.Convert(err).Message() == loading.NoBackup {
+			return status.Error(codes.Unavailable, "the node runs an older release than this program, so a retry could be applied again after the restore; "+
+				"finish upgrading every voter and node first")
+		}
+		return err
+	})
+	return begun, err
 }

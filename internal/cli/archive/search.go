@@ -140,7 +140,7 @@ func (s *search) take(c *trail.Change) (err error) {
 		return nil
 	}
 	s.read, s.unbrokenSince = revision, cmp.Or(s.unbrokenSince, c.Time)
-	if s.base.addsKey(c) {
+	if s.noteLoad(c); s.base.addsKey(c) {
 		s.noteKey(c)
 	}
 	if revision > s.end {

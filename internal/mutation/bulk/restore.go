@@ -13,12 +13,34 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 )
 
+// Heritage is what a restore brings besides rows.
+type Heritage struct {
+	// Clients is set if it brings idempotency keys, and Renamed if this cluster's clients have other names.
+	Clients change.Clients
+	Renamed bool
+	// Loads is set if it brings the names of imports.
+	Loads bool
+}
+
+// refusalBelowLevel5 says why a cluster at an earlier format would apply a retry again, if it would.
+func (h Heritage) refusalBelowLevel5() error {
+	switch {
+	case h.Loads:
+		return fault.Unavailable("this cluster cannot yet keep the backup's names of imports, so a job's retry could be applied again; finish upgrading every voter and node first")
+	case h.Renamed:
+		return fault.Unavailable("the client keys here do not have the names that the backup has (%s), so a retry could be applied again; "+
+			"finish upgrading every voter and node first, or give the keys that may write exactly those names", h.Clients)
+	}
+	return nil
+}
+
 // BeginRestore gives a cluster that has never had a schema that of a backup, and has it refuse every other call until the Load of
 // that backup is committed. It may take the place of another unfinished restore, unless that brings idempotency keys.
-// Clients is set if this one does, and renamed if this cluster's have other names. It reports whether this one has finished.
+// It reports whether this one has finished.
 //
 // The schema is there from the start, unseen, so that the rows are checked against it and stored in its layout.
-func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage, clients change.Clients, renamed bool) (finished bool, _ error) {
+func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage, heritage Heritage) (finished bool, _ error) {
+	clients, unsafe := heritage.Clients, heritage.refusalBelowLevel5()
 	restored, err := schema.LoadPaying(schemaText, budget.Payer(ctx))
 	if err == nil {
 		err = restored.CheckParts(schema.MaxRestoredParts)
@@ -31,9 +53,8 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 		switch {
 		case err != nil:
 			return err
-		case renamed && snap.Format < format.Level5 && (snap.Restoring || snap.SchemaRevision == 0):
-			return fault.Unavailable("the client keys here do not have the names that the backup has (%s), so a retry could be applied again; "+
-				"finish upgrading every voter and node first, or give the keys that may write exactly those names", clients)
+		case unsafe != nil && snap.Format < format.Level5 && (snap.Restoring || snap.SchemaRevision == 0):
+			return unsafe
 		case snap.Restoring && snap.Lineage == backup && snap.Schema.Text == schemaText:
 			if clients == "" || snap.Heir.Clients != "" || snap.Format < format.Level5 {
 				return nil

@@ -48,7 +48,14 @@ type BeginRestore struct {
 	Schema []byte `json:"schema"`
 	// Clients is set if the restore brings idempotency keys, to the change.Clients that they may belong to.
 	Clients []byte `json:"clients,omitempty"`
+	// BringsLoads is set if it brings the names of imports.
+	BringsLoads bool `json:"brings_loads,omitempty"`
+	// HeirOf stands in the place of Backup if it brings either. A node of the fifth release would heed neither, and so refuses with NoBackup.
+	HeirOf token.Lineage `json:"heir_of,omitempty"`
 }
+
+// NoBackup is the message that refuses a BeginRestore with no backup.
+const NoBackup = "a restore needs the snapshot of its backup"
 
 // Begun names the cluster, and says whether it has finished restoring this backup before.
 type Begun struct {

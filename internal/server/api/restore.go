@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -75,14 +76,15 @@ func (s *Server) snapshotToBackUp(ctx context.Context, request loading.Backup) (
 
 // beginRestore takes any schema that a cluster may have stored, even one with an arrow that WriteSchema would refuse.
 func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore) (loading.Begun, error) {
-	if request.Backup == "" {
-		return loading.Begun{}, invalidf("a restore needs the snapshot of its backup")
+	if request.Backup = cmp.Or(request.Backup, request.HeirOf); request.Backup == "" {
+		return loading.Begun{}, invalidf(loading.NoBackup)
 	}
 	if err := s.checkRestorable(ctx, request.Backup); err != nil {
 		return loading.Begun{}, err
 	}
 	clients := change.ClientsOf(string(request.Clients))
-	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup, clients, s.areRenamed(clients))
+	heritage := bulk.Heritage{Clients: clients, Renamed: s.areRenamed(clients), Loads: request.BringsLoads}
+	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup, heritage)
 	if err == nil { // A restore that this one has replaced may have got further meanwhile.
 		err = s.checkRestorable(ctx, request.Backup)
 	}
