@@ -51,19 +51,12 @@ func (c *Client) Cover(ctx context.Context, of Resources, through ...string) (co
 	if request.Context, err = of.arguments(); err != nil {
 		return Cover{}, err
 	}
-	call := func(at *v1.Consistency) (Token, error) {
+	ask := func(at *v1.Consistency) (Token, error) {
 		request.Consistency = at
 		cover, err = c.wholeCover(ctx, request)
 		return cover.Token, err
 	}
-	probe := func(at *v1.Consistency) (Token, error) {
-		newest, err := c.countOne(ctx, of)(at)
-		if code := status.Code(err); code == codes.InvalidArgument || code == codes.FailedPrecondition { // A check that fails only widens a cover.
-			return call(at)
-		}
-		return newest, err
-	}
-	err = consistently(ctx, of.Token, of.FullyConsistent, probe, call)
+	err = consistently(ctx, of.Token, of.FullyConsistent, ask, ask) // A count would read resources, and fail where a cover does not.
 	return cover, err
 }
 
@@ -156,7 +149,7 @@ func (c *Client) Count(ctx context.Context, of Resources, limit uint32) (_ Count
 	return Count{int(reply.GetCount()), int(reply.GetConditionalCount()), reply.GetMore(), Token(reply.GetCountedAt().GetToken())}, err
 }
 
-// countOne is the least call that needs the access of a cover or a count. It is for a probe, which is fully consistent.
+// countOne is the least call that needs the access of a count. It is for a probe, which is fully consistent.
 func (c *Client) countOne(ctx context.Context, of Resources) standardCall {
 	return func(*v1.Consistency) (Token, error) {
 		of.Token = ""

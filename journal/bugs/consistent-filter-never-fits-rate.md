@@ -8,9 +8,11 @@ State: fixed. It came with [the fix that has such a token judged](fully-consiste
 
 **Cause.** The client made the whole call twice, and the first put the key in debt.
 
-**Fix.** The first call only has to find the newest snapshot, so it is a filter of no ids, or a count of one. If even that has taken the last of the key's rate, the client waits once, for at most a second.
+**Fix.** The first call only has to find the newest snapshot, so a filter sends no ids, and a count stops at one. If even that has taken the last of the key's rate, the client waits once, for at most a second.
 
-**Cost.** None. A cover or a count with both is no longer computed twice.
+**What the fix broke.** At first a cover also began with a count of one. A second tester (a model) showed that this fails on a condition that a cover only calls inexact, and can take far longer than the cover. A cover is one request, so it is again made twice (`TestAFullyConsistentCoverWithATokenOutlastsACheckThatFails`).
+
+**Cost.** None.
 
 **Test.** `TestAFullyConsistentCallWithATokenFitsAnyRateOfARestedKey` fails without the fix.
 
