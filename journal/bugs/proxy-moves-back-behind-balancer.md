@@ -20,7 +20,9 @@ The same tester's script showed the proxy still refusing after the live cluster 
 Ending the whole link was tried first. A balancer that deals in turn then gave every stream to the live cluster, and every connection for HTTP to the stray.
 The pause after meeting a stray is now random, so that a balancer which deals in turn cannot keep step with it.
 
-That tester then showed a third gap. A client that had greeted the new cluster while it was still empty kept that greeting through a quick restore, and so knew of no ancestor.
+A stray that lacks the caller's key said only that, with 403, and so kept the connection. Each new connection for HTTP now asks its node's history before it carries a key, which costs one round trip (`TestHTTPDoesNotStayWithAStrayThatLacksItsKey`).
+
+A tester then showed a third gap. A client that had greeted the new cluster while it was still empty kept that greeting through a quick restore, and so knew of no ancestor.
 A node now ends its streams as a restore begins, and whenever its lineage is not the one that it greeted with (`TestAGroupThatMetItsClusterBeforeTheRestoreLearnsOfIt`).
 
 **What remains.** A client knows of a restore only once it has greeted the restored cluster, which takes it up to a second after the restore ends.

@@ -127,6 +127,7 @@ func (l *link) greet() (grpc.ClientStream, error) {
 		return nil, err
 	}
 	l.greeting = greetingOf(header, message.Directory.Cluster)
+	l.web = newWebConn(l.life, l.node, l.history)
 	return stream, r.learn(l, message.Directory)
 }
 

@@ -229,9 +229,14 @@ func TestOneNodesRefusalOfAKeyFailsNoCallThatAnotherTakes(t *testing.T) {
 }
 
 // The balancer deals in turn. It gives the link's stream to the live cluster, and its connection for HTTP to a stray.
-func TestHTTPDoesNotStayWithAStrayBehindABalancer(t *testing.T) {
+func TestHTTPDoesNotStayWithAStrayBehindABalancer(t *testing.T) { dealInTurn(t, testcluster.Key) }
+
+func TestHTTPDoesNotStayWithAStrayThatLacksItsKey(t *testing.T) { dealInTurn(t, "another") }
+
+func dealInTurn(t *testing.T, straysKey string) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
-		behind, turns := []*testcluster.Process{named(testcluster.Start(t, testcluster.Options{}), "stray"), named(cluster, "live")}, new(atomic.Int32)
+		stray := testcluster.Start(t, testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(straysKey, "")) }})
+		behind, turns := []*testcluster.Process{stray.Nodes[0], named(cluster, "live")}, new(atomic.Int32)
 		r := must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr != "balancer:1" {
 				return nil, errors.New("no route to host")

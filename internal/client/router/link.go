@@ -87,7 +87,6 @@ func newLink(n *node) *link {
 	l.queued, l.hurried, l.renew = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
 	l.life, l.sever = context.WithCancelCause(n.router.ctx)
 	l.ctx, l.cancel = context.WithCancelCause(l.life)
-	l.web = newWebConn(l.life, n)
 	return l
 }
 

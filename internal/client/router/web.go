@@ -41,7 +41,7 @@ func (r *Router) RoundTrip(request *http.Request) (*http.Response, error) {
 		if keyRefused(err) {
 			// That node may be of any cluster, and may have taken the key since. No node has this history, so it can only refuse.
 			try.Header.Set(checkstream.HistoryHeader, "none")
-			return newWebConn(request.Context(), r.outage.refuser()).roundTrip(try) // A node takes few such calls on one connection.
+			return newWebConn(request.Context(), r.outage.refuser(), "").roundTrip(try) // A node takes few such calls on one connection.
 		}
 		if err != nil {
 			return nil, err

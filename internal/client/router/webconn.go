@@ -34,14 +34,16 @@ func newWebTransport(c Config) *http.Transport {
 // webConn carries HTTP to one node, on connections that have been challenged.
 type webConn struct {
 	node *node
+	// history, if set, is that of the link. A balancer may give a connection to a node of another.
+	history string
 	// life ends its connections.
 	life context.Context
 	// newest is a lock that holds the last connection to be made, or nil.
 	newest chan *http.ClientConn
 }
 
-func newWebConn(life context.Context, n *node) *webConn {
-	w := &webConn{node: n, life: life, newest: make(chan *http.ClientConn, 1)}
+func newWebConn(life context.Context, n *node, history string) *webConn {
+	w := &webConn{node: n, history: history, life: life, newest: make(chan *http.ClientConn, 1)}
 	w.newest <- nil
 	return w
 }
@@ -51,7 +53,7 @@ func (w *webConn) roundTrip(request *http.Request) (*http.Response, error) {
 	if hasLargeHeaders(request) {
 		life, end := context.WithCancel(w.life)
 		context.AfterFunc(request.Context(), end)
-		w = newWebConn(life, w.node)
+		w = newWebConn(life, w.node, w.history)
 	}
 	conn, err := w.reserve(request.Context())
 	if err != nil {
@@ -128,11 +130,27 @@ func (w *webConn) connect(ctx context.Context) (*http.ClientConn, error) {
 			stop()
 		}
 	})
-	if err := w.node.challenge(func(challenge string) (metadata.MD, error) { return w.askHealth(ctx, conn, challenge) }); err != nil {
+	if err := w.vet(ctx, conn); err != nil {
 		_ = conn.Close()
 		return nil, err
 	}
 	return conn, nil
+}
+
+// vet learns a new connection's history before it carries a key. A node of another cluster may lack that key, and would say only that.
+func (w *webConn) vet(ctx context.Context, conn *http.ClientConn) error {
+	ask := func(challenge string) (metadata.MD, error) {
+		header, err := w.askHealth(ctx, conn, challenge)
+		if history := valueOf(header, checkstream.HistoryHeader); w.history != "" && history != "" && history != w.history {
+			return nil, errOtherCluster
+		}
+		return header, err
+	}
+	if w.node.mustProve() || w.history == "" {
+		return w.node.challenge(ask)
+	}
+	_, err := ask("history") // A node tells its history to any challenge.
+	return err
 }
 
 // askHealth makes gRPC's health check, since that is where nodes answer a challenge.
