@@ -49,21 +49,3 @@ func TestAFullyConsistentCallWithATokenFitsAnyRateOfARestedKey(t *testing.T) {
 		})
 	}
 }
-
-func TestAFullyConsistentCoverWithATokenOutlastsACheckThatFails(t *testing.T) {
-	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
-		admin := cluster.Nodes[0].Client()
-		admin.MustWriteSchema(schema + `
-			caveat graded(grades map<int>) { grades["missing"] > 1 }
-			definition shelf { relation reader: user with graded }
-			definition book {
-				relation shelf: shelf
-				permission read = shelf->reader
-			}`)
-		written := admin.MustWrite(testcluster.Touch("book:a#shelf@shelf:top", `shelf:top#reader@user:ana[graded:{"grades":{}}]`))
-		of := client.Resources{Type: "book", Permission: "read", Subject: view(0).Subject, Token: client.Token(written.GetToken()), FullyConsistent: true}
-		if cover, err := c.Cover(t.Context(), of, "shelf"); err != nil || cover.Exact {
-			t.Errorf("got %+v, %v; want a cover that is not exact", cover, err)
-		}
-	})
-}

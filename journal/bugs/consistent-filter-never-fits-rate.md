@@ -10,10 +10,8 @@ State: fixed. It came with [the fix that has such a token judged](fully-consiste
 
 **Fix.** The first call only has to find the newest snapshot, so a filter sends no ids, and a count stops at one. If even that has taken the last of the key's rate, the client waits once, for at most a second.
 
-**What the fix broke.** At first a cover also began with a count of one. A second tester (a model) showed that this fails on a condition that a cover only calls inexact, and can take far longer than the cover. A cover is one request, so it is again made twice (`TestAFullyConsistentCoverWithATokenOutlastsACheckThatFails`).
+**What the fix broke.** At first a cover also began with a count of one. A second tester (a model) showed that this fails on a condition that a cover only calls inexact, and can take far longer than the cover. Falling back to the cover only when the count failed mended the first alone. A cover is one request, so it is again made twice (`TestAFullyConsistentCoverWithATokenOutlivesACaveatThatFails`).
 
 **Cost.** None.
 
 **Test.** `TestAFullyConsistentCallWithATokenFitsAnyRateOfARestedKey` fails without the fix.
-
-**A fault of that fix,** which an independent tester (a model) saw in the code: a count fails on a caveat that fails, where a cover is only inexact. A cover whose count fails in that way is now its own first call, as it was before. `TestAFullyConsistentCoverWithATokenOutlivesACaveatThatFails` fails without that.
