@@ -1,29 +1,37 @@
-package check
+package check_test
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
-// Each millisecond 40 checks come to wait for other nodes and 20 of those end, while one more is answered from the node's own disk.
-func TestALaneWhoseQueueTakesASecondRefuses(t *testing.T) {
-	knownbug.Expect(t, "overloaded-cell-queues", "none was refused", func(t *testing.T) {
-		l, queue := new(lane), []time.Duration(nil)
-		for now := time.Duration(0); len(queue) == 0 || now-queue[0] < time.Second; now += time.Millisecond {
-			for range 40 {
-				if queue = append(queue, now); l.enter(now, false) != nil {
-					return
+func TestOneKeysLongPassesHoldUpNoOthers(t *testing.T) {
+	options := testcluster.Options{Configure: func(c *node.Config) { c.Thresholds.QuickSteps = 1 }}
+	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		n, c := cluster.Nodes[0].Node, cluster.Nodes[0].Client()
+		c.MustWriteSchema("definition group { relation member: group#member }")
+		c.MustWrite(testcluster.Touch("group:a#member@group:b#member", "group:b#member@group:c#member", "group:c#member@group:d#member"))
+		time.Sleep(time.Second)
+		n.Engine.OccupyLongPasses("")
+		n.Engine.OccupyLongPasses("reports")
+		k := tuple.MustParse("group:a#member@group:d#member")
+		for i := range 500 {
+			key := fmt.Sprint("key", i)
+			for _, client := range []string{"", key} { // A lookup's checks name none.
+				ctx, cancel := context.WithTimeout(n.Replica.Store().Governor().Context(t.Context(), pace.Owner{Class: pace.LongChecks, Key: key}), time.Second)
+				got, err := n.Engine.Check(ctx, n.Replica.Head(), check.Request{Resource: k.Resource, Permission: k.Relation, Subject: k.Subject, Client: client})
+				if cancel(); err != nil || got.Answer != check.Yes {
+					t.Fatalf("%s, as the client %q, got %v and %v", key, client, got, err)
 				}
 			}
-			for _, entered := range queue[:20] {
-				l.leave(entered, now, true)
-			}
-			queue = queue[20:]
-			_ = l.enter(now, false)
-			l.leave(now, now, true)
 		}
-		t.Errorf("%d checks wait, the first for a second, and none was refused", len(queue))
 	})
 }
