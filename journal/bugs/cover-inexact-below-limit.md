@@ -8,7 +8,7 @@ State: fixed, but where the ban's way does not fit in memory and the subject als
 
 **Cause.** The limit counted every relationship on the way, and not the resources. And a list was not tried with under twice an allowance that had failed before.
 
-**Fix.** `listBan` counts distinct resources, and ignores earlier tries. The way to them may take half of the memory that the cover has left.
+**Fix.** `listFew` counts distinct resources, and ignores earlier tries. The way to them may take half of the memory that the cover has left.
 
 **A second fix.** That allowance [failed covers on small nodes](wide-ban-refuses-cover.md), and a longer way was still inexact. Now the way takes what memory is to spare. If it does not fit, the cover tries the other end: it lists the resources under the subject's own parents, and decides each by a check.
 

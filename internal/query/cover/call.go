@@ -92,9 +92,9 @@ func (c *call) tryList(ctx context.Context, o operand, links int) (*set, error) 
 	return found, err
 }
 
-// listBan returns nil for one that holds on over maxBans resources, or whose way to them is too long. Past maxBans
+// listFew returns nil for an operand that holds on over maxBans resources, or whose way to them is too long. Past maxBans
 // relationships that way gets only memory that is to spare, and gives it back.
-func (c *call) listBan(ctx context.Context, o operand) (found *set, isWayTooLong bool, _ error) {
+func (c *call) listFew(ctx context.Context, o operand) (found *set, isWayTooLong bool, _ error) {
 	before, known, views := c.heldBytes, maps.Clone(c.sets), map[*relation]*view{}
 	for _, r := range c.relations {
 		views[r] = r.view

@@ -183,8 +183,8 @@ func TestABanIsExactUpToItsLimitOfResources(t *testing.T) {
 }
 
 // widelyBanned gives Ana some documents, of which one is also under a ban over many folders.
-func widelyBanned(folders, documents int) *world {
-	rows := []string{"folder:top#viewer@user:ana", "folder:bad#banned@user:ana", "doc:0#parent@folder:0"}
+func widelyBanned(folders, documents int, rows ...string) *world {
+	rows = append(rows, "folder:top#viewer@user:ana", "folder:bad#banned@user:ana", "doc:0#parent@folder:0")
 	for i := range folders {
 		rows = append(rows, fmt.Sprintf("folder:%d#parent@folder:bad", i))
 	}
@@ -194,8 +194,8 @@ func widelyBanned(folders, documents int) *world {
 	return worldOf(caseOf(foldersWith(withBans+"\npermission blocked = banned + parent->blocked", "permission view = parent->view - parent->blocked"), rows))
 }
 
-func expectExactInLittleMemory(t *testing.T, folders, documents int) {
-	w := widelyBanned(folders, documents)
+func expectExactInLittleMemory(t *testing.T, folders, documents int, more ...string) {
+	w := widelyBanned(folders, documents, more...)
 	e := w.engine()
 	e.sizes.maxBans, e.sizes.memoryBytes = 500, 1<<20
 	c := must.Get(e.Cover(t.Context(), w.snapshot, anaViews("parent")))
@@ -208,6 +208,14 @@ func TestABanOverVeryManyFoldersAndFewDocumentsIsExact(t *testing.T) {
 	expectExactInLittleMemory(t, 5000, 0)
 	expectExactInLittleMemory(t, 2000, 600)
 	expectExactInLittleMemory(t, 10_000, 400)
+}
+
+func TestABanOverVeryManyFoldersIsExactForASubjectWithManyFoldersAndFewDocuments(t *testing.T) {
+	var own []string
+	for i := range 600 {
+		own = append(own, fmt.Sprintf("folder:own%d#parent@folder:top", i))
+	}
+	expectExactInLittleMemory(t, 10_000, 400, own...)
 }
 
 func TestABanOverVeryManyFoldersIsExactForASubjectWithManyDocuments(t *testing.T) {

@@ -73,7 +73,7 @@ func (d *draft) listOthers(ctx context.Context) (err error) {
 		}
 		isWayTooLong := false
 		if l.hinders && err == nil {
-			d.listed[i], isWayTooLong, err = d.listBan(ctx, l.operand)
+			d.listed[i], isWayTooLong, err = d.listFew(ctx, l.operand)
 		}
 		if isWayTooLong && err == nil {
 			count, err = d.nameAll(ctx, count)
@@ -91,7 +91,7 @@ func (d *draft) nameAll(ctx context.Context, count int) (_ int, err error) {
 	listed := slices.Clone(d.listed)
 	for i, l := range d.formula.leaves {
 		if l.covering && listed[i] == nil {
-			if listed[i], err = d.tryList(ctx, l.operand, d.sizes.maxBans); listed[i] == nil {
+			if listed[i], _, err = d.listFew(ctx, l.operand); listed[i] == nil {
 				return count, err
 			}
 		}
