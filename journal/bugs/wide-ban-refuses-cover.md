@@ -10,7 +10,7 @@ State: fixed. No release has it: it came with the first fix of [cover-inexact-be
 
 **Fix.** Past 100,000 relationships the way only borrows memory: it waits for none, a refusal ends the walk and not the call, and all of it is given back afterwards.
 
-**A first try** kept the tables that such a walk had swept, and three of four concurrent covers were still refused.
+**A first try** kept the tables that such a walk had swept, and three of four concurrent covers were still refused. The second still had some refused in two runs of five, since a borrower kept its room for seconds while others waited for what they needed. It now gives up as soon as any lookup waits, which `TestACoverGivesBackWhatItHasBorrowedWhenAnotherCallWaits` holds. Ten runs of the script then passed.
 
 **Cost.** Whether such a cover is exact can depend on the node's load.
 

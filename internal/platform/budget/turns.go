@@ -2,6 +2,7 @@ package budget
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -58,6 +59,17 @@ func (p *Part) TryGrow(sizeBytes int) bool {
 	}
 	p.heldBytes += more
 	return true
+}
+
+// IsWanted reports whether some call of the part's kind is waiting for room.
+func (p *Part) IsWanted() bool {
+	g := p.Grant
+	if g == nil {
+		return false
+	}
+	g.budget.mu.Lock()
+	defer g.budget.mu.Unlock()
+	return slices.ContainsFunc(g.budget.queued, func(a *account) bool { return a.kind == g.account.kind && len(a.waiters)+len(a.entrants) > 0 })
 }
 
 // AwaitTurn gives back the part, and waits to begin a round with a size. That may take long, so the call must hold nothing that is not charged.

@@ -67,7 +67,7 @@ func (t *ticker) tick() {
 // charge adds to the memory that the cover holds until its call ends. It also fails if that has ended.
 func (c *call) charge(ctx context.Context, sizeBytes int) error {
 	c.step()
-	if c.heldBytes += sizeBytes; c.borrows && (c.sizes.borrowsNothing || c.heldBytes > c.sizes.memoryBytes || !c.memory.TryGrow(c.heldBytes)) {
+	if c.heldBytes += sizeBytes; c.borrows && (c.sizes.borrowsNothing || c.heldBytes > c.sizes.memoryBytes || c.memory.IsWanted() || !c.memory.TryGrow(c.heldBytes)) {
 		return errTooWide
 	}
 	if c.heldBytes > c.sizes.memoryBytes {

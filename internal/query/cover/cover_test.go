@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -240,4 +241,20 @@ func TestABanWhoseWayTheNodeHasNoRoomForDoesNotFailTheCover(t *testing.T) {
 	if c, err := e.Cover(budget.NewContext(t.Context(), grant), w.snapshot, anaViews("parent")); err != nil || c.Exact {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestACoverGivesBackWhatItHasBorrowedWhenAnotherCallWaits(t *testing.T) {
+	w := widelyBanned(20_000, 600)
+	synctest.Test(t, func(t *testing.T) {
+		b := budget.New(0, 0)
+		overdrawn, waiter, grant := b.Open("other", budget.Lookups), b.Open("other", budget.Lookups), b.Open("app", budget.Lookups)
+		must.Do(overdrawn.Await(t.Context(), 256<<20))
+		go func() { _ = waiter.Await(t.Context(), 256<<20) }()
+		synctest.Wait()
+		e := w.engine()
+		e.sizes.maxBans = 500
+		if c, err := e.Cover(budget.NewContext(t.Context(), grant), w.snapshot, anaViews("parent")); err != nil || c.Exact {
+			t.Errorf("it went on borrowing, and gave %v", err)
+		}
+	})
 }

@@ -186,7 +186,7 @@ func (c *call) sweep(ctx context.Context, filter tuple.Filter, r *relation, maxR
 	err = readShares(ctx, shares, read, func(links []replica.Link, examined int) error {
 		pages = append(pages, links)
 		rows, sizeBytes = rows+examined, sizeBytes+sizeInSweep(links)
-		if rows > maxRows || sizeBytes > c.sweepBytes() || !c.memory.TryGrow(c.heldBytes+sizeBytes) {
+		if rows > maxRows || sizeBytes > c.sweepBytes() || (c.borrows && c.memory.IsWanted()) || !c.memory.TryGrow(c.heldBytes+sizeBytes) {
 			return errTooLarge
 		}
 		return nil
