@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -24,8 +26,11 @@ import (
 	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/examples/postgres/library"
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 // crasher ends a third of the deliveries before Pemba gets their write, and a third just after it has saved it.
@@ -284,5 +289,20 @@ func TestADeletionGoesOnFromWhereItStoppedAndWaitsOutAQuota(t *testing.T) {
 	}
 	if got := parents(ctx, l, wire.Latest()); err != nil || !slices.Equal(got, []string{"plan in private"}) {
 		t.Errorf("Pemba has %d relationships: %v", len(got), err)
+	}
+}
+
+func TestTheCheckOfTwoTokensWaitsOutAQuotaToo(t *testing.T) {
+	keys := filepath.Join(t.TempDir(), "keys")
+	must.Do(os.WriteFile(keys, []byte("slow read-write,rate=2 slow\n"), 0o600))
+	cluster := testcluster.Start(t, testcluster.Options{Loopback: true, Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, keys)) }})
+	s, ctx := stores{startPostgres(t), cluster.Nodes[0]}, t.Context()
+	l := s.withOpenFolder("plan")
+	must.Get(l.DB.Exec(ctx, "UPDATE delivered SET token = overlay(token PLACING 'ANOTHERNAME' FROM 13)"))
+	must.Do(l.Move(ctx, "plan", "private"))
+	l.Pemba = must.Get(client.New(client.Config{Endpoints: []string{s.node.API}, Key: "slow"}))
+	defer l.Pemba.Close()
+	if _, err := l.Deliver(ctx); err != nil {
+		t.Error(err)
 	}
 }

@@ -18,3 +18,4 @@ State: fixed.
 
 An independent tester (a model), working on the clients, found that a deletion with more rounds than its key's `rate` never ended. Each delivery replayed the earlier rounds under their keys, and spent the quota before it reached a new one.
 A document's id is not used again, so its rounds now have no stored key, and a delivery goes on from where the last stopped. It also waits out a quota, so later changes are not refused for it. `TestADeletionGoesOnFromWhereItStoppedAndWaitsOutAQuota` fails without this.
+A second tester showed that the check which judges two tokens after a restart did not wait, so no move passed under `rate=2`. It now does (`TestTheCheckOfTwoTokensWaitsOutAQuotaToo`).

@@ -74,7 +74,8 @@ func (l Library) covering(ctx context.Context, last, saved client.Token) (client
 		return both, nil
 	}
 	anyone := client.Object{Type: "user", ID: "anyone"} // The two have no order, so any check will do to have a node judge them.
-	judged, err := l.Pemba.Check(ctx, client.Check{Resource: client.Object{Type: "folder", ID: "any"}, Permission: "view", Subject: anyone, Token: both})
+	check := client.Check{Resource: client.Object{Type: "folder", ID: "any"}, Permission: "view", Subject: anyone, Token: both}
+	judged, err := withinQuota(ctx, func() (client.Result, error) { return l.Pemba.Check(ctx, check) })
 	if status.Code(err) == codes.InvalidArgument {
 		return saved, nil
 	}
