@@ -60,3 +60,4 @@ This is of voters and nodes that are all put back with their memory. A client sh
 
 Every process is in the same state in both, and the two tokens are the same bytes. Only a token that named its record's contents would differ, and released clients read tokens of exactly 25 bytes, all of which are in use.
 So this holds for the released form of a token, and not for every form.
+An epoch at each jump of the leader's wall clock would narrow the fault to the revisions before the jump. It has not been tried: no epoch has yet begun inside a term.

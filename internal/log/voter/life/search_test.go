@@ -99,7 +99,7 @@ var deepSearches = []search{
 	{name: "three, overrides", voters: 3, budget: budget{Writes: 1, Elections: 1, Restarts: 2, Losses: 1, Overrides: 2, Forgetful: 1}},
 	{name: "three, a swap", voters: 3, learners: 1, gossip: instant, coarse: true, budget: budget{Writes: 1, Elections: 1, Changes: 2, Losses: 1, Forgetful: 1}},
 	{name: "three, a removal and two elections", voters: 3, budget: budget{Writes: 1, Elections: 2, Changes: 1, Losses: 1, Forgetful: 1}},
-	{name: "three, demotions", voters: 3, gossip: instant, coarse: true, budget: budget{Writes: 1, Elections: 1, Demotions: 3, Restarts: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, demotions", voters: 3, gossip: instant, budget: budget{Writes: 1, Elections: 1, Demotions: 3, Restarts: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, demotions and two elections", voters: 3, budget: budget{Elections: 2, Demotions: 2, Losses: 1, Forgetful: 1}},
 	{name: "three, snapshots and a restart", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 2, Restarts: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, a snapshot and a removal", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 1, Changes: 1, Losses: 1, Forgetful: 1}},
@@ -131,9 +131,9 @@ var deepSearches = []search{
 	{name: "five, a stray, a forgotten rollback and an election", voters: 5, coarse: true, epochs: true, first: fiveGoOn + "a sends d 4, a sends e 4," + fiveRolledBack + ", a forgets 2 2", budget: budget{Elections: 1, Strays: 1}},
 	{name: "five, disks", voters: 5, gossip: instant, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
 	{name: "five, copies", voters: 5, budget: budget{Writes: 1, Elections: 1, Twins: 1, Forgetful: 2}},
-	{name: "five, a removal", voters: 5, gossip: instant, coarse: true, budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
-	{name: "five, a demotion", voters: 5, gossip: instant, coarse: true, budget: budget{Elections: 1, Demotions: 1, Losses: 2, Forgetful: 2}},
-	{name: "five, one demoted", voters: 5, gossip: instant, coarse: true, first: demotedOfFive, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
+	{name: "five, a removal", voters: 5, gossip: instant, budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
+	{name: "five, a demotion", voters: 5, gossip: instant, budget: budget{Elections: 1, Demotions: 1, Losses: 2, Forgetful: 2}},
+	{name: "five, one demoted", voters: 5, gossip: instant, first: demotedOfFive, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
 	{name: "five, a promotion", voters: 5, gossip: instant, coarse: true, first: demotedOfFive, budget: budget{Elections: 1, Demotions: 1, Losses: 2, Forgetful: 2}},
 }
 
