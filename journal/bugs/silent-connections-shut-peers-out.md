@@ -13,4 +13,4 @@ Always closing the oldest was rejected, since more than 1,024 real peers that co
 
 **Cost.** A pass over at most 1,024 entries for each connection.
 
-**Test.** `TestConnectionsWithoutCredentialsShutNoPeerOut` failed before the fix, in both cases.
+**Test.** `TestConnectionsWithoutCredentialsShutNoPeerOut` failed before the fix, in both cases. `TestConnectionsThatStallOnAPeersOwnHostDoNotShutItOut` is expected to fail.

@@ -60,3 +60,17 @@ func TestACopyThatIsGivenTheRealAddressesStopsNoRealVoter(t *testing.T) {
 		})
 	})
 }
+
+func TestAReplacementThatWasGivenUpMakesNoStrangerOfOneOfFour(t *testing.T) {
+	knownbug.Expect(t, "own-voter-waits-after-unused-replacement", "never happened: us-east serves", func(t *testing.T) {
+		withGroup(t, 4, func(g *group) {
+			down, twin := g.hosts[0], g.addTwin(g.hosts[0])
+			g.kill(down, g.hosts[3])
+			g.start(twin)
+			g.mustStayDown(twin)
+			g.kill(twin)
+			g.start(down)
+			g.awaitServing(down)
+		})
+	})
+}

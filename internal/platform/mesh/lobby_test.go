@@ -3,6 +3,9 @@ package mesh
 import (
 	"testing"
 	"testing/synctest"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/must"
 )
 
 func TestConnectionsWithoutCredentialsShutNoPeerOut(t *testing.T) {
@@ -25,4 +28,18 @@ func TestConnectionsWithoutCredentialsShutNoPeerOut(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestConnectionsThatStallOnAPeersOwnHostDoNotShutItOut(t *testing.T) {
+	knownbug.Expect(t, "silent-connections-shut-peers-out", "connection to b lost", func(t *testing.T) {
+		simulate(t, func(t *testing.T, network *Memory, a, b *Endpoint) {
+			for range maxGreeting {
+				conn := must.Get(network.Host("a").Dial(t.Context(), b.Addr()))
+				defer conn.Close()
+				_, _ = conn.Write([]byte{0}) // It may have been turned away.
+				synctest.Wait()
+			}
+			open(t, a, b, "echo")
+		})
+	})
 }
