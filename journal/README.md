@@ -197,4 +197,5 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [What the fixes cost](cost-of-the-fixes.md)
 - [What the sixth version's fixes cost the main job](cost-of-the-sixth-versions-fixes.md)
 - [Verified runs while schemas change](verified-while-schemas-change.md)
+- [An hour of keyed writes and checks](soak.md)
 - [Porting the speed of 3be771b](port.md)

@@ -16,6 +16,7 @@ That is how [a stored dead ban](bugs/stored-dead-ban.md) came to be fixed after 
 | [stopped-node-clock](bugs/stopped-node-clock.md) | Holds only for checks that are answered within a region. The sound design is `fully_consistent` for every check, which gives up the service's purpose |
 | [reused-revisions](bugs/reused-revisions.md) | **Does not hold in general.** A token that named its record's contents would be refused, and that has not been tried |
 | [routing-key-gives-hash-key](bugs/routing-key-gives-hash-key.md) | **Holds only for existing clusters**, and for choosing a slot. A new cluster could have a second key for the rest of an ID |
-| [two-voters-at-one-address](bugs/two-voters-at-one-address.md) | **Did not hold.** It showed an ambiguous restart, and chose to resume. A wait is the safe choice |
+| [two-voters-at-one-address](bugs/two-voters-at-one-address.md) | **Did not hold.** It showed an ambiguous restart, and chose to resume. The voter now waits, which fixes it |
 
 The arguments about faults that only refuse or delay calls also hold: anonymous-connections, demoted-voter-cannot-stand-in, diverged-voter-poisons-the-log, idle-close-cuts-running-write, lone-voter-waits-for-learner, resumed-vm-refuses-checks and unused-endpoint-after-cold-start.
+That of deep-groups-have-one-home holds for denials alone.
