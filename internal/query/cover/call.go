@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -22,7 +23,9 @@ const (
 	// ticksPerStep is how many small pieces of work, such as a search of a set, lie between two calls of the governor.
 	ticksPerStep = 256
 	// maxNesting bounds the walks that wait for each other, as when a ban is itself a permission with bans.
-	maxNesting  = 8
+	maxNesting = 8
+	// fewLinks take too little memory to be worth borrowing it.
+	fewLinks    = 256
 	checkChunk  = 1024
 	stringBytes = 16
 )
@@ -81,46 +84,56 @@ func (c *call) charge(ctx context.Context, sizeBytes int) error {
 }
 
 // tryList is list for an operand that the cover can do without. It returns nil if that is too wide, or depends on itself.
-func (c *call) tryList(ctx context.Context, o operand, links int) (*set, error) {
-	if links < 2*c.tried[o] || len(c.walking) == maxNesting || slices.Contains(c.walking, o) {
+func (c *call) tryList(ctx context.Context, o operand, allowed allowance) (*set, error) {
+	if allowed.links < 2*c.tried[o] || len(c.walking) == maxNesting || slices.Contains(c.walking, o) {
 		return c.sets[o], nil
 	}
-	found, err := c.list(ctx, o, allowance{links: links})
+	found, err := c.listBorrowing(ctx, o, allowed)
 	if errors.Is(err, errTooWide) {
-		c.tried[o], err = links, nil
+		c.tried[o], err = allowed.links, c.charge(ctx, 0)
 	}
 	return found, err
 }
 
-// listFew returns nil for an operand that holds on over maxBans resources, or whose way to them is too long. Past maxBans
-// relationships that way gets only memory that is to spare, and gives it back.
-func (c *call) listFew(ctx context.Context, o operand) (found *set, isWayTooLong bool, _ error) {
-	before, known, views := c.heldBytes, maps.Clone(c.sets), map[*relation]*view{}
+// listFew returns nil for an operand that holds on over maxBans resources, or whose way to them is too long.
+func (c *call) listFew(ctx context.Context, o operand, ownLinks int) (found *set, isWayTooLong bool, _ error) {
+	found, err := c.listBorrowing(ctx, o, allowance{links: math.MaxInt, ownLinks: ownLinks, maxResources: c.sizes.maxBans})
+	if errors.Is(err, errTooWide) {
+		c.tried[o] = max(c.tried[o], c.sizes.maxBans)
+		return nil, !errors.Is(err, errTooMany), c.charge(ctx, 0)
+	}
+	return found, false, err
+}
+
+// listBorrowing is list for a walk that may borrow memory. If it has, only its result is kept.
+func (c *call) listBorrowing(ctx context.Context, o operand, allowed allowance) (*set, error) {
+	if known := c.sets[o]; known != nil {
+		return known, nil
+	}
+	borrowed, before, known, views := c.borrows, c.heldBytes, maps.Clone(c.sets), map[*relation]*view{}
 	for _, r := range c.relations {
 		views[r] = r.view
 	}
-	found, err := c.list(ctx, o, allowance{links: c.sizes.maxBans, maxResources: c.sizes.maxBans})
-	if c.borrows {
-		c.borrows, c.heldBytes, c.sets = false, before, known
-		for _, r := range c.relations {
-			if r.view != views[r] { // The cache may have kept it.
-				r.view, r.sought = nil, 0
-			}
+	found, err := c.list(ctx, o, allowed)
+	if !c.borrows {
+		return found, err
+	}
+	c.borrows, c.heldBytes, c.sets = borrowed, before, known
+	for _, r := range c.relations {
+		if r.view != views[r] { // The cache may have kept it.
+			r.view, r.sought = nil, 0
 		}
 	}
-	switch {
-	case errors.Is(err, errTooWide):
-		c.tried[o] = max(c.tried[o], c.sizes.maxBans)
-		return nil, !errors.Is(err, errTooMany), c.charge(ctx, 0)
-	case err != nil || c.sets[o] != nil:
-		return found, false, err
+	if err != nil {
+		return nil, err
 	}
 	sizeBytes := 0
 	for i, id := range found.ids {
+		c.tick()
 		found.ids[i], sizeBytes = strings.Clone(id), sizeBytes+entryBytes+len(id) // It was part of a page.
 	}
 	c.sets[o] = found
-	return found, false, c.charge(ctx, sizeBytes)
+	return found, c.charge(ctx, sizeBytes)
 }
 
 // listForDoubts lists an operand on which so many more objects depend, if that costs less than checking them would.
@@ -129,7 +142,7 @@ func (c *call) listForDoubts(ctx context.Context, o operand, count int) (*set, e
 	if c.doubts[o] += count; c.doubts[o] < c.sizes.fewDoubts {
 		return c.sets[o], nil
 	}
-	return c.tryList(ctx, o, c.doubts[o]*c.sizes.linksPerCheck)
+	return c.tryList(ctx, o, allowance{links: c.doubts[o] * c.sizes.linksPerCheck, ownLinks: c.sizes.maxBans})
 }
 
 // settle replaces each unknown truth by that of a check. One that is conditional or undefined stays unknown.

@@ -185,6 +185,10 @@ func TestABanIsExactUpToItsLimitOfResources(t *testing.T) {
 
 // widelyBanned gives Ana some documents, of which one is also under a ban over many folders.
 func widelyBanned(folders, documents int, rows ...string) *world {
+	return widelyBannedBy("parent->blocked", folders, documents, rows...)
+}
+
+func widelyBannedBy(bans string, folders, documents int, rows ...string) *world {
 	rows = append(rows, "folder:top#viewer@user:ana", "folder:bad#banned@user:ana", "doc:0#parent@folder:0")
 	for i := range folders {
 		rows = append(rows, fmt.Sprintf("folder:%d#parent@folder:bad", i))
@@ -192,7 +196,8 @@ func widelyBanned(folders, documents int, rows ...string) *world {
 	for i := range documents {
 		rows = append(rows, fmt.Sprintf("doc:%d#parent@folder:top", i))
 	}
-	return worldOf(caseOf(foldersWith(withBans+"\npermission blocked = banned + parent->blocked", "permission view = parent->view - parent->blocked"), rows))
+	const inherited = "\npermission blocked = banned + parent->blocked\npermission hidden = banned + parent->hidden"
+	return worldOf(caseOf(foldersWith(withBans+inherited, "permission view = parent->view - "+bans), rows))
 }
 
 func expectExactInLittleMemory(t *testing.T, folders, documents int, more ...string) {
@@ -213,10 +218,22 @@ func TestABanOverVeryManyFoldersAndFewDocumentsIsExact(t *testing.T) {
 
 func TestABanOverVeryManyFoldersIsExactForASubjectWithManyFoldersAndFewDocuments(t *testing.T) {
 	var own []string
-	for i := range 600 {
+	for i := range 4000 {
 		own = append(own, fmt.Sprintf("folder:own%d#parent@folder:top", i))
 	}
-	expectExactInLittleMemory(t, 10_000, 400, own...)
+	expectExactInLittleMemory(t, 10_000, 400, own[:600:600]...)
+	expectExactInLittleMemory(t, 10_000, 400, own...) // These fit only once.
+}
+
+func TestNoListThatOnlySparesChecksFailsTheCover(t *testing.T) {
+	for _, bans := range []string{"parent->blocked", "parent->blocked - parent->hidden"} {
+		w := widelyBannedBy(bans, 10_000, 450)
+		e := w.engine()
+		e.sizes.maxBans, e.sizes.memoryBytes, e.sizes.linksPerCheck = 500, 1<<20, 100
+		if c, err := e.Cover(t.Context(), w.snapshot, anaViews("parent")); err != nil || !c.Exact || len(c.IDs) != 449 {
+			t.Errorf("with %s: got %v", bans, err)
+		}
+	}
 }
 
 func TestABanOverVeryManyFoldersIsExactForASubjectWithManyDocuments(t *testing.T) {

@@ -41,7 +41,9 @@ func (d *draft) goesThrough(l leaf) bool { return slices.Contains(d.Through, l.n
 
 // listGrants lists the covering leaves, or their parents.
 func (d *draft) listGrants(ctx context.Context) (err error) {
-	whole := func(o operand) (*set, error) { return d.list(ctx, o, allowance{links: math.MaxInt}) }
+	whole := func(o operand) (*set, error) {
+		return d.list(ctx, o, allowance{links: math.MaxInt, ownLinks: math.MaxInt})
+	}
 	for i, l := range d.formula.leaves {
 		switch {
 		case err != nil || !l.covering:
@@ -69,11 +71,15 @@ func (d *draft) listOthers(ctx context.Context) (err error) {
 			continue
 		}
 		if d.goesThrough(l) {
-			d.parents[i], err = d.parentsOf(l, func(o operand) (*set, error) { return d.tryList(ctx, o, links) })
+			allowed := allowance{links: links, ownLinks: links}
+			if l.hinders { // Its parents only narrow the cover. Those of an intersection make it exact.
+				allowed.ownLinks = d.sizes.maxBans
+			}
+			d.parents[i], err = d.parentsOf(l, func(o operand) (*set, error) { return d.tryList(ctx, o, allowed) })
 		}
 		isWayTooLong := false
 		if l.hinders && err == nil {
-			d.listed[i], isWayTooLong, err = d.listFew(ctx, l.operand)
+			d.listed[i], isWayTooLong, err = d.listFew(ctx, l.operand, d.sizes.maxBans)
 		}
 		if isWayTooLong && err == nil {
 			count, err = d.nameAll(ctx, count)
@@ -91,7 +97,7 @@ func (d *draft) nameAll(ctx context.Context, count int) (_ int, err error) {
 	listed := slices.Clone(d.listed)
 	for i, l := range d.formula.leaves {
 		if l.covering && listed[i] == nil {
-			if listed[i], _, err = d.listFew(ctx, l.operand); listed[i] == nil {
+			if listed[i], _, err = d.listFew(ctx, l.operand, fewLinks); listed[i] == nil {
 				return count, err
 			}
 		}

@@ -35,16 +35,20 @@ type walk struct {
 	resources set
 }
 
-// allowance is how many more relationships a walk may follow and, unless that is zero, on how many objects its root may hold.
-// A walk with such a limit goes on past its links, for as long as there is memory to spare.
-type allowance struct{ links, maxResources int }
+// allowance bounds a walk.
+type allowance struct {
+	// It may follow so many more links. Past ownLinks it only borrows memory, and ends if there is none to spare.
+	links, ownLinks int
+	// maxResources, unless it is zero, is on how many objects its root may hold.
+	maxResources int
+}
 
 // node is an operand in a walk.
 type node struct {
 	operand
 	// formula is nil unless it is a permission.
 	formula *formula
-	// found is nil for an arrow or self that only passes objects on to permissions.
+	// found is nil for an arrow or self that only passes objects on to permissions, and for an operand that was listed before.
 	found *set
 	// onward holds the ways that start here.
 	onward []*way
@@ -60,6 +64,16 @@ type way struct {
 
 // batch holds the objects on which an operand holds, and those on which it may.
 type batch struct{ sure, doubtful []string }
+
+func batchOf(ids []string, truths []lookup.Truth) (b batch) {
+	if len(ids) == 0 || slices.Min(truths) == lookup.True {
+		return batch{sure: ids}
+	}
+	for i, id := range ids {
+		b.add(id, truths[i])
+	}
+	return b
+}
 
 func (b *batch) len() int { return len(b.sure) + len(b.doubtful) }
 
@@ -102,9 +116,9 @@ func (c *call) list(ctx context.Context, root operand, allowed allowance) (*set,
 	return c.sets[root], nil
 }
 
-// plan makes a node for each operand that covers the root, and the ways between them.
+// plan makes a node for each operand that covers the root, and the ways between them. One that an earlier walk has listed is not walked to again.
 func (w *walk) plan(ctx context.Context, root operand) error {
-	var planned []*node
+	var planned, listed []*node
 	nodeOf := func(o operand) *node {
 		if w.nodes[o] == nil {
 			w.nodes[o] = &node{operand: o}
@@ -118,6 +132,10 @@ func (w *walk) plan(ctx context.Context, root operand) error {
 	}
 	for nodeOf(root); len(planned) > 0; planned = planned[1:] {
 		n := planned[0]
+		if w.sets[n.operand] != nil {
+			listed = append(listed, n)
+			continue
+		}
 		if n.op == schema.OpRef || n.operand == root {
 			n.found = new(set)
 		}
@@ -142,6 +160,14 @@ func (w *walk) plan(ctx context.Context, root operand) error {
 		if err := w.charge(ctx, ways*wayBytes); err != nil {
 			return err
 		}
+	}
+	for _, n := range listed {
+		known := w.sets[n.operand]
+		if err := w.spend(len(known.ids)); err != nil {
+			return err
+		}
+		w.passOn(n, batchOf(known.ids, known.truths))
+		w.heldBytes += len(known.ids) * stringBytes
 	}
 	return nil
 }
@@ -214,7 +240,7 @@ func (w *walk) cross(ctx context.Context, y *way, from batch) (to batch, _ error
 			if w.maxResources > 0 && y.to.operand == w.root {
 				w.resources.add(link.ResourceID)
 			}
-			if err := w.spend(); err != nil {
+			if err := w.spend(1); err != nil {
 				return err
 			}
 			if link.Payload == nil || link.Payload.Caveat == "" {
@@ -231,21 +257,21 @@ func (w *walk) cross(ctx context.Context, y *way, from batch) (to batch, _ error
 	return to, w.charge(ctx, to.len()*stringBytes)
 }
 
-// spend counts one relationship.
-func (w *walk) spend() error {
-	switch w.links--; {
+// spend counts relationships against the allowance.
+func (w *walk) spend(links int) error {
+	switch w.links, w.ownLinks = w.links-links, w.ownLinks-links; {
 	case len(w.resources.ids) > w.maxResources:
 		return errTooMany
-	case w.links < 0 && w.maxResources == 0:
-		return errTooWide
 	case w.links < 0:
+		return errTooWide
+	case w.ownLinks < 0:
 		w.borrows = true
 	}
 	return nil
 }
 
 // decide records the truth of a relation or permission on the objects that are new to it, and returns those on which it may hold.
-func (w *walk) decide(ctx context.Context, y *way, arrived batch) (decided batch, _ error) {
+func (w *walk) decide(ctx context.Context, y *way, arrived batch) (batch, error) {
 	n, before := y.to, len(y.to.found.ids)
 	judge, err := w.judgeOf(ctx, y, arrived.len())
 	if err != nil {
@@ -264,14 +290,7 @@ func (w *walk) decide(ctx context.Context, y *way, arrived batch) (decided batch
 	if err := w.settle(ctx, n.member(), ids, truths); err != nil {
 		return batch{}, err
 	}
-	if len(ids) == 0 || slices.Min(truths) == lookup.True {
-		decided.sure = ids
-	} else {
-		for i, id := range ids {
-			decided.add(id, truths[i])
-		}
-	}
-	return decided, w.charge(ctx, len(ids)*entryBytes)
+	return batchOf(ids, truths), w.charge(ctx, len(ids)*entryBytes)
 }
 
 // judgeOf returns what gives the truth of a way's node on an object that has come that way. So many are to be judged.

@@ -62,14 +62,16 @@ func caseOf(text string, rows []string) *randomcase.Case {
 
 func (w *world) engine() *Engine { return New(w, w, NewCache(nil)) }
 
-// engines returns the usual engine, one that lists and sweeps at once, and two that soon give up listing.
+// engines returns the usual engine, one that lists and sweeps at once, two that soon give up listing, and one that soon borrows.
 func (w *world) engines() []*Engine {
 	eager, narrow := w.engine(), w.engine()
 	eager.sizes.fewDoubts, eager.sizes.linksPerCheck, eager.sizes.fewSeeks, eager.sizes.rowsPerSeek = 0, 1000, 2, 1<<20
 	narrow.sizes.fewDoubts, narrow.sizes.linksPerCheck, narrow.sizes.maxBans = 0, 1, 1
 	poor := w.engine()
 	poor.sizes.maxBans, poor.sizes.borrowsNothing = 3, true
-	return []*Engine{w.engine(), eager, narrow, poor}
+	borrower := w.engine()
+	borrower.sizes.fewDoubts, borrower.sizes.linksPerCheck, borrower.sizes.maxBans = 0, 1000, 2
+	return []*Engine{w.engine(), eager, narrow, poor, borrower}
 }
 
 func (w *world) LinksTo(_ context.Context, _ *replica.Snapshot, f tuple.Filter, subjects []string, visit replica.LinkVisitor) error {
