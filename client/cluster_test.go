@@ -56,10 +56,17 @@ func behind(t *testing.T, cluster *testcluster.Cluster) (*balancer, *client.Clie
 	return b, c
 }
 
+type kinship string
+
+const unrelated, restored, copied kinship = "a new cluster", "a restore", "a copy"
+
 // another returns a second cluster of one node, in which ana may not view document 0.
-func another(t *testing.T, of *testcluster.Cluster, copied bool) *testcluster.Cluster {
+func another(t *testing.T, of *testcluster.Cluster, kind kinship) *testcluster.Cluster {
 	other := testcluster.Start(t, testcluster.Options{})
-	if copied {
+	if kind == restored {
+		other.RestoreFrom(of)
+	}
+	if kind == copied {
 		restartAll(other, func() { other.Voters[0].Disk, other.Nodes[0].Disk = of.Voters[0].CopyDisk(), of.Nodes[0].CopyDisk() })
 	}
 	admin := other.Nodes[0].Client()
@@ -69,17 +76,21 @@ func another(t *testing.T, of *testcluster.Cluster, copied bool) *testcluster.Cl
 }
 
 func eachKindOfOther(t *testing.T, test func(t *testing.T, first, second *testcluster.Cluster)) {
-	for name, copied := range map[string]bool{"a new cluster": false, "a copy": true} {
-		t.Run(name, func(t *testing.T) {
+	eachOf(t, []kinship{unrelated, restored, copied}, test)
+}
+
+func eachOf(t *testing.T, kinds []kinship, test func(t *testing.T, first, second *testcluster.Cluster)) {
+	for _, kind := range kinds {
+		t.Run(string(kind), func(t *testing.T) {
 			simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *client.Client) {
-				test(t, cluster, another(t, cluster, copied))
+				test(t, cluster, another(t, cluster, kind))
 			})
 		})
 	}
 }
 
 func TestAClientFollowsItsEndpointWhole(t *testing.T) {
-	eachKindOfOther(t, func(t *testing.T, first, second *testcluster.Cluster) {
+	eachOf(t, []kinship{restored, copied}, func(t *testing.T, first, second *testcluster.Cluster) {
 		b, c := behind(t, first)
 		watch := must.Get(v1.NewWatchServiceClient(c).Watch(t.Context(), &v1.WatchRequest{}))
 		b.point(second, 0)
@@ -106,7 +117,7 @@ func TestAClientFollowsItsEndpointWhole(t *testing.T) {
 }
 
 func TestAClientWorksAgainOnceItsClusterIsReplaced(t *testing.T) {
-	eachKindOfOther(t, func(t *testing.T, first, second *testcluster.Cluster) {
+	eachOf(t, []kinship{restored, copied}, func(t *testing.T, first, second *testcluster.Cluster) {
 		b, c := behind(t, first)
 		b.point(second, 0)
 		first.Nodes[0].Stop()
@@ -214,7 +225,7 @@ func TestTheKeyGoesToNoStrangerAtANodesAddress(t *testing.T) {
 
 func TestChecksDoNotGoToACopyAtANodesAddress(t *testing.T) {
 	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *client.Client) {
-		local := another(t, cluster, true)
+		local := another(t, cluster, copied)
 		c := connectBy(t, func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr == "tunnel:1" {
 				return cluster.Network.Host("client").Dial(ctx, cluster.Nodes[0].API)

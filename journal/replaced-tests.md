@@ -107,5 +107,7 @@ Independent testers (models) read most of these. The last column is their verdic
 | `TestNoCutOfTheFileMakesANewKey`, `TestTheHeaderOfAssumedRelationships` | They expect the new refusals | Stricter |
 | `TestAddingAVoterSaysIfThereWasNoneToReplace` | It asserted the fault. `TestOnlyTheRepeatOfASwapSucceedsWithoutAVoterToReplace` replaces it | None was called weaker |
 | The witness of `pemba chaos` | If both watchers have lost the log, the run still fails, but only what the log covers is judged | Not read |
+| `TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster`, `TestNoKeyGoesBackToAClusterThatTheProxyHasLeft`, `TestAClientFollowsItsEndpointWhole`, `TestAClientWorksAgainOnceItsClusterIsReplaced` | An unrelated cluster stood in for a restored one, and is now refused. They make a real restore, and assert the same | Not read |
+| `TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped` | It asserted the move that was the fault. `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` replaces it | Not read |
 | `group.write` in the voters' tests | It tries once more if its head was over a minute old | Not read |
 | `TestAStreamThatIsCutBetweenLinesIsAShorterStream`, `TestAStoredDeadArrowExcludesNobodyUntilItIsCorrected` | They asserted faults, and are expected failures again | Not read |

@@ -1,6 +1,6 @@
 # Behind a balancer, one new connection could move a client or a whole proxy to an abandoned cluster
 
-State: fixed for a cluster that the live one was restored from. For an unrelated one, see "What remains".
+State: fixed for an abandoned cluster and for an unrelated one. For a restore or a copy of the live one, see "What remains".
 
 **Found by** an independent tester (a model), working on the proxy, as a lead. A test then showed it.
 
@@ -25,10 +25,17 @@ A stray that lacks the caller's key said only that, with 403, and so kept the co
 A tester then showed a third gap. A client that had greeted the new cluster while it was still empty kept that greeting through a quick restore, and so knew of no ancestor.
 A node now ends its streams as a restore begins, and whenever its lineage is not the one that it greeted with (`TestAGroupThatMetItsClusterBeforeTheRestoreLearnsOfIt`).
 
-**What remains.** A client knows of a restore only once it has greeted the restored cluster, which takes it up to a second after the restore ends.
-If the two clusters are unrelated, as after an export and an import, the client cannot tell which is meant. A balancer that leads to a stray machine looks like one that has been pointed at a new cluster, which it must follow.
-A client that starts behind such a balancer may also meet the old cluster first. So the manual still says to stop the old cluster. `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` is expected to fail.
+**An unrelated cluster.** At first the client still followed one, since a stray machine looks like a deliberate switch. That is a reason to refuse both, and it now does, with an error that says to restart it.
+It moves only to a cluster whose greeting names its own as an ancestor. Two restores of one backup are unrelated by that rule, since either may be the abandoned one.
 
-**Cost.** To go back from a restored cluster to the original, applications and proxies must be restarted. Their errors say so.
+We weighed two narrower rules. Staying only while the own cluster is heard fails for a client with one connection, whenever that ends. Never going back to a cluster that was left would pin a client to the first stray that it met.
 
-**Tests.** `TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom` and `TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped` fail without the fix. `TestAStrayOfAnEarlierVersionIsKnownForAnAncestor` fails with only the first.
+One case is not ambiguous. If the other cluster has every address of the old one's nodes, and is reached at one of them, the old one is gone. So a client still follows a wiped `pemba serve` or `pemba local`.
+
+**What remains.** A restore or a copy of the live cluster that strays behind its balancer, as from a drill, sends the very greeting that its true successor would. To refuse both would not be safe either:
+after a real restore, a client that stayed would go on sending revocations to the abandoned cluster's nodes, which it reaches directly. `TestAGroupDoesNotFollowAStrayRestoreOfItsOwnCluster` is expected to fail.
+A client that has just started has no cluster to compare with, and takes the first that answers. It knows of a restore only once it has greeted the restored cluster, up to a second after the restore ends.
+
+**Cost.** To move to any other cluster, or back to the original, applications and proxies must be restarted. Until then they use the old cluster if they can reach it, and otherwise fail.
+
+**Tests.** `TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom`, `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` and `TestAGroupFollowsAnUnrelatedClusterOnlyIfThatHasDisplacedItsOwn` fail without the fixes. `TestAStrayOfAnEarlierVersionIsKnownForAnAncestor` fails with only the first.

@@ -21,6 +21,7 @@ func TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, first *testcluster.Cluster) {
 		second := testcluster.Start(t, testcluster.Options{})
 		first.Nodes[0].Client().MustWriteSchema("definition first {}")
+		second.RestoreFrom(first)
 		second.Nodes[0].Client().MustWriteSchema("definition second {}")
 		var behindBalancer atomic.Pointer[testcluster.Process]
 		dial := grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {

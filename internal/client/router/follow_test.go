@@ -146,34 +146,70 @@ func TestAStrayOfAnEarlierVersionIsKnownForAnAncestor(t *testing.T) {
 	})
 }
 
-func TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped(t *testing.T) {
-	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
-		blue, green := named(cluster, "blue"), named(testcluster.Start(t, testcluster.Options{}), "green")
-		a := newAddresses(t, "balancer:1")
-		a.nodes.Store("balancer:1", blue)
+func TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
+		named(origin, "origin")
+		cluster, sibling := testcluster.Start(t, testcluster.Options{}), testcluster.Start(t, testcluster.Options{})
+		cluster.RestoreFrom(origin)
+		sibling.RestoreFrom(origin)
+		a, live := newAddresses(t, "balancer:1"), named(cluster, "live")
+		a.nodes.Store("balancer:1", live)
 		first := a.open()
-		a.expect(first, "definition blue")
-		a.nodes.Store("balancer:1", green)
-		a.expect(a.open(), "definition green")
-		a.expect(first, "definition green")
+		for _, stray := range []*testcluster.Cluster{testcluster.Start(t, testcluster.Options{}), sibling} {
+			a.expect(first, "definition live")
+			a.nodes.Store("balancer:1", named(stray, "stray"))
+			second := a.open()
+			a.expect(second, "no restore of the one in use")
+			a.expect(first, "definition live")
 
-		a.nodes.Store("balancer:1", blue)
-		a.expect(a.open(), "another cluster")
-		a.expect(first, "definition green")
-		green.Stop()
-		a.expect(first, "definition blue")
+			live.Crash()
+			a.expect(first, "no restore of the one in use")
+			live.Start()
+			a.nodes.Store("balancer:1", live)
+			a.expect(second, "definition live")
+		}
 	})
 }
 
-func TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster(t *testing.T) {
+func TestAGroupFollowsAnUnrelatedClusterOnlyIfThatHasDisplacedItsOwn(t *testing.T) {
+	for name, c := range map[string]struct {
+		endpoint   string
+		own, other []string
+		want       string
+	}{
+		"wiped":                    {"localhost:1", []string{"127.0.0.1:1"}, []string{"127.0.0.1:1"}, "definition other"},
+		"all of its machines":      {"a:1", []string{"a:1", "b:1"}, []string{"a:1", "b:1"}, "definition other"},
+		"one of its machines":      {"a:1", []string{"a:1", "b:1"}, []string{"a:1", "c:1"}, "no restore"},
+		"alike, behind a balancer": {"balancer:1", []string{"127.0.0.1:1"}, []string{"127.0.0.1:1"}, "no restore"},
+		"behind a local balancer":  {"localhost:1", []string{"[::]:1"}, []string{"[::]:1"}, "no restore"},
+	} {
+		at := func(addrs []string) testcluster.Options {
+			return testcluster.Options{Nodes: len(addrs), Configure: func(c *node.Config) { c.Self.API = addrs[c.Self.Name[len(c.Self.Name)-1]-'1'] }}
+		}
+		t.Run(name, func(t *testing.T) {
+			testcluster.Simulate(t, at(c.own), func(t *testing.T, own *testcluster.Cluster) {
+				a, other := newAddresses(t, c.endpoint), named(testcluster.Start(t, at(c.other)), "other")
+				a.nodes.Store(c.endpoint, named(own, "own"))
+				r := a.open()
+				a.expect(r, "definition own")
+				own.CrashAll()
+				a.nodes.Store(c.endpoint, other)
+				a.expect(r, c.want)
+			})
+		})
+	}
+}
+
+func TestAGroupDoesNotFollowAStrayRestoreOfItsOwnCluster(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
-	knownbug.Expect(t, "proxy-moves-back-behind-balancer", "definition stray", func(t *testing.T) {
+	knownbug.Expect(t, "proxy-moves-back-behind-balancer", "definition drill", func(t *testing.T) {
 		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
-			a := newAddresses(t, "balancer:1")
+			a, drill := newAddresses(t, "balancer:1"), testcluster.Start(t, testcluster.Options{})
 			a.nodes.Store("balancer:1", named(cluster, "live"))
 			first := a.open()
 			a.expect(first, "definition live")
-			a.nodes.Store("balancer:1", named(testcluster.Start(t, testcluster.Options{}), "stray"))
+			drill.RestoreFrom(cluster)
+			a.nodes.Store("balancer:1", named(drill, "drill"))
 			a.open()
 			time.Sleep(time.Second)
 			a.expect(first, "definition live")

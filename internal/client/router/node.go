@@ -76,7 +76,7 @@ func (n *node) run(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			n.router.outage.noteTrouble(n, err)
 		}
-		if errors.Is(err, errAbandoned) || errors.Is(err, errOtherCluster) { // A balancer that deals in turn must not always pick that node.
+		if errors.Is(err, errAbandoned) || errors.Is(err, errUnrelated) || errors.Is(err, errOtherCluster) { // A balancer that deals in turn must not always pick that node.
 			pause.For(ctx, rand.N(wait))
 			continue
 		}

@@ -54,7 +54,7 @@ type Group struct {
 	links map[*link]struct{}
 	// admitted has each address that has greeted as one of the group's cluster, with its region if that is known.
 	admitted map[string]string
-	// left has the histories and the clusters that the group has moved away from.
+	// left has the histories that the group has moved away from.
 	left map[string]bool
 }
 
