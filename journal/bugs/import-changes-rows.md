@@ -31,13 +31,15 @@ An OpenFGA store is held to it when it is imported. `pemba validate` stores noth
 **Pemba's own exports.** The last line of an HTTP stream [has a mark](cut-stream-looks-whole.md). To require it would refuse every export of an earlier release, and of SpiceDB. So each other line now has a mark too, a tab before its last brace, and a file that ends in such a line is refused.
 A field `"last": false` was built first, and dropped since strict readers refuse it.
 
+**An OpenFGA store's YAML.** A tuple takes several lines, so a cut between two of them could take the last tuple's condition, or values of its context, and so grant more.
+This was given up at first, in the belief that a refusal would meet whole exports. But the source of `fga store export` shows that it always writes `tests` after the tuples.
+So a file that ends in a tuple is now refused if further lines could have added to its condition, and so is one that has an export's layout and no tests, which may have lost bans. YAML's own end mark, `...`, says that a file is whole.
+To refuse every file that ends in a tuple would meet every typed list of tuples. An export that is cut before its first tuple still reads as a model alone, and grants nothing. If the model has conditions, the check parses each file once more.
+
 ## Why no fix is possible
 
 For the rest, take two histories. In one, a program means to write rows A and B, and dies after A's newline. In the other it means to write only A. The importer gets the same bytes from both, and through a pipe the same end of input, since the shell keeps the writer's exit code to itself.
 The first must be refused and the second imported. Only a form that has an end tells them apart, and text, CSV and JSON Lines have none, by standards that other programs write to.
-
-In an OpenFGA store's YAML a tuple takes several lines, so such a cut can change a row: the last tuple may lose its condition, if the model allows it with none, or values of its context. What is left is again a whole store that someone could have meant.
-To refuse a last tuple that could have had more would refuse whole stores as OpenFGA exports them. `TestAStoreThatIsCutBeforeATuplesConditionIsRefused` is expected to fail.
 
 | Design | How it fails |
 |---|---|
@@ -49,4 +51,4 @@ To refuse a last tuple that could have had more would refuse whole stores as Ope
 
 **Cost.** A context such as `CORP\net`, whose JSON has two readings, needs `--backslashes literal` in every form but CSV. A `//` line below a table's header is now a bad row. A program that joins its rows with newlines must add a last one.
 
-**Test.** `TestWhatPsqlWroteGivesItsRowsOrNamesTheCause` reads 49 files that psql wrote, and `TestAnAlignedTableThatIsCutShortIsRefused` cuts one at every byte. Both scripts pass. `TestAFileThatWasCutInsideItsLastIDIsRefused` and `TestNoCutOfAFileChangesARowInAnyForm` fail without the rule on the last line, and `TestNoCutOfAnExportOrAReadIsImported` without the marks. `TestAFileThatWasCutBetweenLinesIsRefused` is expected to fail.
+**Test.** `TestWhatPsqlWroteGivesItsRowsOrNamesTheCause` reads 49 files that psql wrote, and `TestAnAlignedTableThatIsCutShortIsRefused` cuts one at every byte. Both scripts pass. `TestAFileThatWasCutInsideItsLastIDIsRefused` and `TestNoCutOfAFileChangesARowInAnyForm` fail without the rule on the last line, and `TestNoCutOfAnExportOrAReadIsImported` without the marks. `TestAStoreThatIsCutBeforeATuplesConditionIsRefused`, `TestNoCutBetweenLinesChangesATuple` and `TestAnExportThatIsCutAmongItsTuplesIsRefused` fail without the rules for YAML. `TestAFileThatWasCutBetweenLinesIsRefused` is expected to fail.

@@ -3,11 +3,11 @@ package openfga_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"quillhouse.example/pemba/internal/cli/openfga"
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 )
 
@@ -35,23 +35,105 @@ func TestNoFileOfAStoreThatIsImportedMayLackItsLastNewline(t *testing.T) {
 	}
 }
 
-func TestAStoreThatIsCutBeforeATuplesConditionIsRefused(t *testing.T) {
-	knownbug.Expect(t, "import-changes-rows", "has lost its condition", func(t *testing.T) {
-		path := storeOf(t, "s.fga.yaml", `model: |
+const conditionalModel = `model: |
   model
     schema 1.1
   type user
   type doc
     relations
-      define viewer: [user, user with near]
-  condition near(place: string) { place == "here" }
-tuples:
-- user: user:eve
-  relation: viewer
-  object: doc:plan
-`)
-		if store, err := openfga.Convert(path); err == nil && openfga.CheckEnds(path) == nil {
-			t.Errorf("%v has lost its condition", store.Tuples)
+      define banned: [user]
+      define viewer: [user, user with near, user:*]
+  condition near(place: string, places: list<string>) { place in places }
+`
+
+func TestAStoreThatIsCutBeforeATuplesConditionIsRefused(t *testing.T) {
+	path := storeOf(t, "s.fga.yaml", conditionalModel+"tuples:\n"+eveViews)
+	if store, err := openfga.Convert(path); err == nil && openfga.CheckEnds(path) == nil {
+		t.Errorf("%v has lost its condition", store.Tuples)
+	}
+}
+
+// imported returns the rows that an import of a store would send.
+func imported(path string) (rows []string, _ error) {
+	if err := openfga.CheckEnds(path); err != nil {
+		return nil, err
+	}
+	store, err := openfga.Convert(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range store.Tuples {
+		rows = append(rows, row.String())
+	}
+	return rows, nil
+}
+
+// storesWith returns a store that holds a list of tuples, and one that has them in a file.
+func storesWith(t *testing.T, tuples string) []string {
+	apart := storeOf(t, "s.fga.yaml", conditionalModel+"tuple_file: t.yaml\n")
+	must.Do(os.WriteFile(filepath.Join(filepath.Dir(apart), "t.yaml"), []byte(tuples), 0o600))
+	return []string{storeOf(t, "s.fga.yaml", conditionalModel+"tuples:\n"+tuples), apart}
+}
+
+const eveViews = "- user: user:eve\n  relation: viewer\n  object: doc:plan\n"
+
+func TestNoCutBetweenLinesChangesATuple(t *testing.T) {
+	for _, condition := range []string{
+		"  condition:\n    name: near\n    context:\n      place: home\n      places:\n        - work\n        - home\n",
+		"  # Only at work.\n\n  condition:\n    name: near\n    context: {places: [work]}\n",
+		"  condition: {name: near,\n    context: {places: [work]}}\n",
+		"  condition:\n    context:\n      place: the\n        office\n    name: near\n",
+	} {
+		whole := eveViews + condition + strings.Replace(eveViews, "eve", "bob", 1) + condition + "...\n"
+		want, cut := must.Get(imported(storesWith(t, whole)[1])), ""
+		for line := range strings.Lines(whole) {
+			cut += line
+			for _, path := range storesWith(t, cut) {
+				if got, err := imported(path); !slices.Equal(got, want[:len(got)]) || (cut == whole && len(got) != 2) {
+					t.Errorf("these tuples gave %q and %v:\n%s", got, err, cut)
+				}
+			}
 		}
-	})
+	}
+}
+
+func TestALastTupleThatCanHaveLostNothingIsImported(t *testing.T) {
+	for _, tuples := range []string{
+		strings.Replace(eveViews, "viewer", "banned", 1),
+		strings.Replace(eveViews, "eve", "*", 1),
+		"- {user: 'user:eve', relation: viewer, object: 'doc:plan'}\n",
+		eveViews + "  condition: {name: near}\n",
+		eveViews + "  condition:\n    name: near\n    context: {place: home}\n",
+		"- condition:\n    name: near\n " + eveViews[1:],
+		eveViews + "... # The end.\r\n\r\n",
+	} {
+		for _, path := range storesWith(t, tuples) {
+			if got, err := imported(path); len(got) != 1 {
+				t.Errorf("this tuple gave %q and %v:\n%s", got, err, tuples)
+			}
+		}
+	}
+}
+
+func TestAnExportThatIsCutAmongItsTuplesIsRefused(t *testing.T) {
+	export, cut := "name: drive\n"+conditionalModel+`tuples:
+    - user: user:*
+      relation: viewer
+      object: doc:plan
+    - user: user:eve
+      relation: banned
+      object: doc:plan
+    - user: user:bob
+      relation: viewer
+      object: doc:plan
+tests:
+    - name: Tests
+      check: []
+`, ""
+	for line := range strings.Lines(export) {
+		cut += line
+		if got, err := imported(storeOf(t, "s.fga.yaml", cut)); len(got) != 3 && (len(got) > 0 || cut == export) {
+			t.Errorf("cut after %q, the export gave %q and %v", line, got, err)
+		}
+	}
 }

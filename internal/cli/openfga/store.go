@@ -74,37 +74,6 @@ func readText(path string) ([]byte, error) {
 	return text, nil
 }
 
-// CheckEnds refuses a store that is to be imported, if any of its files may have been cut inside its last line.
-func CheckEnds(path string) error {
-	store, err := readStore(path)
-	if err != nil {
-		return err
-	}
-	names := slices.Concat([]string{filepath.Base(path), store.ModelFile, store.TupleFile}, store.TupleFiles)
-	for ; len(names) > 0; names = names[1:] {
-		if names[0] == "" {
-			continue
-		}
-		text, err := readText(filepath.Join(filepath.Dir(path), names[0]))
-		if err != nil {
-			return err
-		}
-		if err := archive.CheckEnd(text); err != nil {
-			return fmt.Errorf("%s: %w", names[0], err)
-		}
-		if names[0] == store.ModelFile && strings.HasSuffix(names[0], modulesFile) {
-			list, err := transformer.TransformModFile(string(text))
-			if err != nil {
-				return err
-			}
-			for _, module := range list.Contents.Value {
-				names = append(names, filepath.Join(filepath.Dir(names[0]), module.Value))
-			}
-		}
-	}
-	return nil
-}
-
 // decodeAll refuses an unknown key, since a misspelt condition would leave a tuple without one.
 func decodeAll[T any](text []byte) (documents []T, _ error) {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
