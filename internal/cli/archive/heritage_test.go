@@ -172,17 +172,26 @@ func startWithClients(t *testing.T, schema string, names ...string) (fixture, fu
 }
 
 func startWithClientsAnd(t *testing.T, configure func(*node.Config), schema string, names ...string) (fixture, func(name string) fixture) {
+	_, f, as := startClusterWithClients(t, testcluster.Options{}, configure, schema, names...)
+	return f, as
+}
+
+func startClusterWithClients(
+	t *testing.T, options testcluster.Options, configure func(*node.Config), schema string, names ...string,
+) (*testcluster.Cluster, fixture, func(name string) fixture) {
 	path, lines := filepath.Join(t.TempDir(), "keys"), ""
 	for _, name := range names {
 		lines += fmt.Sprintln(name, "read-write", name)
 	}
 	must.Do(os.WriteFile(path, []byte(lines), 0o600))
-	p := testcluster.Start(t, testcluster.Options{Configure: func(c *node.Config) {
+	options.Configure = func(c *node.Config) {
 		c.Keys = must.Get(auth.NewKeyring(testcluster.Key, path))
 		configure(c)
-	}}).Nodes[0]
+	}
+	cluster := testcluster.Start(t, options)
+	p := cluster.Nodes[0]
 	f := through(t, p, schema)
-	return f, func(name string) fixture {
+	return cluster, f, func(name string) fixture {
 		return fixture{t, f.Importer, testcluster.Connect(t, "passthrough:///"+p.Name, name, grpc.WithContextDialer(p.Dial))}
 	}
 }

@@ -5,10 +5,15 @@ import (
 	"testing"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 // deleteRound removes two documents' rows, under a key that the round's number gives.
@@ -50,14 +55,100 @@ func TestAKeyedDeletionGoesOnAfterARestoreAndRepeatsNoRound(t *testing.T) {
 	})
 }
 
+// deleteAll takes a deletion from its first round to its end, and returns each round's count.
+func (f fixture) deleteAll() (counts []uint64) {
+	for cursor := (*v1.Cursor)(nil); len(counts) == 0 || cursor != nil; {
+		reply, err := f.deleteRound(len(counts)+1, cursor)
+		if err != nil {
+			f.Fatalf("round %d gave %v", len(counts)+1, err)
+		}
+		counts, cursor = append(counts, reply.GetRelationshipsDeletedCount()), reply.GetAfterResultCursor()
+	}
+	return counts
+}
+
+// deleteAllAndWriteAgain leaves rows that a repeat of the deletion must spare.
+func (f fixture) deleteAllAndWriteAgain() {
+	for range 100 { // So that no revision is the same in a restored cluster by chance.
+		f.client.MustWrite(testcluster.Touch(viewers(7)...))
+	}
+	f.deleteAll()
+	f.client.MustWrite(testcluster.Touch(viewers(7)...))
+}
+
+func (f fixture) wantHarmlessRounds() {
+	f.Helper()
+	if got := fmt.Sprint(f.deleteAll()); got != "[2 2 2 1]" {
+		f.Errorf("the repeated rounds gave the counts %s", got)
+	}
+	f.want(viewers(7))
+}
+
 func TestAKeyedDeletionCanBeRepeatedFromItsStartAfterARestore(t *testing.T) {
-	testcluster.SkipOnRealClock(t)
-	knownbug.Expect(t, "paged-deletion-after-restore", "the second round gave", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
-			f, _, _ := restoreAfterTwoRounds(t)
-			if _, err := f.deleteRound(2, must.Get(f.deleteRound(1, nil)).GetAfterResultCursor()); err != nil {
-				t.Errorf("the second round gave %v", err)
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		f, _, _ := restoreAfterTwoRounds(t)
+		f.deleteAll()
+		f.want(nil)
+		f.client.MustWrite(testcluster.Touch(viewers(7)...))
+		start(t, "").mustRestore(f.backup()).wantHarmlessRounds()
+	})
+}
+
+func TestARenamedClientsRoundsAreNotAppliedAgainAfterARestore(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		old, as := startWithClients(t, testSchema, "app")
+		as("app").deleteAllAndWriteAgain()
+		restored, as := startWithClients(t, "", "web")
+		restored.mustRestore(old.backup())
+		as("web").wantHarmlessRounds()
+	})
+}
+
+func TestAKeyedDeletionCanBeRepeatedFromItsStartAfterAnUpgrade(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, cluster *testcluster.Cluster) {
+		f := through(t, cluster.Nodes[0], testSchema)
+		f.deleteAllAndWriteAgain()
+		cluster.RaiseFormat()
+		f.wantHarmlessRounds()
+	})
+}
+
+func TestARoundsKeyDoesNotServeAnotherRound(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		f, first, second := restoreAfterTwoRounds(t)
+		for _, cursor := range []*v1.Cursor{nil, second, must.Get(f.deleteRound(2, first)).GetAfterResultCursor()} {
+			if _, err := f.deleteRound(2, cursor); fault.ReasonOf(status.Convert(err)) != change.KeyReusedReason {
+				t.Errorf("with the cursor %v, the second round's key gave %v", cursor, err)
 			}
+		}
+	})
+}
+
+// restoreOldRounds returns a client of a cluster that has the keys of a deletion from before format 5.
+func restoreOldRounds(t *testing.T, client string) fixture {
+	cluster, old, as := startClusterWithClients(t, testcluster.Options{Format: format.Level4}, func(*node.Config) {}, testSchema, "app")
+	as("app").deleteAllAndWriteAgain()
+	cluster.RaiseFormat()
+	restored, as := startWithClients(t, "", client)
+	restored.mustRestore(old.backup())
+	return as(client)
+}
+
+func TestRoundsFromBeforeTheUpgradeAreNotAppliedAgainAfterARestore(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		for _, client := range []string{"app", "web"} {
+			f := restoreOldRounds(t, client)
+			_, _ = f.deleteRound(2, must.Get(f.deleteRound(1, nil)).GetAfterResultCursor()) // The next test judges the answer.
+			f.want(viewers(7))
+		}
+	})
+}
+
+func TestRoundsFromBeforeTheUpgradeCanBeRepeatedAfterARestore(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "paged-deletion-after-restore", "round 2 gave", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+			restoreOldRounds(t, "app").wantHarmlessRounds()
 		})
 	})
 }

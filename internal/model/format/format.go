@@ -64,6 +64,8 @@ const (
 	//   - the revision that ended a restore, beside those names.
 	//   - the call by which a node reads the rows of many imports in one pass.
 	//   - the order of a lookup that is nearest first throughout, in its cursors.
+	//   - the records in which a restore inherits the names of imports.
+	//   - the name of a keyed deletion's round, in its cursor, and so in the next round's digest.
 	Level5
 
 	// Newest is the highest level that this program reads.

@@ -136,11 +136,13 @@ func unfit(format string, args ...any) error {
 	return fault.New(codes.FailedPrecondition, "INVALID_CURSOR", format+", or start again without a cursor", args...)
 }
 
-// ForeignCursorRevision returns the revision that another cluster's cursor claims, or zero if the text is none.
-func ForeignCursorRevision(c *ident.Cluster, text string) tuple.Revision {
+// ForeignCursor returns the revision and the position that another cluster's cursor claims, if the text is one.
+func ForeignCursor(c *ident.Cluster, text string) (_ Cursor, ok bool) {
+	const start = headerBytes + queryBytes
 	raw, err := encoding.DecodeString(strings.TrimSpace(text))
-	if err != nil || len(raw) != tokenBytes+queryBytes || raw[0] != cursorFormat || bears(raw, c) {
-		return 0
+	if err != nil || len(raw) < start+macBytes || raw[0] != cursorFormat || bears(raw, c) {
+		return Cursor{}, false
 	}
-	return tuple.Revision(binary.BigEndian.Uint64(raw[1:]))
+	cur := Cursor{Revision: tuple.Revision(binary.BigEndian.Uint64(raw[1:])), Position: raw[start : len(raw)-macBytes]}
+	return cur, cur.Revision != 0
 }

@@ -3,6 +3,7 @@ package write
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -36,6 +37,8 @@ type Deletion struct {
 	// After is the revision of the partial deletion that this one continues, or zero. It saves reading again
 	// what that one passed over. The round that reaches the end starts over, so a complete one leaves no match.
 	After tuple.Revision
+	// AfterRound is that deletion's Round, if it is known. It then names the request in the place of After.
+	AfterRound string
 	// BeforeRestore is set if After is another cluster's, so that it only names the request.
 	BeforeRestore  bool
 	Metadata       []byte
@@ -49,6 +52,8 @@ type Deleted struct {
 	Count    int
 	// Partial says that more relationships matched than were removed.
 	Partial bool
+	// Round names a keyed deletion, from format.Level5. Unlike its revision, that is the same for a repeat after a restore.
+	Round string
 }
 
 // partialFlag joins the count in the result that the log keeps of a deletion.
@@ -70,8 +75,11 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	} else if d.AllowPartial {
 		m.after = w.bookmarks.of(d.Filter)
 	}
-	last, losses := new(change.Proposal), 0
-	receipt, err := w.commit(ctx, d.IdempotencyKey, d.describe, func(a *attempt) error {
+	last, losses, round := new(change.Proposal), 0, ""
+	prepare := func(a *attempt) error {
+		if a.snap.Format >= format.Level5 {
+			round = d.IdempotencyKey.round()
+		}
 		if err := cmp.Or(d.Admit.check(a.snap.Schema), a.snap.Schema.CheckFilter(d.Filter)); err != nil {
 			return err
 		}
@@ -115,7 +123,13 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 		}
 		last = &a.proposal
 		return nil
-	})
+	}
+	d.IdempotencyKey.hasCursor = d.After != 0
+	receipt, err := w.commit(ctx, d.IdempotencyKey, d.describe, prepare)
+	if errors.Is(err, change.ErrKeyReused) && d.AfterRound != "" { // Its first try may have had a cursor from before format.Level5.
+		d.AfterRound = ""
+		receipt, err = w.commit(ctx, d.IdempotencyKey, d.describe, prepare)
+	}
 	if err == nil && !last.Keyed() && len(last.Expiries) > 0 {
 		receipt.Result, err = w.resultAt(ctx, last, receipt.Revision)
 	}
@@ -123,7 +137,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 		return Deleted{}, err
 	}
 	w.markEnd(&m)
-	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0}, nil
+	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0, Round: round}, nil
 }
 
 // endOf returns where the partial deletion at a revision stopped, or the start if the log cannot say.

@@ -40,6 +40,8 @@ func (w *Writer) Inherited(ctx context.Context, key IdempotencyKey, present chan
 				found[i] = named
 			case errors.Is(err, change.ErrTooOld):
 				return fault.Unavailable("%s: this node is too far behind the log", present.Unwritten())
+			case errors.Is(err, change.ErrKeyReused) && key.hasCursor:
+				return err
 			case !errors.Is(err, change.ErrConflict) && !errors.Is(err, change.ErrKeyReused):
 				return err
 			}

@@ -22,11 +22,22 @@ type IdempotencyKey struct {
 	Former []FormerName
 	// RestoredAt is needed with Former. It is the revision that ended the restore.
 	RestoredAt tuple.Revision
+	// hasCursor is set if the request has one, so that its first try may have had another digest.
+	hasCursor bool
 }
 
 func (k IdempotencyKey) hash(key string) change.IdempotencyKey {
 	sum := sha256.Sum256(tuple.AppendString(tuple.AppendString(nil, k.Client), key))
 	return change.IdempotencyKey(sum[:])
+}
+
+// round leaves out the client, whose name may change.
+func (k IdempotencyKey) round() string {
+	if k.Key == "" {
+		return ""
+	}
+	sum := IdempotencyKey{}.hash(k.Key)
+	return string(sum[:8])
 }
 
 // of names a request, which describe writes out. The log stores the hashes, so their inputs may never change.
@@ -87,7 +98,9 @@ func (r Deletion) describe(d *digest) {
 	digestField(d, uint64(r.Limit), binary.AppendUvarint)
 	digestField(d, r.AllowPartial, appendBool)
 	digestField(d, r.Metadata, tuple.AppendString)
-	if r.After != 0 {
+	if r.AfterRound != "" {
+		digestField(d, r.AfterRound, tuple.AppendString)
+	} else if r.After != 0 {
 		digestField(d, uint64(r.After), binary.AppendUvarint)
 	}
 }

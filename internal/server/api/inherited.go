@@ -81,13 +81,13 @@ func (s *Server) areRenamed(former change.Clients) bool {
 // is a part of the request that an inherited key stands for, and a round is right wherever it begins.
 func (s *Server) continueDeletion(ctx context.Context, d *write.Deletion, cursor *v1.Cursor, query token.Query) error {
 	if d.IdempotencyKey.Key != "" && s.Replica.Head().Lineage != "" {
-		if d.After = token.ForeignCursorRevision(s.Replica.Cluster(), cursor.GetToken()); d.After != 0 {
-			d.BeforeRestore = true
+		if from, ok := token.ForeignCursor(s.Replica.Cluster(), cursor.GetToken()); ok {
+			d.After, d.AfterRound, d.BeforeRestore = from.Revision, string(from.Position), true
 			return nil
 		}
 	}
 	from, err := s.decodeCursor(ctx, cursor, query)
-	d.After = from.Revision
+	d.After, d.AfterRound = from.Revision, string(from.Position)
 	return err
 }
 

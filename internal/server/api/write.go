@@ -138,7 +138,7 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 	if deleted.Partial {
 		response.DeletionProgress = v1.DeleteRelationshipsResponse_DELETION_PROGRESS_PARTIAL
 		if deletion.Limit != 0 {
-			response.AfterResultCursor = &v1.Cursor{Token: s.encodeCursor(token.Cursor{Revision: deleted.Revision, Query: query})}
+			response.AfterResultCursor = &v1.Cursor{Token: s.encodeCursor(token.Cursor{Revision: deleted.Revision, Query: query, Position: []byte(deleted.Round)})}
 		}
 	}
 	return response, nil
