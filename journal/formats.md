@@ -70,7 +70,7 @@ So a gate could go only if it guarded against an old reader, and nothing that is
 
 ## The floor rises to the fifth release
 
-Four recorded faults needed a process of 0388a78 beside a newer one: [change-from-odd-number-loses-writes](bugs/change-from-odd-number-loses-writes.md), assume-ignored-by-old-node, import-during-upgrade, and the step through it in [first-release-upgrade](bugs/first-release-upgrade.md).
+Four recorded faults needed a process of 0388a78 beside a newer one: [change-from-odd-number-loses-writes](bugs/change-from-odd-number-loses-writes.md), [assume-ignored-by-old-node](bugs/assume-ignored-by-old-node.md), [import-during-upgrade](bugs/import-during-upgrade.md), and the step through it in [first-release-upgrade](bugs/first-release-upgrade.md).
 So a rolling upgrade now starts only from de224f49, at format 4.
 
 We expected to refuse 0388a78 by its handshake, as before. But de224f49 had kept `pemba.3`, so the two greet alike.

@@ -11,7 +11,7 @@ Keys were only in the files of changes. So a backup lacked those from before it 
 | Read the last day's keys from the voters' archives | The archive may be shorter than a day, and a copied one has no keys |
 | Page through a voter's index with each base | Chosen. The index is what answers retries, so the backup knows what the cluster knew |
 
-The keys go in a file of their own, whose checksum is one more entry of the manifest's map. So the backup's format number stays, and the release before reads it, without the keys.
+The keys go in a file of their own, whose checksum is one more entry of the manifest's map. At first the backup's format number stayed, and the release before read it, without the keys. That [let a retry apply again](bugs/restore-drops-names-silently.md), so such a backup now has format 3. The file also holds [the names of imports](bugs/restore-forgets-names.md).
 A position in the index means nothing to another voter, or after a restart that may have refilled it, so a failure begins the pages again. A backup fails if no voter has every key.
 All the keys are saved, since the index is not in order of time. The restore counts them by the second, inherits the newest eight million, and names the time before which it lacks any.
 

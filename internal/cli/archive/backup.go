@@ -38,6 +38,8 @@ const (
 	manifestFile      = "backup.json"
 	// keysFile has the chunks of trail.KeysMethod, in the frames of a file of changes. Of several parts, only the first has it.
 	keysFile = "idempotency-keys"
+	// loadsFile takes its place if the cluster could give only the names of imports. The fifth release ignores it, and so can still go back to that backup.
+	loadsFile = "import-names"
 )
 
 // Manifest describes a finished backup.
@@ -116,11 +118,19 @@ func backUp(
 	if err != nil {
 		return m, plain(err)
 	}
-	if snapshot.OffersKeys && part.Index == 0 {
+	switch {
+	case part.Index > 0:
+	case snapshot.OffersKeys:
 		m.Format = keysFormat
-		if m.SHA256[keysFile], err = saveKeys(ctx, nodes, dir, snapshot.Token); err != nil {
-			return m, plain(err)
+		m.SHA256[keysFile], err = saveKeys(ctx, nodes, dir, keysFile, snapshot.Token)
+	case snapshot.OffersLoads:
+		if m.SHA256[loadsFile], err = saveKeys(ctx, nodes, dir, loadsFile, snapshot.Token); errors.Is(err, errOffersNoKeys) { // The restore says so.
+			delete(m.SHA256, loadsFile)
+			err = os.RemoveAll(filepath.Join(dir, loadsFile))
 		}
+	}
+	if err != nil {
+		return m, plain(err)
 	}
 	m.Checksum = m.checksum()
 	text, err := json.Marshal(m)
@@ -130,19 +140,25 @@ func backUp(
 	return m, replaceFile(filepath.Join(dir, manifestFile), append(text, '\n'))
 }
 
-// saveKeys writes the idempotency keys of a snapshot, and returns their file's checksum.
-func saveKeys(ctx context.Context, nodes []grpc.ClientConnInterface, dir, snapshot string) (checksum string, _ error) {
+// errOffersNoKeys has a backup turn from a node of the fifth release to the next.
+var errOffersNoKeys = status.Error(codes.Unavailable, "the node has not been upgraded")
+
+// saveKeys writes a snapshot's keysFile or loadsFile, and returns its checksum.
+func saveKeys(ctx context.Context, nodes []grpc.ClientConnInterface, dir, name, snapshot string) (checksum string, _ error) {
 	framer := newFramer()
 	err := retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) (err error) {
-		if err := os.RemoveAll(filepath.Join(dir, keysFile)); err != nil {
+		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
 			return err
 		}
-		checksum, err = writeFile(dir, keysFile, func(w io.Writer) error {
-			return receiveChunks(ctx, node, trail.KeysMethod, trail.Keys{Through: snapshot}, maxSilence, func(encoded []byte) error {
+		checksum, err = writeFile(dir, name, func(w io.Writer) error {
+			return receiveChunks(ctx, node, trail.KeysMethod, trail.Keys{Through: snapshot, OnlyLoads: name == loadsFile}, maxSilence, func(encoded []byte) error {
 				_, err := w.Write(framer.frame(encoded))
 				return err
 			})
 		})
+		if status.Code(err) == codes.Unimplemented {
+			return errOffersNoKeys
+		}
 		return err
 	})
 	return checksum, err
@@ -226,8 +242,8 @@ func VerifyBackup(dir string) (Manifest, error) {
 		return m, err
 	}
 	names := []string{schemaFile, relationshipsFile}
-	if m.hasKeys() {
-		names = append(names, keysFile)
+	if name := m.heritageFile(); name != "" {
+		names = append(names, name)
 	}
 	for _, name := range names {
 		file, err := os.Open(filepath.Join(dir, name))

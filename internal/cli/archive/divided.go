@@ -83,7 +83,7 @@ func claimPart(dir string) (release func(), _ error) {
 		release()
 		return nil, cmp.Or(err, fmt.Errorf("a backup needs a directory of its own, and %s is a finished part", dir))
 	}
-	for _, name := range []string{schemaFile, relationshipsFile, keysFile} {
+	for _, name := range []string{schemaFile, relationshipsFile, keysFile, loadsFile} {
 		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
 			release()
 			return nil, err

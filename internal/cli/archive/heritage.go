@@ -39,18 +39,28 @@ type heritage struct {
 	keysSince time.Time
 	// clients has the names of the client keys that those may belong to.
 	clients map[string]bool
-	// hasLoads is set if it has the names of any imports, and lacksLoads if the base says that it may lack some.
+	// hasLoads is set if it has the names of any imports, and lacksLoads if the base may lack some.
 	hasLoads, lacksLoads bool
 }
 
 func (m Manifest) hasKeys() bool { return m.SHA256[keysFile] != "" }
 
-// eachKey visits the changes that bear the base's keys and their clients' names.
+// heritageFile names the file that has the names of imports, if there is one.
+func (m Manifest) heritageFile() string {
+	for _, name := range []string{keysFile, loadsFile} {
+		if m.SHA256[name] != "" {
+			return name
+		}
+	}
+	return ""
+}
+
+// eachKey visits the changes that bear the base's keys, their clients' names, and the names of its imports.
 func (b base) eachKey(visit func(*trail.Change) error) error {
-	if !b.hasKeys() {
+	if b.heritageFile() == "" {
 		return nil
 	}
-	end, err := changesFile{path: filepath.Join(b.dir, keysFile)}.read(func(chunk *trail.Chunk) (err error) {
+	end, err := changesFile{path: filepath.Join(b.dir, b.heritageFile())}.read(func(chunk *trail.Chunk) (err error) {
 		for i := 0; err == nil && i < len(chunk.Changes); i++ {
 			err = visit(&chunk.Changes[i])
 		}
@@ -83,7 +93,7 @@ func (m *Moment) chooseKeys(limit int, followedSince time.Time) {
 		m.Warnings = append(m.Warnings, fmt.Sprintf(which, args...)+" The retry of such a request would be applied again, and could undo a revocation.")
 	}
 	if m.lacksLoads {
-		warn("The backup may lack the names of some imports, since the node that it was taken through did.")
+		warn("The backup may lack the names of some imports, since the node that it was taken through did, or an earlier version took part.")
 	}
 	for _, second := range slices.Backward(slices.Sorted(maps.Keys(m.keysAt))) {
 		if limit <= 0 {
@@ -172,7 +182,7 @@ func (m *Moment) inheritedOf(c trail.Change) *trail.Change {
 	if !m.base.addsKey(&c) {
 		c.Key = nil
 	}
-	if m.base.hasKeys() && c.Revision() <= m.base.revision && !m.lacksLoads {
+	if c.Revision() <= m.base.revision && !m.lacksLoads {
 		c.Load = loading.ID{}
 	}
 	partOfImport := c.Kind == change.Import && c.More

@@ -156,7 +156,7 @@ func momentOf(b base) (_ *Moment, err error) {
 	if m.lineage, err = b.Lineage.Then(b.Snapshot); err != nil {
 		return nil, fmt.Errorf("the snapshot in the backup's %s: %w", manifestFile, err)
 	}
-	m.heritage = heritage{keysAt: map[int64]int{}, clients: map[string]bool{}}
+	m.heritage = heritage{keysAt: map[int64]int{}, clients: map[string]bool{}, lacksLoads: b.heritageFile() == "" && b.Part.Index == 0}
 	return m, b.eachKey(func(c *trail.Change) error {
 		m.noteKey(c)
 		m.noteLoad(c)

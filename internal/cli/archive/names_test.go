@@ -5,17 +5,23 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -104,19 +110,94 @@ func TestARestoreThatWasReplacedLeavesNoNames(t *testing.T) {
 	f.want([]string{eve})
 }
 
+// midUpgrade returns a cluster at format 4 in which a job's grant has been revoked.
+func midUpgrade(t *testing.T) fixture {
+	old := through(t, testcluster.Start(t, testcluster.Options{Format: format.Level4}).Nodes[0], testSchema)
+	must.Get(old.runJob("monday", eve))
+	old.client.MustWrite(testcluster.Delete(eve))
+	return old
+}
+
+func (f fixture) backupThrough(nodes ...grpc.ClientConnInterface) string {
+	dir := filepath.Join(f.TempDir(), "backup")
+	must.Get(Backup(f.Context(), nodes, dir, time.Time{}, func(int) {}))
+	return dir
+}
+
+func wantHarmlessRepeat(t *testing.T, backup string) {
+	restored := start(t, "").mustRestore(backup)
+	if _, err := restored.runJob("monday", eve); restored.client.MustAllow(wire.Latest(), eve) {
+		t.Errorf("the repeat of a job undid a revocation (%v)", err)
+	}
+}
+
+func TestANameOutlivesTheRestoreOfABackupFromDuringTheUpgrade(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		dir := midUpgrade(t).backup()
+		wantHarmlessRepeat(t, dir)
+		if m := must.Get(VerifyBackup(dir)); m.Format != backupFormat {
+			t.Errorf("the fifth release could not restore a backup of format %d", m.Format)
+		}
+		must.Do(os.WriteFile(filepath.Join(dir, "import-names"), nil, 0o600))
+		if _, err := Open(dir, Until{}); err == nil {
+			t.Error("a backup that has lost its names passes for sound")
+		}
+	})
+}
+
 func TestANameOutlivesTheRestoreOfABackupFromBeforeTheUpgrade(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
 	knownbug.Expect(t, "restore-forgets-names", "undid a revocation", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, cluster *testcluster.Cluster) {
-			old := through(t, cluster.Nodes[0], testSchema)
-			must.Get(old.runJob("monday", eve))
-			old.client.MustWrite(testcluster.Delete(eve))
-			restored := start(t, "").mustRestore(old.backup())
-			if _, err := restored.runJob("monday", eve); restored.client.MustAllow(wire.Latest(), eve) {
-				t.Errorf("the repeat of a job undid a revocation (%v)", err)
-			}
+		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+			old := midUpgrade(t)
+			wantHarmlessRepeat(t, old.backupThrough(fifthRelease{old.Nodes[0]}))
 		})
 	})
+}
+
+// balancer sends calls to one node, and streams to another.
+type balancer struct{ calls, streams grpc.ClientConnInterface }
+
+func (b balancer) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	return b.calls.Invoke(ctx, method, request, reply, options...)
+}
+
+func (b balancer) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	return b.streams.NewStream(ctx, desc, method, options...)
+}
+
+func TestARestoreSaysIfItsBackupLacksTheNames(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		f := midUpgrade(t)
+		upgraded, old := f.Nodes[0], fifthRelease{f.Nodes[0]}
+		for dir, lacks := range map[string]bool{
+			f.backupThrough(old): true, f.backupThrough(balancer{upgraded, old}): true, f.backupThrough(balancer{upgraded, old}, upgraded): false,
+		} {
+			if got := fmt.Sprint(must.Get(Open(dir, Until{})).Warnings); strings.Contains(got, "names of some imports") != lacks {
+				t.Errorf("that the backup lacks the names is %v, and its warnings are %s", lacks, got)
+			}
+		}
+	})
+}
+
+func TestAnImportThatIsFollowedWithNoNameDuringTheUpgradeMayHaveHadOne(t *testing.T) {
+	for level, warns := range map[format.Level]bool{format.Level4: true, format.Level5: false} {
+		t.Run(fmt.Sprint("format ", level), func(t *testing.T) {
+			withFollower(t, testcluster.Options{Format: level}, time.Hour, func(f *followed) {
+				large := new(v1.ImportBulkRelationshipsRequest)
+				for _, row := range viewers(loading.SmallRelationships + 1) {
+					large.Relationships = append(large.Relationships, must.Get(wire.Relationship(tuple.MustParse(row+"x"))))
+				}
+				stream := must.Get(f.client.ImportBulkRelationships(f.Context()))
+				must.Do(stream.Send(large))
+				must.Get(stream.CloseAndRecv())
+				f.settle()
+				if got := fmt.Sprint(must.Get(Open(f.dir, Until{})).Warnings); strings.Contains(got, "names of some imports") != warns {
+					f.Errorf("the warnings are %s", got)
+				}
+			})
+		})
+	}
 }
 
 func TestARestoreWithNamesWaitsForTheUpgrade(t *testing.T) {
@@ -137,8 +218,15 @@ func TestARestoreWithNamesWaitsForTheUpgrade(t *testing.T) {
 	})
 }
 
-// fifthRelease is a node that reads of a BeginRestore only what that release does.
+// fifthRelease is a node that reads of a BeginRestore only what that release does, and gives a backup no keys or names.
 type fifthRelease struct{ grpc.ClientConnInterface }
+
+func (n fifthRelease) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	if method == trail.KeysMethod {
+		return nil, status.Error(codes.Unimplemented, "unknown method")
+	}
+	return n.ClientConnInterface.NewStream(ctx, desc, method, options...)
+}
 
 func (n fifthRelease) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
 	if method == loading.BeginRestoreMethod {
@@ -146,7 +234,15 @@ func (n fifthRelease) Invoke(ctx context.Context, method string, request, reply 
 		must.Do(json.Unmarshal(request.(*wrapperspb.BytesValue).GetValue(), &begin))
 		request = must.Get(loading.Encode(loading.BeginRestore{Backup: begin.Backup, Schema: begin.Schema}))
 	}
-	return n.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+	err := n.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+	if err == nil && method == loading.BackupMethod {
+		var snapshot loading.Snapshot
+		encoded := reply.(*wrapperspb.BytesValue)
+		must.Do(json.Unmarshal(encoded.GetValue(), &snapshot))
+		snapshot.OffersKeys, snapshot.OffersLoads = false, false
+		encoded.Value = must.Get(json.Marshal(snapshot))
+	}
+	return err
 }
 
 func TestNoOldNodeBeginsARestoreThatBringsKeys(t *testing.T) {

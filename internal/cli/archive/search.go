@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
@@ -147,6 +148,9 @@ func (s *search) take(c *trail.Change) (err error) {
 		s.last, s.end, s.Time = *c, revision, c.Time.UTC()
 		if c.Kind == change.Schema {
 			s.schema, s.schemaChanged = c.Schema, true
+		}
+		if c.Kind == change.Import && c.Load == (loading.ID{}) && !s.base.hasKeys() { // A node of the fifth release may have sent it.
+			s.lacksLoads = true
 		}
 	}
 	if s.until.Token != "" && revision == token.RevisionOf(s.until.Token) {

@@ -54,6 +54,14 @@ func (t *Trail) ExportKeys(ctx context.Context, through tuple.Revision, clients 
 	})
 }
 
+// ExportLoads is ExportKeys for the names of loads alone.
+func (t *Trail) ExportLoads(ctx context.Context, through tuple.Revision, send func(*trail.Chunk) error) error {
+	if err := budget.FromContext(ctx).Await(ctx, budget.Copies*chunkBytes); err != nil {
+		return err
+	}
+	return t.exportLoads(ctx, through, send)
+}
+
 // exportLoads does not fail for lack of some names. No node may have them, and a backup without them is far better than none.
 func (t *Trail) exportLoads(ctx context.Context, through tuple.Revision, send func(*trail.Chunk) error) error {
 	if err := t.Replica.AwaitDisk(ctx, through); err != nil {

@@ -38,6 +38,8 @@ type Snapshot struct {
 	Lineage token.Lineage `json:"lineage,omitempty"`
 	// OffersKeys is set if trail.KeysMethod will answer the caller.
 	OffersKeys bool `json:"offers_keys,omitempty"`
+	// OffersLoads is set if it will answer one that asks for OnlyLoads.
+	OffersLoads bool `json:"offers_loads,omitempty"`
 }
 
 // BeginRestore starts to restore a backup into a cluster that has no schema.

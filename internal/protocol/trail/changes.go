@@ -33,6 +33,8 @@ const KeysMethod = "/" + Service + "/Keys"
 // Keys asks for the idempotency keys of the requests through a token.
 type Keys struct {
 	Through string `json:"through"`
+	// OnlyLoads asks for the names of imports alone, which needs no format.
+	OnlyLoads bool `json:"only_loads,omitempty"`
 }
 
 // Chunk is a stretch of the log, as backups store it. So the numbers of its fields, and of a Change's, may never be reused.

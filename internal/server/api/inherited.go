@@ -42,14 +42,16 @@ func (s *Server) sendKeys(stream grpc.ServerStream) error {
 	if err != nil {
 		return err
 	}
+	send := func(chunk *trail.Chunk) error { return stream.SendMsg(wrapperspb.Bytes(chunk.Encode())) }
+	if request.OnlyLoads {
+		return s.trail.ExportLoads(ctx, through.Revision, send)
+	}
 	head := present.Timeless()
 	if head.Format < format.Level5 {
 		return fault.Unavailable("saving the idempotency keys needs every node and voter to be upgraded first")
 	}
 	names := slices.AppendSeq(s.Keys.Writers(), formerClients(head).All())
-	return s.trail.ExportKeys(ctx, through.Revision, change.ClientsOf(names...), func(chunk *trail.Chunk) error {
-		return stream.SendMsg(wrapperspb.Bytes(chunk.Encode()))
-	})
+	return s.trail.ExportKeys(ctx, through.Revision, change.ClientsOf(names...), send)
 }
 
 // formerClients returns the clients whose requests from before a restore may still be retried.

@@ -50,7 +50,7 @@ func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (load
 	cluster, terms := s.Replica.Cluster(), s.Feed.Terms()
 	return loading.Snapshot{
 		Token: snap.Lineage.Encode(cluster, terms.Stamp(snap.Revision)), Lineage: snap.Lineage.With(cluster, terms, snap.Revision),
-		Time: snap.Time.UTC(), Schema: snap.Schema.Text, OffersKeys: snap.Format >= format.Level5 && key.Covers(""),
+		Time: snap.Time.UTC(), Schema: snap.Schema.Text, OffersKeys: snap.Format >= format.Level5 && key.Covers(""), OffersLoads: key.Covers(""),
 	}, nil
 }
 
