@@ -29,7 +29,9 @@ func (c *Client) Follow(ctx context.Context, after tuple.Revision, deliver func(
 			return err
 		}
 		err = b.DeliverAfter(after, decoder, func(records []change.Record) error {
-			c.learnTermsOf(records)
+			if err := c.learnTermsOf(ctx, records); err != nil {
+				return err
+			}
 			return deliver(records)
 		})
 		if err != nil {
@@ -42,13 +44,13 @@ func (c *Client) Follow(ctx context.Context, after tuple.Revision, deliver func(
 // ReadEncoded returns the first records that Follow would deliver, to a reader that must find the time and the memory to
 // decode them. They are then its own. MayRead is asked before a read from a voter, whose reply takes memory too.
 func (c *Client) ReadEncoded(ctx context.Context, after tuple.Revision, mayRead func() error) (sizeBytes int, decode func() ([]change.Record, error), _ error) {
-	ctx, cancel := c.untilClosed(ctx)
+	reading, cancel := c.untilClosed(ctx)
 	defer cancel()
-	b, err := c.batchAfter(ctx, after, readBytes, mayRead)
+	b, err := c.batchAfter(reading, after, readBytes, mayRead)
 	if c.ctx.Err() != nil {
 		return 0, nil, errStopping()
 	}
-	return len(b.Records), func() ([]change.Record, error) { return c.decodeAfter(b, after) }, err
+	return len(b.Records), func() ([]change.Record, error) { return c.decodeAfter(ctx, b, after) }, err
 }
 
 // untilClosed returns a context that also ends with the client.

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"context"
+
 	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/model/change"
@@ -23,23 +25,38 @@ func (f *following) learnTerms(name message.ClusterName, latest token.Terms) {
 	defer f.mu.Unlock()
 	if isNews() && name == f.current.Load().name {
 		known := *f.terms.Load()
-		invariants.Assert(len(known) == 0 || latest[0].First <= known.Last().First, "the terms from %v leave a gap after %v", latest[0], known.Last())
+		if invariants.Enabled {
+			invariants.Assert(len(known) == 0 || latest[0].First <= known.Last().First, "the terms from %v leave a gap after %v", latest[0], known.Last())
+		}
 		f.terms.Store(new(known.Then(latest...)))
 		f.told = max(f.told, latest.Last().First)
 	}
 }
 
 // decodeAfter returns a batch's records after a revision, once the node has the terms that they begin.
-func (c *Client) decodeAfter(b relay.Batch, after tuple.Revision) ([]change.Record, error) {
+func (c *Client) decodeAfter(ctx context.Context, b relay.Batch, after tuple.Revision) ([]change.Record, error) {
 	records, err := b.DecodeAfter(after)
-	c.learnTermsOf(records)
-	return records, err
+	if err == nil {
+		err = c.learnTermsOf(ctx, records)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return records, nil
 }
 
-func (c *Client) learnTermsOf(records []change.Record) {
+// learnTermsOf takes the terms that records begin. Each lists the one before it too, which shows if the reader has skipped any.
+func (c *Client) learnTermsOf(ctx context.Context, records []change.Record) error {
 	for i := range records {
-		if terms := records[i].Terms; len(terms) > 0 {
+		terms := records[i].Terms
+		if len(terms) > 1 && terms[0].First > c.Terms().Last().First {
+			if _, err := c.Checkpoint(ctx); err != nil { // That has them all.
+				return err
+			}
+		}
+		if len(terms) > 0 {
 			c.following.learnTerms(c.clusterName(), terms)
 		}
 	}
+	return nil
 }

@@ -14,6 +14,18 @@ import (
 	"quillhouse.example/pemba/internal/model/token"
 )
 
+// connectIdle returns a node that reads no records, as if it were far behind.
+func (c *cluster) connectIdle(region string) *Client {
+	endpoint := c.listen("idle", region)
+	idle := Connect(Config{Endpoint: endpoint, Region: region, Voters: []string{region}, Logger: slog.New(slog.DiscardHandler)})
+	c.Cleanup(func() {
+		idle.Close()
+		endpoint.Close()
+	})
+	time.Sleep(time.Second)
+	return idle
+}
+
 func TestANodeKnowsANewTermByItsRecordOrByAReceipt(t *testing.T) {
 	simulate(t, func(c *cluster) {
 		const region = "asia-east"
@@ -22,13 +34,7 @@ func TestANodeKnowsANewTermByItsRecordOrByAReceipt(t *testing.T) {
 			ReadAt: follower.head(), Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level4)}},
 		})
 		c.must(err)
-
-		// This one reads no records, as if it were far behind.
-		endpoint := c.listen("writer", region)
-		defer endpoint.Close()
-		writer := Connect(Config{Endpoint: endpoint, Region: region, Voters: []string{region}, Logger: slog.New(slog.DiscardHandler)})
-		defer writer.Close()
-		time.Sleep(time.Second)
+		writer := c.connectIdle(region)
 
 		before := writer.Terms().Last()
 		c.kill[c.leader()]()
@@ -44,6 +50,34 @@ func TestANodeKnowsANewTermByItsRecordOrByAReceipt(t *testing.T) {
 		time.Sleep(time.Second)
 		if got := follower.Terms(); !slices.Equal(got, want) {
 			c.Errorf("with the records, a node has the terms %v, want %v", got, want)
+		}
+	})
+}
+
+func TestANodeThatReadsPastTermsThatItMissedLearnsThemAll(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const region = "asia-east"
+		follower, log := c.nodeIn(region), c.voters[region]
+		_, err := follower.Propose(c.Context(), change.Proposal{
+			ReadAt: follower.head(), Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level5)}},
+		})
+		c.must(err)
+		reader := c.connectIdle(region)
+
+		for range 2 {
+			c.kill[c.leader()]()
+			_, err = follower.Propose(c.Context(), follower.proposal(0))
+			c.must(err)
+		}
+		want := log.Checkpoint().Terms
+		if missed := len(want) - len(reader.Terms()); missed < 2 {
+			c.Fatalf("the node has missed %d terms", missed)
+		}
+		_, decode, err := reader.ReadEncoded(c.Context(), want.Last().First-1, nil)
+		c.must(err)
+		_, err = decode()
+		if c.must(err); !slices.Equal(reader.Terms(), want) {
+			c.Errorf("the node has the terms %v, want %v", reader.Terms(), want)
 		}
 	})
 }

@@ -107,7 +107,9 @@ func (w witness) isSettled() bool { return w.reckoned != estimate{} }
 // boundsOf returns the latest time that so many of the clocks have reached and the earliest that as many have not
 // passed. It returns the likely reading of the second as well.
 func boundsOf(witnesses []witness, count int) (_ estimate, notPassed tuple.Time) {
-	invariants.Assert(count <= len(witnesses) && len(witnesses) < 2*count, "%d clocks are no majority of %d", count, len(witnesses))
+	if invariants.Enabled {
+		invariants.Assert(count <= len(witnesses) && len(witnesses) < 2*count, "%d clocks are no majority of %d", count, len(witnesses))
+	}
 	likely, latest := make([]tuple.Time, len(witnesses)), make([]tuple.Time, len(witnesses))
 	for i, w := range witnesses {
 		likely[i], latest[i] = w.clock.likely, w.clock.latest

@@ -233,7 +233,9 @@ func (s *Sequencer) changesSchema(b *change.Body) bool {
 func (s *Sequencer) add(p *Prepared) { s.addWithTerms(p, nil) }
 
 func (s *Sequencer) addWithTerms(p *Prepared, terms token.Terms) {
-	invariants.Assert(!s.timeInDoubt || !p.DependsOnExpiry(), "a proposal that depends on an expiry is given a time that is in doubt")
+	if invariants.Enabled {
+		invariants.Assert(!s.timeInDoubt || !p.DependsOnExpiry(), "a proposal that depends on an expiry is given a time that is in doubt")
+	}
 	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Terms: terms, Body: p.Body}
 	if s.changesSchema(&r.Body) {
 		s.schemaChanged = r.Revision
