@@ -63,7 +63,8 @@ func (c *core) recallAnchor() {
 	var a anchor
 	data, err := disk.ReadChecked(c.config.FS, c.config.FS.PathJoin(c.config.Dir, anchorFile))
 	if now := c.config.Boot(); err == nil && decode(data, &a) == nil && a.ID == now.ID && a.Age <= now.Age {
-		a.Time += micros(now.Age - a.Age - c.uptime())
+		elapsed := now.Age - a.Age - c.uptime()
+		a.Time, a.Stepped = a.Time+micros(elapsed), faded(a.Stepped, elapsed)
 		c.inherited = &a
 	}
 }

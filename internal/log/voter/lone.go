@@ -23,6 +23,12 @@ type loneClock struct {
 	isAnchored bool
 }
 
+// faded returns what still counts of a sum of steps after some time.
+func faded(stepped tuple.Time, elapsed time.Duration) tuple.Time {
+	drift := tuple.Time(max(elapsed, 0) / driftTime)
+	return stepped - min(max(stepped, -drift), drift)
+}
+
 // loneTime is logTime for such a voter.
 func (c *core) loneTime(clock tuple.Time) (now tuple.Time, off Offset) {
 	l := &c.lone
@@ -30,8 +36,7 @@ func (c *core) loneTime(clock tuple.Time) (now tuple.Time, off Offset) {
 		c.logAtStart, l.stepped, l.isAnchored = a.Time, a.Stepped, true
 	}
 	elapsed := (c.clockReadAt - l.reckonedAt).Truncate(driftTime)
-	drift := tuple.Time(elapsed / driftTime)
-	c.inherited, l.stepped, l.reckonedAt = nil, l.stepped-min(max(l.stepped, -drift), drift), l.reckonedAt+elapsed
+	c.inherited, l.stepped, l.reckonedAt = nil, faded(l.stepped, elapsed), l.reckonedAt+elapsed
 
 	steady := c.steadyTime()
 	now, off = clock, Offset(max(c.machine.Time-clock, 0))

@@ -123,6 +123,25 @@ func TestALoneVoterFollowsOrdinaryCorrections(t *testing.T) {
 	})
 }
 
+func TestARestartRevivesNoStepThatALoneVoterHadForgiven(t *testing.T) {
+	for _, c := range []struct{ old, next, followed time.Duration }{
+		{4 * time.Second, 2 * time.Second, 2 * time.Second},
+		{-4 * time.Second, 8 * time.Second, 0},
+	} {
+		t.Run(c.old.String(), func(t *testing.T) {
+			withGroup(t, 1, func(g *group) {
+				h := g.hosts[0]
+				g.onOneBoot(h)
+				h.skew.Store(int64(c.old))
+				time.Sleep(10 * time.Second)
+				g.restartAfter(h, 2*time.Hour)
+				h.skew.Add(int64(c.next))
+				g.wantTime(h, "stepped", c.old+c.followed, c.followed-c.next)
+			})
+		})
+	}
+}
+
 func TestALoneVoterFollowsNoWrongClockAfterItsMachineRestarts(t *testing.T) {
 	knownbug.Expect(t, "lone-voter-clock-ahead", "rebooted, the log's time is 1h", func(t *testing.T) {
 		withGroup(t, 1, func(g *group) {
