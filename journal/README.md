@@ -27,6 +27,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 - [How freshness is proved](freshness.md)
 - [Trimming the log and old versions](trimming.md)
 - [Replacing a voter while an even number vote](even-votes.md)
+- [Telling a voter's copied folder from its own](copied-folders.md)
 - [One rule for who counts](who-counts.md)
 - [The log's time](log-time.md)
 

@@ -11,7 +11,7 @@ That is how [a stored dead ban](bugs/stored-dead-ban.md) came to be fixed after 
 | [restore-loses-later-writes](bugs/restore-loses-later-writes.md), [revoked-key-still-writes](bugs/revoked-key-still-writes.md), [limited-key-learns-members](bugs/limited-key-learns-members.md) | Holds. To refuse both histories is to refuse every restore, write or share |
 | [import-changes-rows](bugs/import-changes-rows.md), [cut-stream-looks-whole](bugs/cut-stream-looks-whole.md), [later-pages-are-old](bugs/later-pages-are-old.md) | Holds, for the formats and clients that others define. A fix of the last was built, and taken out since it let a copy have a grant without its ban |
 | [undo-of-half-a-transfer](bugs/undo-of-half-a-transfer.md), [undo-takes-repeat-for-round](bugs/undo-takes-repeat-for-round.md) | Holds. The refusals were built, and refuse an undo's ordinary uses |
-| [lone-voter-clock-ahead](bugs/lone-voter-clock-ahead.md), [grown-old-disk](bugs/grown-old-disk.md) | Holds. The refusal would meet every boot or cold start, and the operator knows no more than the voter. The second could still be narrowed for disks that were copied file by file |
+| [lone-voter-clock-ahead](bugs/lone-voter-clock-ahead.md), [grown-old-disk](bugs/grown-old-disk.md) | Holds. The refusal would meet every boot or cold start, and the operator knows no more than the voter. The second did not hold for disks that were copied file by file, and [those now wait](copied-folders.md) |
 | [staging-copy-reaches-real-voters](bugs/staging-copy-reaches-real-voters.md) | Holds. The copy has all that a member has |
 | [stopped-node-clock](bugs/stopped-node-clock.md) | Holds only for checks that are answered within a region. The sound design is `fully_consistent` for every check, which gives up the service's purpose |
 | [reused-revisions](bugs/reused-revisions.md) | **Does not hold in general.** A token that named its record's contents would be refused, and that has not been tried |

@@ -1,6 +1,6 @@
 # An old disk from a log of one voter led alone
 
-State: fixed. X49. A whole earlier membership that is put back and cut off, from the other voters and for a lone voter from its running nodes too, is outside [the promises](../../docs/promises.md#what-they-assume).
+State: X49 is fixed. It is open for a whole earlier membership that is put back from snapshots of its filesystems, and cut off from the other voters, and for a lone voter from its running nodes too.
 
 Found by an independent tester (a model), working on the voters and their recovery.
 
@@ -23,7 +23,10 @@ A node now tells a nearer voter that confirms nothing which members it knows. A 
 The rule is not sound for more voters: after a power cut, all of them can lack the commit of a change that a node knows of. The cost is that a cluster which is put back on purpose to when it had one voter waits until its running nodes are stopped, or for an override.
 `TestNodesKeepALoneVotersOldDiskFromLeadingAGrownLog` fails without it, in both cases.
 
-**What is assumed.** If every voter of an earlier membership is put back with its config file, and cut off from the others, nothing tells that from a restart. They lead until they reach the real log. A lone one then stops.
+**A fourth fix: copies know that they are copies.** A voter whose folder was copied file by file waits until it hears from one whose folder was not, or from the operator. [The decision](../copied-folders.md) has the options and the cost.
+`TestCopiedFilesOfAnEarlierMembershipAcknowledgeNothing` fails without it, for one voter and for two.
+
+**What is assumed.** If every voter of an earlier membership is put back from a snapshot with its config file, and cut off from the others, nothing tells that from a restart. They lead until they reach the real log. A lone one then stops.
 
 **Cost.** A cluster's lone voter takes a second longer to restart, though `pemba serve` does not. One whose config lists a voter that is down waits for it, a corrected file, or an override.
 
@@ -39,5 +42,5 @@ The disks of a whole membership start with their config files, and nothing that 
 1. They were stopped by a power cut when those disks were current. The promises say that they resume.
 2. The log went on and changed its voters, and these are copies from before. They must not resume.
 
-No message arrives in either. A copy of the files could be told by their inodes, but a snapshot of the device cannot, and the manual's own way to put a whole cluster back is a copy that must resume.
+No message arrives in either. A copy of the files is now noticed, but a snapshot of the device has every byte of the first history. Earlier releases left no mark in their folders, and some filesystems cannot bear one.
 A limit on the time since the last record would refuse the first history after a long outage, and would rest safety on clocks. Waiting for the operator at every cold start moves the question to somebody who has just started the wrong disks.

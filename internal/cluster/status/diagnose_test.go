@@ -134,3 +134,15 @@ func TestLaggingVoterCannotCarryTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestVotersWhoseDisksAreAllCopiesAreNotSaidToRecoverByThemselves(t *testing.T) {
+	var q quorum
+	for _, name := range []string{"a-log", "b-log", "c-log"} {
+		v := &Voter{Name: name, Reachable: true, Unvouched: true, amongCopies: true, Program: Program{Format: format.Newest}}
+		v.testimony = recovery.Report{Standing: recovery.Suspect, Last: recovery.Position{Term: 2, Index: 9}}
+		q = append(q, v)
+	}
+	if remedy := q.remedy(); !strings.Contains(remedy, "does not end by itself") || !strings.Contains(remedy, "`pemba voter rollback`") {
+		t.Error(remedy)
+	}
+}

@@ -327,7 +327,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	v.changeObstacle, v.stillFor = s.ChangeObstacle, s.StillFor
 	v.starting, v.testimony = s.Uptime > 0 && s.Uptime < voter.StartingTime, s.Testimony
 	v.wrongTime, v.wrongClock, v.awaiting = s.Offset.Problem(), s.ClockError.OfOneClock(), s.Awaiting
-	v.displaced, v.doubtsAddress = s.Displaced, s.DoubtsAddress
+	v.displaced, v.doubtsAddress, v.amongCopies = s.Displaced, s.DoubtsAddress, s.AmongCopies
 	v.leaderless = !s.Recovering && s.Leader == "" && slices.ContainsFunc(s.Peers, func(p voter.Peer) bool { return p.Name == s.Name })
 	v.slowness = slownessOf(s)
 	for _, peer := range s.Peers {

@@ -23,6 +23,7 @@ const (
 	overrideMethod      = "voter.override"
 	foundMethod         = "voter.found"
 	rollbackMethod      = "voter.rollback"
+	acceptCopyMethod    = "voter.acceptCopy"
 	clockMethod         = "voter.acceptClock"
 	skipCopyMethod      = "voter.skipCopy"
 )
@@ -48,6 +49,9 @@ func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 		return run(ctx, func(c *core) error { return c.ask(life.Move{Former: former}) })
 	})
 	mesh.Handle(e, rollbackMethod, v.noteRollback)
+	mesh.Handle(e, acceptCopyMethod, func(ctx context.Context, _ struct{}) (struct{}, error) {
+		return run(ctx, func(c *core) error { return c.ask(life.AcceptCopy{}) })
+	})
 	mesh.Handle(e, skipCopyMethod, func(context.Context, struct{}) (string, error) { return v.skipCopy() })
 	mesh.Handle(e, clockMethod, func(ctx context.Context, _ struct{}) (Offset, error) { return v.AcceptClock(ctx) })
 	mesh.Handle(e, changeMembersMethod, func(ctx context.Context, r MemberChange) (struct{}, error) {

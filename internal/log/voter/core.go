@@ -54,6 +54,7 @@ type core struct {
 	memberships
 	peering
 	noting
+	births
 	proposing
 	leading
 	reading
@@ -66,6 +67,7 @@ func newCore(v *Voter, self Member) *core {
 	return &core{
 		Voter: v, self: self, id: self.ID(), started: time.Now(),
 		applied:   applied{machine: sequence.NewMachine(sequence.State{})},
+		births:    births{newBirths: make(chan struct{}, 1)},
 		peering:   peering{peers: map[uint64]*peer{}},
 		proposing: proposing{pending: map[change.RequestID]*pending{}, limit: NoLimit},
 		writing:   writing{toDisk: make(chan []diskWrite, 1)},
@@ -76,7 +78,7 @@ func newCore(v *Voter, self Member) *core {
 func (c *core) start() {
 	c.readClock()
 	config := life.Config{Self: c.self, Listed: c.config.Members, Reachable: c.config.Endpoint != nil && !c.config.Private, Private: c.config.Private}
-	config.Seat = c.config.seat(bootName())
+	config.Seat, config.Copied = c.config.seat(bootName()), c.config.isCopy()
 	c.tell(life.Started{Config: config, Note: c.recall(), Clock: c.config.Clock(), Seed: rand.Uint64()})
 	c.tickLife()
 	c.publishStatus()

@@ -43,6 +43,8 @@ type host struct {
 	memory   int
 	endpoint *mesh.Endpoint
 	skew     atomic.Int64
+	// born is when its files were made. It is zero if its filesystem does not say.
+	born atomic.Uint64
 	// bind is where it listens, if that is not its address. Resolves maps the addresses that it calls to those that it reaches.
 	bind     string
 	resolves sync.Map
@@ -104,6 +106,7 @@ func (g *group) start(hosts ...*host) {
 		config := Config{
 			Name: h.member.Name, Members: members, FS: h.disk, Dir: "log", Endpoint: h.endpoint, History: h.history, MemoryBytes: h.memory, Private: h.private,
 			Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) }, Boot: h.boot,
+			Birth: func(string) uint64 { return h.born.Load() },
 		}
 		if h.wrap != nil {
 			config.FS = h.wrap(h.disk)

@@ -22,6 +22,7 @@ const (
 	StartingTime   = life.StartingTime
 	OverrideAdvice = life.OverrideAdvice
 	MoveAdvice     = life.MoveAdvice
+	CopyAdvice     = life.CopyAdvice
 )
 
 // ask gives package life an event, and does what that decides. It returns the refusal, if there is one.
@@ -95,6 +96,7 @@ func (c *core) tickLife() {
 	}
 	c.tell(tick)
 	c.tickMembers()
+	c.renewBirth()
 	if !c.life.Sound() && c.ticks%complainTicks == complainTicks-1 {
 		c.config.Logger.Warn(c.life.Complaint())
 	}

@@ -36,6 +36,11 @@ func (c Config) complete() (Config, Member, error) {
 	} else if c.Boot == nil { // A disk that is simulated belongs to no machine.
 		c.Boot = func() Boot { return Boot{} }
 	}
+	if c.Birth == nil && vfs.Root(c.FS) == vfs.Default {
+		c.Birth = fileBirth
+	} else if c.Birth == nil {
+		c.Birth = func(string) uint64 { return 0 }
+	}
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}

@@ -24,10 +24,33 @@ func (v *Voter) noteRollback(ctx context.Context, round life.Rollback) (life.Dec
 // Rollback declares that the running log was put back from a copy on purpose. It succeeds only once every member has
 // that on disk, and also that all the others have. Package life says why.
 func (a Admin) Rollback(ctx context.Context) error {
+	if err := a.acceptCopies(ctx); err != nil {
+		return err
+	}
 	noted, err := a.declare(ctx, life.Rollback{})
 	if err == nil {
 		_, err = a.declare(ctx, life.Rollback{NotedByAll: noted.Rollback})
 	}
+	return err
+}
+
+// acceptCopies lets the voters go on that wait because all their disks are copies. Beside a log that runs, they would begin a second.
+func (a Admin) acceptCopies(ctx context.Context) error {
+	voters := a.Survey(ctx)
+	copies := slices.DeleteFunc(slices.Clone(voters), func(s Status) bool { return !s.AmongCopies })
+	if len(copies) == 0 {
+		return nil
+	}
+	if i := slices.IndexFunc(voters, func(s Status) bool { return s.Leader != "" }); i >= 0 {
+		return fmt.Errorf("voter %s belongs to a log that is running, and %s has a copied disk and does not hear from it: "+
+			"let them reach each other, or stop any voter whose disk is from after the copy", voters[i].Name, copies[0].Name)
+	}
+	for _, s := range copies {
+		if _, err := adminCall[struct{}](ctx, a, s.Addr, acceptCopyMethod, struct{}{}); err != nil {
+			return err
+		}
+	}
+	_, err := a.awaitCommit(ctx)
 	return err
 }
 

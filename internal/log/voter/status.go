@@ -54,6 +54,8 @@ type Status struct {
 	Awaiting bool
 	// DoubtsAddress is set while it waits because a voter is at an unexpected address. Problem then says what to do.
 	DoubtsAddress bool `cbor:",omitempty"`
+	// AmongCopies is set while it waits because its disk is a copy, like those of all that it hears.
+	AmongCopies bool `cbor:",omitempty"`
 	// Unfounded is set while neither it nor any voter that it hears has data, so that an override would found a cluster.
 	Unfounded bool
 	// Displaced is set while its disk belongs at another address. FormerAddrs are then the voters' addresses on that disk.
@@ -141,7 +143,7 @@ func (c *core) publishStatus() {
 		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, MembersChanged: c.life.Membership().Index > recovery.Founding.Index,
 		MembershipIndex: c.life.Membership().Index, BatchTerm: c.batchTerm, CopyingTrail: c.lacksTrail() && len(c.members.List) > 1, Haste: c.haste(), DeliveryHaste: c.deliveryHaste(),
 	}
-	s.Displaced, s.FormerAddrs, s.DoubtsAddress = own.Displaced, own.FormerAddrs, own.DoubtsAddress
+	s.Displaced, s.FormerAddrs, s.DoubtsAddress, s.AmongCopies = own.Displaced, own.FormerAddrs, own.DoubtsAddress, own.AmongCopies
 	s.Late, s.OnProbation, s.Weakness = c.fitness.Late(), c.fitness.OnProbation(), c.fitness.Weakness()
 	_, _, swapping := c.life.Membership().Swap()
 	s.ChangingVotes = swapping || (c.changingMembers() && c.proposed.Voters() != c.members.Voters())

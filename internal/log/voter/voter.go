@@ -48,7 +48,9 @@ type Config struct {
 	// Clock is the wall clock. The default is time.Now.
 	Clock func() time.Time
 	// Boot reads the time since the machine started. Only tests set it.
-	Boot   func() Boot
+	Boot func() Boot
+	// Birth says when a file was made, or returns zero. Only tests set it.
+	Birth  func(path string) uint64
 	Format format.Limit
 	// MemoryBytes is about what the voter holds under heavy writes. The default is FullMemoryBytes.
 	MemoryBytes int
@@ -120,6 +122,7 @@ func Open(config Config) (*Voter, error) {
 	v.workers.Go(func() { v.stop(c.run()) })
 	v.workers.Go(func() { v.writeDisk(c.toDisk) })
 	v.workers.Go(func() { v.saveAnchors(c.anchors) })
+	v.workers.Go(func() { v.saveBirths(c.newBirths) })
 	v.startKeys()
 	v.startTrail()
 	if v.diskBytes != 0 {

@@ -91,7 +91,7 @@ func (e Move) happen(m *Machine) {
 		m.refuse("%s. If this is a copy, take the real voters' addresses out of its config file", m.rival)
 		return
 	}
-	m.note.Seats = nil
+	m.note.Seats, m.config.Copied = nil, false
 	present := slices.Clone(m.config.Listed)
 	for i, listed := range present {
 		if p := m.peer(listed.ID()); p != nil { // This voter may have run since before its config file was changed.

@@ -16,6 +16,8 @@ type Config struct {
 	Listed []Member
 	// Reachable says that other voters could call it, and Private that its disk belongs at any address.
 	Reachable, Private bool
+	// Copied says that its files are known to be copies.
+	Copied bool
 }
 
 type (

@@ -31,6 +31,8 @@ type Testimony struct {
 	recovery.Report
 	// Displaced is set while its disk belongs at another address.
 	Displaced bool `cbor:",omitempty"`
+	// Copied is set while its disk is a copy that nobody has vouched for.
+	Copied bool `cbor:",omitempty"`
 	// Stranger is set if another process under the asker's name may live on. See Seat.
 	Stranger bool `cbor:",omitempty"`
 	// BothStrangers is set if that holds of the voter itself too, or did until it joined the asker. InRaft tells which.
@@ -232,7 +234,7 @@ func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level)
 	return Testimony{
 		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads, Epochs: []byte(m.view.History.Epochs),
 		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Membership: told, Unapplied: slices.Clone(m.view.Unapplied),
-		Stranger: m.doubts(m.peer(asker)), BothStrangers: m.bothStrangers(m.peer(asker)), InRaft: m.phase.InRaft(),
+		Stranger: m.doubts(m.peer(asker)), BothStrangers: m.bothStrangers(m.peer(asker)), InRaft: m.phase.InRaft(), Copied: m.Copied() && !m.phase.InRaft(),
 		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
 	}
 }

@@ -22,7 +22,7 @@ func (e Started) happen(m *Machine) {
 	empty := m.view.Last.Index == 0
 	m.setLossy(m.note.Lossy || empty)
 	if empty || m.config.Private { // Such a disk belongs wherever it is.
-		m.note.Binding.Addr = m.config.Self.Addr
+		m.note.Binding.Addr, m.config.Copied = m.config.Self.Addr, false
 	}
 	m.note.Binding = m.note.Binding.completed(m.config.Self, m.view.Members)
 	m.claimAbove(m.Claim())

@@ -19,12 +19,15 @@ const (
 		"and check that the others have the right folders. Only if this is the cluster's first start, add --new-cluster"
 	// MoveAdvice follows the news that the log waits because voters' disks are at new addresses.
 	MoveAdvice = "If the cluster has moved, or this is a copy of it, check that the config file lists only its own addresses, and run `pemba voter move`."
+	// CopyAdvice follows the news that the log waits because all its disks are copies.
+	CopyAdvice = "If any voter has been added since the copy and may still run, list all the voters in the config file, and reconnect them. " +
+		"If you have put the whole cluster back, or copied it to new disks, start every voter and run `pemba voter rollback`."
 )
 
 // Status is what an operator is told of a voter's life. Package voter's Status explains the fields.
 type Status struct {
-	Unvouched, Awaiting, DoubtsAddress, Displaced bool
-	FormerAddrs                                   []string
+	Unvouched, Awaiting, DoubtsAddress, Displaced, AmongCopies bool
+	FormerAddrs                                                []string
 }
 
 // Status describes the voter.
@@ -34,7 +37,7 @@ func (m *Machine) Status() Status {
 	awaitsChange := stranded && unvouched
 	return Status{
 		Unvouched: stranded, Awaiting: len(m.unheard()) > 0 || awaitsChange || m.outgrownByNodesWord(), DoubtsAddress: stranded && m.doubtsAddress(),
-		Displaced: m.displaced(), FormerAddrs: m.formerAddrs(),
+		Displaced: m.displaced(), FormerAddrs: m.formerAddrs(), AmongCopies: m.amongCopies(),
 	}
 }
 
@@ -67,6 +70,8 @@ func (m *Machine) Complaint() string {
 	advice := OverrideAdvice
 	if len(m.displacedVoters()) > 0 {
 		advice = MoveAdvice
+	} else if m.amongCopies() {
+		return m.Problem() + ". " + CopyAdvice
 	}
 	return m.Problem() + "; start or reconnect the others. " + advice
 }
@@ -117,6 +122,8 @@ func (m *Machine) describeWait(s findings) string {
 	case m.outgrownByNodesWord():
 		return "has a disk from before the voters changed, as a node knows. List all the voters, and start it with an empty disk. " +
 			"If you put the whole cluster back on purpose, stop the nodes that have run since before that, and restart it"
+	case m.amongCopies():
+		return "has a disk that is a copy, and reaches no voter whose disk is not, so it waits for one, or for `pemba voter rollback`"
 	case m.membership.OnlyVoter(m.id):
 		return "is starting"
 	case m.view.AppliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:

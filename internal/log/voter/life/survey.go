@@ -86,7 +86,7 @@ func (m *Machine) conclude() (_ findings, vouched bool) {
 }
 
 func (m *Machine) vouched(s findings) bool {
-	if !m.witnessed(s) || len(m.unheard()) > 0 || m.outgrownByNodesWord() {
+	if !m.witnessed(s) || len(m.unheard()) > 0 || m.outgrownByNodesWord() || m.amongCopies() {
 		return false
 	}
 	_, doubted := m.doubtfulRelocation()

@@ -1,0 +1,188 @@
+package voter
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/disk"
+)
+
+// withBirths is withGroup on filesystems that say when a file was made.
+func withBirths(t *testing.T, n int, test func(*group)) {
+	withHosts(t, n, func(g *group) {
+		for _, h := range g.hosts {
+			h.born.Store(1)
+		}
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		g.raiseFormat(format.Newest)
+		time.Sleep(time.Second)
+		test(g)
+	})
+}
+
+// copyFiles copies hosts' folders, and returns what stops them and puts those back file by file.
+func (g *group) copyFiles(hosts ...*host) (putBack func()) {
+	var copies []*vfs.MemFS
+	for _, h := range hosts {
+		copies = append(copies, h.copyDisk())
+	}
+	return func() {
+		g.kill(hosts...)
+		for i, h := range hosts {
+			h.disk = copies[i]
+			h.born.Add(1)
+		}
+	}
+}
+
+func TestCopiedFilesOfAnEarlierMembershipAcknowledgeNothing(t *testing.T) {
+	for from, to := range map[int]int{1: 3, 2: 5} {
+		t.Run(fmt.Sprint(from), func(t *testing.T) {
+			withBirths(t, from, func(g *group) {
+				putBack := g.copyFiles(g.hosts...)
+				g.grow(to)
+				putBack()
+				old, added := g.hosts[:from], g.hosts[from:]
+				revision, admin := g.write(added[0], "kept"), g.admin()
+				heal := g.cut(old, added)
+				g.members = g.members[:from]
+				for range 2 {
+					g.kill(old...)
+					g.start(old...)
+					g.mustStayDown(old...)
+				}
+				if err := admin.Rollback(g.within(time.Minute)); err == nil || !strings.Contains(err.Error(), "a log that is running") {
+					g.Errorf("beside the real log, a rollback gives %v", err)
+				}
+				g.mustNotWrite(old...)
+				heal()
+				for _, h := range old {
+					g.mustHold(h, revision, "kept")
+				}
+			})
+		})
+	}
+}
+
+func TestAClusterOfCopiesGoesOnAtTheOperatorsWordAndNeedsItOnce(t *testing.T) {
+	for _, n := range []int{1, 2, 3} {
+		for command, give := range map[string]func(*group){
+			"rollback": func(g *group) { g.must(g.admin().Rollback(g.within(time.Minute))) },
+			"override": func(g *group) { g.overrideAmong(g.hosts...) },
+		} {
+			t.Run(fmt.Sprint(command, n), func(t *testing.T) {
+				withBirths(t, n, func(g *group) {
+					revision := g.write(g.hosts[0], "kept")
+					g.copyFiles(g.hosts...)()
+					g.start(g.hosts...)
+					g.mustStayDown(g.hosts...)
+					if s := g.hosts[0].Status(); !s.AmongCopies || !strings.Contains(s.Problem, "`pemba voter rollback`") {
+						g.Errorf("it says: %s", s.Problem)
+					}
+					give(g)
+					g.mustResumeAfterAPowerCut(g.hosts, revision)
+				})
+			})
+		}
+	}
+}
+
+func (g *group) mustResumeAfterAPowerCut(hosts []*host, kept tuple.Revision) {
+	g.Helper()
+	g.awaitServing(hosts...)
+	time.Sleep(time.Second)
+	g.kill(hosts...)
+	g.start(hosts...)
+	for _, h := range hosts {
+		g.mustHold(h, kept, "kept")
+	}
+}
+
+func TestCopiesAtNewAddressesNeedOnlyTheMove(t *testing.T) {
+	withBirths(t, 3, func(g *group) {
+		revision := g.write(g.hosts[0], "kept")
+		g.kill(g.hosts...)
+		copies := g.copyHosts(g.hosts...)
+		for _, h := range copies {
+			h.born.Store(2)
+		}
+		g.start(copies...)
+		g.mustAwaitTheCommand(copies...)
+		g.mustMove(3)
+		g.mustResumeAfterAPowerCut(copies, revision)
+	})
+}
+
+func TestVotersThatAreCopiedInTurnNeedNoCommand(t *testing.T) {
+	withBirths(t, 3, func(g *group) {
+		revision := g.write(g.hosts[0], "kept")
+		for _, h := range g.hosts {
+			g.copyFiles(h)()
+			g.kill(g.hosts...)
+			g.start(g.hosts...)
+			g.mustResumeAfterAPowerCut(g.hosts, revision)
+		}
+	})
+}
+
+func TestRealFilesAreToldFromTheirCopies(t *testing.T) {
+	root := t.TempDir()
+	if fileBirth(root) == 0 {
+		t.Skip("this filesystem does not say when a file was made")
+	}
+	folder := func(name string) Config {
+		c, _, err := Config{FS: disk.Local(), Dir: filepath.Join(root, name)}.complete()
+		must.Do(err)
+		return c
+	}
+	// A filesystem's clock moves only every few milliseconds.
+	later := func() {
+		now := func() uint64 { return fileBirth(must.Get(os.MkdirTemp(root, ""))) }
+		for began := now(); now() == began; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	want := func(c Config, isCopy bool, what string) {
+		if c.isCopy() != isCopy {
+			t.Errorf("%s is taken for a copy: %v", what, !isCopy)
+		}
+	}
+	original, copied, renamed := folder("original"), folder("copied"), folder("renamed")
+	must.Do(os.Mkdir(original.Dir, 0o700))
+	want(original, false, "an earlier release's folder")
+	must.Do(original.saveBirth())
+	later()
+	must.Do(os.CopyFS(copied.Dir, os.DirFS(original.Dir)))
+	want(copied, true, "a copy")
+
+	must.Do(os.Rename(original.Dir, renamed.Dir))
+	path := filepath.Join(renamed.Dir, birthFile)
+	must.Do(os.Chmod(path, 0o660))
+	want(renamed, false, "a folder with another name and mode")
+
+	must.Do(renamed.saveBirth())
+	must.Do(os.WriteFile(path, must.Get(os.ReadFile(filepath.Join(copied.Dir, birthFile))), 0o600))
+	want(renamed, true, "a folder that an old copy was written over")
+}
+
+// Otherwise an old copy that is written over the folder would match its files' births.
+func TestAChangeOfTheVotersRenewsTheBirthFile(t *testing.T) {
+	withBirths(t, 1, func(g *group) {
+		g.hosts[0].born.Add(1)
+		g.grow(3)
+		time.Sleep(time.Second)
+		if g.hosts[0].config.isCopy() {
+			g.Error("the voter has made no new file since the change")
+		}
+	})
+}
