@@ -179,15 +179,6 @@ func (c *call) condition(ctx context.Context, p *tuple.Payload) lookup.Truth {
 		c.step()
 		return ctx.Err()
 	}
-	c.step()
-	c.lastCondition = *p
-	switch outcome, err := c.at.Schema.Caveat(p.Caveat).Compiled.EvalPausing(pause, p.Context, c.Context); {
-	case err != nil || len(outcome.Missing) > 0:
-		c.lastTruth = lookup.Unknown
-	case outcome.Holds:
-		c.lastTruth = lookup.True
-	default:
-		c.lastTruth = lookup.False
-	}
+	c.lastCondition, c.lastTruth = *p, lookup.TruthOfCondition(c.at.Schema, p, c.Context, pause)
 	return c.lastTruth
 }

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -37,7 +36,7 @@ type claim struct {
 	in  bool
 }
 
-// lead is a claim that another may rest on, if a check bears it out. If it then needs a relationship to stay, that is by.
+// lead is a claim that another may rest on, if a check bears it out. If a relationship leads to it, that is by.
 type lead struct {
 	claim
 	by   *tuple.Tuple
@@ -74,6 +73,8 @@ type proof struct {
 	// order lists the claims as they were proved, and supports has what each was found to rest on.
 	order    []claim
 	supports map[part][]support
+	// findings has the outcome of each lead, also of one that was not borne out.
+	findings map[part][]finding
 	// firstExpiry is zero if none of those relationships expires.
 	firstExpiry tuple.Time
 }
@@ -82,7 +83,7 @@ type proof struct {
 func (g *Grounds) Add(ctx context.Context, graph Graph, checker lookup.Checker, at *replica.Snapshot, allowed check.Request) error {
 	p := &proof{
 		reader: newReader(ctx, graph, at), Grounds: g, checker: checker, request: allowed,
-		proved: map[claim]bool{}, kept: map[tuple.Filter]bool{}, supports: map[part][]support{},
+		proved: map[claim]bool{}, kept: map[tuple.Filter]bool{}, supports: map[part][]support{}, findings: map[part][]finding{},
 	}
 	defer p.memory.Release()
 	for _, f := range g.Filters {
@@ -99,7 +100,7 @@ func (g *Grounds) Add(ctx context.Context, graph Graph, checker lookup.Checker, 
 		case len(p.leads) > 0:
 			err = p.followLeads(ctx)
 		default:
-			g.Until = Terms{Expires: g.Until}.and(tuple.Payload{Expires: p.lasts()}).Expires
+			g.Until = Terms{Expires: g.Until}.and(tuple.Payload{Expires: p.lasts(ctx)}).Expires
 			return nil
 		}
 	}
@@ -175,9 +176,8 @@ func (p *proof) keep(f tuple.Filter) {
 // restOn adds a support of a part: a relationship unless that is nil, and a claim unless that is zero.
 func (p *proof) restOn(from part, t *tuple.Tuple, next claim) {
 	isAll := from.leaf != nil && from.leaf.Op == schema.OpArrowAll
-	s := support{ends: change.Forever, next: next, suffices: !isAll && (next.in || next == claim{})}
+	s := support{by: t, next: next, suffices: !isAll && (next.in || next == claim{})}
 	if t != nil {
-		s.ends, s.suffices = Terms{Expires: t.Expires}.end(), s.suffices && t.Caveat == ""
 		p.firstExpiry = Terms{Expires: p.firstExpiry}.and(t.Payload).Expires
 	}
 	p.supports[from] = append(p.supports[from], s)
@@ -211,10 +211,9 @@ func (p *proof) take(r *reading, t *tuple.Tuple) {
 		p.keep(t.Filter())
 		p.restOn(r.from, t, claim{})
 	case p.definitionOf(next.set) == nil:
-	case r.in:
-		p.leads = append(p.leads, lead{next, t, r.from})
+		p.findings[r.from] = append(p.findings[r.from], finding{t, lookup.False})
 	default:
-		p.leads = append(p.leads, lead{claim: next, from: r.from})
+		p.leads = append(p.leads, lead{next, t, r.from})
 	}
 }
 
@@ -232,8 +231,12 @@ func (p *proof) followLeads(ctx context.Context) error {
 		}
 		var truth lookup.Truth
 		truth, err = lookup.TruthOf(outcomes[i])
-		if l := &leads[i]; truth != lookup.Unknown && l.in == (truth == lookup.True) {
-			if p.prove(l.claim); l.by != nil {
+		l := &leads[i]
+		p.findings[l.from] = append(p.findings[l.from], finding{l.by, truth})
+		if truth != lookup.Unknown && l.in == (truth == lookup.True) {
+			if p.prove(l.claim); !l.in { // Its relationship may go.
+				l.by = nil
+			} else if l.by != nil {
 				p.keep(l.by.Filter())
 			}
 			p.restOn(l.from, l.by, l.claim)

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -63,13 +63,34 @@ func TestAPermissionHoldsAtEveryMomentBeforeItsGroundsEnd(t *testing.T) {
 	}
 }
 
-func TestGroundsOutlastAShortGrantBesideOneWithACondition(t *testing.T) {
-	knownbug.Expect(t, "required-starved-by-expiry", "the grounds end", func(t *testing.T) {
+func TestGroundsOutlastAShortGrantBesideALastingOneOfAnyShape(t *testing.T) {
+	var rows []tuple.Tuple
+	for _, row := range []string{
+		"doc:a#job@user:ana[expiration:2030-01-01T00:00:00Z]", "doc:a#owner@user:ana", "doc:a#parent@doc:b", "doc:b#owner@user:ana",
+		`doc:a#shut@doc:b[open:{"door":false}]`, `doc:a#viewer@user:ana[open]`, "doc:a#viewer@doc:a#job",
+	} {
+		rows = append(rows, tuple.MustParse(row))
+	}
+	for permission, lasts := range map[string]bool{
+		"viewer": true, "(owner - banned) + job": true, "(owner & parent->owner) + job": true, "parent.all(owner) + job": true,
+		"(owner - shut->owner) + job": true, "owner - (owner - (job + owner))": true, "(owner - parent.all(banned)) + job": true,
+		"(owner - parent->owner) + job": false, "(owner & banned) + job": false, "shut.all(owner) + job": false, "shut->owner + job": false,
+	} {
+		w := worldOf(must.Get(schema.Compile(`use expiration
+			caveat open(door bool) { door }
+			definition user {}
+			definition doc {
+				relation job: user with expiration
+				relation owner: user
+				relation banned: user
+				relation parent: doc
+				relation shut: doc with open
+				relation viewer: user with open | doc#job
+				permission edit = `+permission+"\n}")), rows, now)
 		var g Grounds
-		w := officeWith(`folder:a#viewer@user:ana[open:{"door":true}]`, "folder:a#viewer@group:g#member[expiration:2030-01-01T00:00:00Z]", "group:g#member@user:ana")
-		key := tuple.MustParse("folder:a#view@user:ana")
-		if must.Do(g.Add(t.Context(), w, w, w.at, requestOf(reference.Query{Resource: key.Resource, Permission: key.Relation, Subject: key.Subject}))); g.Until != 0 {
-			t.Errorf("the grounds end at %v", g.Until.UTC())
+		q := reference.Query{Resource: rows[0].Resource, Permission: "edit", Subject: rows[0].Subject, Context: map[string]any{"door": true}}
+		if must.Do(g.Add(t.Context(), w, w, w.at, requestOf(q))); (g.Until == 0) != lasts {
+			t.Errorf("for %s, the grounds end at %v", permission, g.Until.UTC())
 		}
-	})
+	}
 }

@@ -257,3 +257,17 @@ func TruthOf(o check.Outcome) (Truth, error) {
 	}
 	return Unknown, nil
 }
+
+// TruthOfCondition returns Unknown for a relationship's condition that fails or lacks context, or if pause fails.
+func TruthOfCondition(s *schema.Schema, p *tuple.Payload, request map[string]any, pause func() error) Truth {
+	if pause() != nil {
+		return Unknown
+	}
+	switch outcome, err := s.Caveat(p.Caveat).Compiled.EvalPausing(pause, p.Context, request); {
+	case err != nil || len(outcome.Missing) > 0:
+		return Unknown
+	case outcome.Holds:
+		return True
+	}
+	return False
+}
