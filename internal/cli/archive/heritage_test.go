@@ -379,3 +379,24 @@ func TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoreThatLeftNoHeirCanBeResumed(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		f.grantAndRevokeEve()
+		f.settle()
+		cluster := testcluster.Start(f.T, testcluster.Options{Format: format.Level4}) // It begins as the fifth release's program would.
+		restored := through(f.T, cluster.Nodes[0], "")
+		nodes := slices.Clone(restored.Nodes)
+		restored.onCommit(func(func() error) error { return errors.New("killed") })
+		if _, err := restored.restore(f.dir); err == nil || !strings.Contains(err.Error(), "killed") {
+			f.Fatalf("the restore that was to be killed gave %v", err)
+		}
+		cluster.RaiseFormat()
+		restored.Nodes, restored.Resume = nodes, true
+		restored.mustRestore(f.dir).wantHarmlessRetry("a resumed restore")
+		want := must.Get(f.restored(Until{}).trail(trail.ListMethod, trail.Request{}))
+		if got := must.Get(restored.trail(trail.ListMethod, trail.Request{})); len(got) != len(want) {
+			f.Errorf("the trail is %v, and that of an unbroken restore is %v", got, want)
+		}
+	})
+}

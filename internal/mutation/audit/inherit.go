@@ -128,8 +128,14 @@ func (t *Trail) CheckNothingInherited(ctx context.Context, at *replica.Snapshot,
 	case !whole:
 		return change.ErrHeir
 	}
+	var restoring token.Lineage // A restore may begin twice, the second time to add its change.Heir.
 	return t.replay(ctx, after, through, func(r *change.Record) error {
-		if _, isLoad := store.LoadIn(r.Metadata); isInherited(r) && !isLoad { // The stores drop those.
+		if change.BeginsRestore(r) {
+			origin, _, err := change.SplitSchema(r.Text)
+			restoring = origin.Lineage
+			return err
+		}
+		if _, isLoad := store.LoadIn(r.Metadata); isInherited(r) && restoring != backup && !isLoad { // The stores drop those.
 			return change.ErrHeir
 		}
 		return nil
