@@ -165,6 +165,7 @@ func saveKeys(ctx context.Context, nodes []grpc.ClientConnInterface, dir, name, 
 }
 
 func chooseSnapshot(ctx context.Context, nodes []grpc.ClientConnInterface, request loading.Backup) (snapshot loading.Snapshot, _ error) {
+	request.SavesLoads = request.Exactly
 	err := anyReady(nodes, func(node grpc.ClientConnInterface) (err error) {
 		snapshot, err = loading.Client{Conn: node}.Backup(ctx, request)
 		if status.Code(err) != codes.Unimplemented || request != (loading.Backup{}) {

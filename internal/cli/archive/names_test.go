@@ -200,6 +200,24 @@ func TestAnImportThatIsFollowedWithNoNameDuringTheUpgradeMayHaveHadOne(t *testin
 	}
 }
 
+func TestAnOldFollowerGetsNoBaseThatWouldLetItPruneNames(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, cluster *testcluster.Cluster) {
+		nextBase := func(f fixture) error {
+			_, err := loading.Client{Conn: f.Nodes[0]}.Backup(t.Context(), loading.Backup{After: f.client.MustWrite(nil).GetToken(), Exactly: true})
+			return err
+		}
+		must.Do(nextBase(start(t, testSchema)))
+		f := through(t, cluster.Nodes[0], testSchema)
+		must.Get(f.runJob("monday", eve))
+		must.Do(nextBase(f))
+		cluster.RaiseFormat()
+		if err := nextBase(f); status.Code(err) != codes.FailedPrecondition {
+			t.Errorf("after the upgrade, the old program's request for another base gave %v", err)
+		}
+		must.Get(loading.Client{Conn: f.Nodes[0]}.Backup(t.Context(), loading.Backup{}))
+	})
+}
+
 func TestARestoreWithNamesWaitsForTheUpgrade(t *testing.T) {
 	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
 		must.Get(f.runJob("monday", eve))

@@ -28,6 +28,8 @@ type Backup struct {
 	// After, if set, is a token that must be of the cluster's history. Exactly asks for that token's own snapshot.
 	After   string `json:"after,omitempty"`
 	Exactly bool   `json:"exactly,omitempty"`
+	// SavesLoads goes with Exactly. The fifth release's program, whose bases lack the names of imports, does not set it.
+	SavesLoads bool `json:"saves_loads,omitempty"`
 }
 
 // Snapshot is all that a backup holds besides the relationships.

@@ -43,6 +43,11 @@ func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (load
 	if !snap.HasSchema() || snap.Restoring {
 		return loading.Snapshot{}, fault.New(codes.NotFound, "", "there is nothing to back up: the cluster had no schema at %s", snap.Time.UTC().Format(time.RFC3339))
 	}
+	// Only a continuous backup asks for an exact snapshot. Without a new base it goes on, and keeps the changes that have the names.
+	if request.Exactly && !request.SavesLoads && snap.Format >= format.Level5 && !s.Replica.Store().HasOnlyLoads(nil) {
+		return loading.Snapshot{}, fault.New(codes.FailedPrecondition, "",
+			"this program's bases lack the names of imports, so a job could commit again after a restore; restart the backup on the cluster's version")
+	}
 	key, err := s.authorize(ctx, "")
 	if err != nil {
 		return loading.Snapshot{}, err
