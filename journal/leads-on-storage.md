@@ -2,7 +2,7 @@
 
 ## The problem
 
-Testers of the fifth release left leads that they had read in the code and had no time to show. Each could have lost data or answered wrongly. This is what became of them.
+Testers of the fifth release left leads that they had read in the code and had no time to show. Nearly all could have lost data or answered wrongly. This is what became of them.
 
 ## Verdicts
 
@@ -17,6 +17,7 @@ Testers of the fifth release left leads that they had read in the code and had n
 | Parts may be committed after their key is revoked | True only for a secret that is withdrawn during the commit, while the first machine has another of the same key. An offer counts only while its secret is valid, and the committer's own is checked again just before its proposal. The first machine then names the parts itself, as its valid secret may | `TestAnOfferGoesWithTheSecretThatMadeIt`, and none for that window |
 | The inheriting of keys asks about neither the key nor the room again | [True, and fixed](bugs/abandoned-restore-swallows-retry.md) | `TestAnAbandonedRestoreIsNotReplacedThoughItsTrailIsGone` |
 | The follower can skip its check for a snapshot with no time | True, if the cluster had no schema at its start. Every base is now checked | `TestAnOldNodeGivesNoBaseThoughItHadNoSchemaAtFirst` |
+| Large imports over HTTP may get a reset, and no status | [True of any that is refused early, and fixed](bugs/refused-http-import-is-reset.md) | `TestARefusedImportGetsItsStatusWhetherOrNotItsClientSendsItAll` |
 
 ## The two tests that cover the kind
 
