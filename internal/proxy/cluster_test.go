@@ -175,3 +175,29 @@ func TestARequestWithLargeHeadersSharesNoConnection(t *testing.T) {
 		}
 	})
 }
+
+// The balancer gives the proxy's stream to the first node, and its HTTP to the second. The next connection goes to the one that has frozen.
+func TestAFrozenNodeBehindABalancerHoldsUpNoCheckOverHTTP(t *testing.T) {
+	for name, frozen := range map[string]int{"with the stream": 0, "with HTTP": 1} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, testcluster.Options{Nodes: 2, Cells: 2}, "", func(w *world) {
+				nodes, turns, dials := []*testcluster.Deafness{{Node: w.Nodes[0]}, {Node: w.Nodes[1]}}, []int{0, 1, frozen, 1 - frozen}, new(atomic.Int32)
+				p := w.StartProxyOf("sidecar", router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+					if addr != "balancer:1" {
+						return nil, errors.New("no route to host")
+					}
+					return nodes[turns[min(int(dials.Add(1)), len(turns))-1]].Dial(ctx, addr)
+				}})
+				for _, freeze := range []bool{false, true, true} {
+					nodes[frozen].On.Store(freeze)
+					began := time.Now()
+					code, text := w.fetch(p.Dial, "/v1/permissions/check", testcluster.Key,
+						`{"resource": {"objectType": "doc", "objectId": "1"}, "permission": "view", "subject": {"object": {"objectType": "user", "objectId": "bo"}}}`)
+					if took := time.Since(began); code != http.StatusOK || took > 1500*time.Millisecond {
+						w.Errorf("after %v it got %d %s", took, code, text)
+					}
+				}
+			})
+		})
+	}
+}

@@ -55,7 +55,7 @@ func (n *node) roundTrip() time.Duration { return time.Duration(n.distance.Load(
 // run connects again and again until ctx ends. A link that still stands is used until the next has been greeted.
 func (n *node) run(ctx context.Context) {
 	for wait := minRedial; ctx.Err() == nil; wait = min(2*wait, maxRedial) {
-		l, err := n.connect(ctx)
+		l, err := connectFirst(ctx, n, n.connect, func(l *link) { l.sever(errReplaced) })
 		n.router.group.mu.Lock()
 		n.lastFailure = err
 		n.router.group.mu.Unlock()

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -39,11 +40,11 @@ type webConn struct {
 	// life ends its connections.
 	life context.Context
 	// newest is a lock that holds the last connection to be made, or nil.
-	newest chan *http.ClientConn
+	newest chan *webLine
 }
 
 func newWebConn(life context.Context, n *node, history string) *webConn {
-	w := &webConn{node: n, history: history, life: life, newest: make(chan *http.ClientConn, 1)}
+	w := &webConn{node: n, history: history, life: life, newest: make(chan *webLine, 1)}
 	w.newest <- nil
 	return w
 }
@@ -55,11 +56,14 @@ func (w *webConn) roundTrip(request *http.Request) (*http.Response, error) {
 		context.AfterFunc(request.Context(), end)
 		w = newWebConn(life, w.node, w.history)
 	}
-	conn, err := w.reserve(request.Context())
+	line, err := w.line(request.Context(), func(line *webLine) bool { return line.Reserve() == nil })
 	if err != nil {
 		return nil, fault.Unavailable("reach %s: %v", w.node.addr, err)
 	}
-	return conn.RoundTrip(w.addressed(request))
+	if w.node.endpoint {
+		return w.watched(line, w.addressed(request))
+	}
+	return line.RoundTrip(w.addressed(request))
 }
 
 // hasLargeHeaders reports whether a balancer may refuse a request by ending its whole connection.
@@ -87,23 +91,30 @@ func (w *webConn) scheme() string {
 	return "https"
 }
 
-// reserve returns a connection that has room for one request. One that it replaces closes when it is idle.
-func (w *webConn) reserve(ctx context.Context) (conn *http.ClientConn, err error) {
+// line returns the newest connection if that suits, and otherwise makes another. One that it replaces closes when it is idle.
+func (w *webConn) line(ctx context.Context, suits func(*webLine) bool) (*webLine, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
+	var line *webLine
 	select {
-	case conn = <-w.newest:
+	case line = <-w.newest:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	defer func() { w.newest <- conn }()
-	if conn != nil && conn.Reserve() == nil {
-		return conn, nil
+	defer func() { w.newest <- line }()
+	if line != nil && suits(line) {
+		return line, nil
 	}
-	if conn, err = w.connect(ctx); err != nil {
+	conn, err := connectFirst(ctx, w.node, w.connect, func(conn *http.ClientConn) { _ = conn.Close() })
+	if err != nil {
 		return nil, err
 	}
-	return conn, conn.Reserve()
+	line = &webLine{ClientConn: conn}
+	line.heard, line.giveUp = context.WithCancel(context.Background())
+	if !suits(line) {
+		return nil, cmp.Or(conn.Err(), errStalled)
+	}
+	return line, nil
 }
 
 // retire has the next request make a new connection, unless one is being made.
