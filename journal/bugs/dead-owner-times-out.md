@@ -10,11 +10,11 @@ State: fixed. de224f49 has it.
 
 **Fix.** It has two halves, since either alone has a fault.
 
-- A refusal that has taken long because no holder answered has the reason `HOLDERS_UNREACHABLE`, and routers do not retry it. Alone, that would give up for good where only the first node is cut off from the holders.
+- A refusal that has taken long because no holder answered has the reason `HOLDERS_UNREACHABLE`, and routers then give other nodes only 1 s. Alone, that would cost every check 4 s where only the first node is cut off from the holders.
 - A node whose holders have all been out for 4 s refuses after 1 s, without that reason, so that node is gone round. For 250 ms after each such refusal it refuses at once, which lets a bulk check through. Alone, this would leave 12 s wherever the three nodes had not needed the owner before.
 
 **Not chosen.** Always refusing at once would refuse checks just after the owner's return, until it had been dialled again.
 
-**Cost.** Two quick refusals and then a node that has not noticed yet take 6.3 s, which is the worst case; otherwise it is 4.1 s or less. Checks that begin in the first seconds of a cut between one node and all holders are refused, where they were answered after 4 s. A search that waits 4 s for its home is not retried either. A call that the proxy relays as HTTP is retried as before.
+**Cost.** Two quick refusals and then a node that has not noticed yet take 6.3 s, which is the worst case; otherwise it is about 5 s or less. A search that waits 4 s for its home is treated alike. At first routers tried no other node, which [was a fault](cut-node-fails-proxy-checks.md). A call that the proxy relays as HTTP is retried as before.
 
 **Test.** `TestACheckThatNeedsADeadOwnerIsRefusedBeforeItsDeadline`, its twin for a silent owner, and `TestABulkCheckThatNeedsADeadOwnerEndsAndTheOwnersReturnIsSeen` fail without the fix. `TestANodeThatAloneIsCutOffFromAnOwnerIsSoonGoneRound` guards the second half.

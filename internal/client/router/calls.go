@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -56,15 +57,25 @@ func (r *Router) call(ctx context.Context, request any, onlyReads bool, send fun
 	if onlyReads {
 		grace = 0
 	}
-	for refusals := 0; ; refusals++ {
-		l, err := r.holdLink(ctx, refusals)
+	var unreachable error
+	for refusals, tries := 0, ctx; ; refusals++ {
+		l, err := r.holdLink(tries, refusals)
 		if err != nil {
+			return cmp.Or(unreachable, err)
+		}
+		err = l.try(tries, grace, uploadGrace(request, refusals), send)
+		if err != nil && tries.Err() != nil && ctx.Err() == nil {
+			return unreachable
+		}
+		harmless := onlyReads || checkstream.Outdated(err)
+		if !harmless || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals {
 			return err
 		}
-		err = l.try(ctx, grace, uploadGrace(request, refusals), send)
-		harmless := onlyReads || checkstream.Outdated(err)
-		if !harmless || status.Code(err) != codes.Unavailable || refusals+1 == maxRefusals || fault.ReasonOf(status.Convert(err)) == fault.Unreachable {
-			return err
+		if unreachable == nil && fault.ReasonOf(status.Convert(err)) == fault.Unreachable {
+			var cancel context.CancelFunc
+			tries, cancel = context.WithCancel(ctx)
+			time.AfterFunc(lastChance, cancel)
+			unreachable = err
 		}
 	}
 }

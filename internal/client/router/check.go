@@ -21,6 +21,9 @@ const (
 	maxInFlight = 1 << 16
 	// maxRefusals bounds the load that retries add to an overloaded cluster.
 	maxRefusals = 3
+	// lastChance is what other nodes get once one has waited in vain for some data's holders. If only that node
+	// is cut off from them, another answers in that time. If they are lost, each would wait as long as the first.
+	lastChance = time.Second
 )
 
 var (
@@ -125,7 +128,10 @@ func (r *Router) resend(k *Check, from *node) {
 
 // refused tries a check elsewhere, or ends it with a node's failure.
 func (r *Router) refused(k *Check, from *node, reply *checkstream.Reply) {
-	if reply.Code == codes.Unavailable && reply.Reason != fault.Unreachable && k.target.refusals+1 < maxRefusals {
+	if reply.Code == codes.Unavailable && k.target.refusals+1 < maxRefusals {
+		if reply.Reason == fault.Unreachable && time.Until(k.Expires) > lastChance {
+			k.Expires = time.Now().Add(lastChance)
+		}
 		k.target.refusals++
 		k.target.refuser = from
 		r.resend(k, from)

@@ -35,7 +35,7 @@ func New(code codes.Code, reason, format string, args ...any) *Error {
 	return &Error{Code: code, Reason: reason, Message: fmt.Sprintf(format, args...)}
 }
 
-// Unreachable is the reason of a check that has waited in vain for every holder of some data. Another node would wait as long.
+// Unreachable is the reason of a check that has waited in vain for every holder of some data. Another node may wait as long.
 const Unreachable = "HOLDERS_UNREACHABLE"
 
 // Unavailable returns a refusal that every client may retry.

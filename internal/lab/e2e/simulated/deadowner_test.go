@@ -86,3 +86,24 @@ func TestANodeThatAloneIsCutOffFromAnOwnerIsSoonGoneRound(t *testing.T) {
 		}
 	})
 }
+
+// After a lull, the node has forgotten that it could not reach the holders in the other regions.
+func TestANodeThatIsCutOffFromAllOthersIsGoneRoundHoweverSeldomChecksCome(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	inMesh(t, testcluster.Options{Regions: 3, Nodes: 2}, func(m *meshed) {
+		proxy := m.StartProxy("proxy", m.asker, "").Client(testcluster.Key)
+		must(proxy.ReadSchema(m.Context(), &v1.ReadSchemaRequest{}))
+		for _, other := range m.Nodes {
+			if other != m.asker {
+				m.Network.Cut(m.asker.Name, other.Name)
+			}
+		}
+		for i := range 8 {
+			time.Sleep(20 * time.Second)
+			r := requestOf(fmt.Sprintf("book:%d#read@user:%d", i, i))
+			if _, err := proxy.CheckPermission(m.Context(), &v1.CheckPermissionRequest{Resource: wire.Object(r.Resource), Permission: r.Permission, Subject: wire.Subject(r.Subject)}); err != nil {
+				m.Errorf("check %d: %v", i, err)
+			}
+		}
+	})
+}
