@@ -177,7 +177,7 @@ func TestARequestWithLargeHeadersSharesNoConnection(t *testing.T) {
 }
 
 // The balancer gives the proxy's stream to the first node, and its HTTP to the second. The next connection goes to the one that has frozen.
-func TestAFrozenNodeBehindABalancerHoldsUpNoCheckOverHTTP(t *testing.T) {
+func TestAFrozenNodeBehindABalancerHoldsUpNoRead(t *testing.T) {
 	for name, frozen := range map[string]int{"with the stream": 0, "with HTTP": 1} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, testcluster.Options{Nodes: 2, Cells: 2}, "", func(w *world) {
@@ -188,13 +188,16 @@ func TestAFrozenNodeBehindABalancerHoldsUpNoCheckOverHTTP(t *testing.T) {
 					}
 					return nodes[turns[min(int(dials.Add(1)), len(turns))-1]].Dial(ctx, addr)
 				}})
+				time.Sleep(100 * time.Millisecond)
+				dials.Store(0) // The proxy's own health check has had a turn.
 				for _, freeze := range []bool{false, true, true} {
 					nodes[frozen].On.Store(freeze)
 					began := time.Now()
 					code, text := w.fetch(p.Dial, "/v1/permissions/check", testcluster.Key,
 						`{"resource": {"objectType": "doc", "objectId": "1"}, "permission": "view", "subject": {"object": {"objectType": "user", "objectId": "bo"}}}`)
-					if took := time.Since(began); code != http.StatusOK || took > 1500*time.Millisecond {
-						w.Errorf("after %v it got %d %s", took, code, text)
+					_, err := p.Client(testcluster.Key).ReadSchema(w.Context(), &v1.ReadSchemaRequest{})
+					if took := time.Since(began); code != http.StatusOK || err != nil || took > 1500*time.Millisecond {
+						w.Errorf("after %v, HTTP had given %d %s, and gRPC %v", took, code, text, err)
 					}
 				}
 			})
