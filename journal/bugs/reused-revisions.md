@@ -1,6 +1,6 @@
 # The token of a lost write allowed, once its revision had been used again
 
-State: fixed, within the limits at the end. X2.
+State: fixed for disks. For voters that are put back with their memory it is narrowed, and open for the revisions that they use before their clock is set. X2.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -45,19 +45,38 @@ The newest record would not do, since the put-back log pushes records before it 
 `TestANodeStopsIfTheLogForgetsRecordsInOneEpoch` fails without each half. Its voter is put back in a log that is too young for epochs, which a node cannot tell from a snapshot of memory. No real snapshot of a machine was tried.
 Every probe bore the mark at first. A large record soon leaves a voter's memory, so each node would then have had it read from the disk. A token of a forgotten write can pass at such a node for as long as one probe takes.
 
+**The fourth part: their tokens.** At a node that was put back too, or started later, every forgotten token passed once its revision had been used again. There are now two rules, from format 5 (`voter/term.go`).
+
+1. A leader whose wall clock has gone over 5 s ahead since its last batch opens the next with a new term. The machine's clock is either right as it wakes or stepped later, and one rule covers both. A term was chosen over an epoch since it closes no connection.
+2. The top 14 bits of a term's number are drawn at random, and mixed with the clock, since the generator is put back too. Otherwise the next election would take the name of the first one that was forgotten.
+
+Raft's number stays in the other 18 bits, so two leaders of one epoch still never share a name. A node that starts used to take any term within a range for the log's own. It now requires the very name.
+This costs 13 bytes for each such step or outage. After 25 in a row, a leader puts the next off for an hour, so that a clock which keeps jumping cannot fill the list. A node that lags by more than four elections, or has not heard of such a term, asks a majority about its token.
+
+`TestTokensThatVotersForgotWithTheirMemoryAreRefusedOnceTheClockIsSet` fails without the first rule, and `TestAnElectionThatIsHeldAgainGivesItsTermAnotherName` without the second. `TestOnlyALongGapAtFormat5EndsALeadersTerm` and `TestAClockThatKeepsJumpingBeginsFewTerms` bound the cost.
+No real snapshot of a machine was tried. The first test takes a running cluster for one that has just been put back, and signs the tokens that it would have given next.
+
 **Not covered.**
 
-- A snapshot of a machine that includes its memory, put back on most voters, at a node that was put back too or started later. `TestVotersThatArePutBackWithTheirMemoryGiveNoTokenTwice` is expected to fail. The voters are then in exactly the state that they were in when it was taken, in which they had to go on in their epoch. Their wall clocks may jump, but perhaps only after revisions have been used again, so an epoch at each jump would prove nothing.
+- The revisions that voters which were put back with their memory use before the leader's clock is stepped, or another is elected. A time service that only slews never steps it. One pair of terms in 16,383 also has one name by chance. `TestATokenThatVotersForgotWithTheirMemoryIsRefusedThoughTheClockGoesOnFromThen` and `TestVotersThatArePutBackWithTheirMemoryGiveNoTokenTwice` are expected to fail.
 - A token that a copy issued for a record which it inherited, shown to the real log over 64 elections later. [The design](../token-terms.md#what-is-left) says why.
 - A loss before the format is raised. An epoch then begins with the raise, and only later revisions are told apart. Until then an earlier release must read every token, so the lost write's is the same, byte for byte, as its replacement's.
 
-## Why no fix is possible
+## Why no fix is possible for the rest
 
-This is of voters and nodes that are all put back with their memory. A client shows the token of revision 100 of the present term.
+This is of voters and nodes that are all put back with their memory and their clocks. A client shows the token of revision 100 of the present term.
 
 1. Nothing was put back, and the token is that of the log's record 100. It must pass.
 2. The token is that of a record 100 which was forgotten. It must be refused.
 
-Every process is in the same state in both, and the two tokens are the same bytes. Only a token that named its record's contents would differ, and released clients read tokens of exactly 25 bytes, all of which are in use.
-So this holds for the released form of a token, and not for every form.
-An epoch at each jump of the leader's wall clock would narrow the fault to the revisions before the jump. It has not been tried: no epoch has yet begun inside a term.
+Every process is in the same state in both, so only a token that named its record's contents could tell them apart. Its size is no obstacle, as we had thought: a hash could take the place of the term's name.
+The obstacle is the node's side. A snapshot can be taken before any batch, and no token expires, so a node must know for ever which of a batch's possible tokens is right.
+No hash of the whole log can stand for that. Someone who had the keys could try the candidates for the first batch, then those for the second, and so read the whole history out of what the node keeps. So what it keeps grows with every batch.
+At 4 bytes a batch and 100 batches a second, that is 13 GB a year on every node and voter and in every backup, and a read of the disk for a check with an old token. Released clients would also join every two tokens, since their names would differ, and keep only 24.
+So a sound fix needs either that, or tokens that expire. Neither was built.
+
+| Other signs | Why they were left out |
+|---|---|
+| A token or a node is ahead of the log | Not built. It shows only while the log is behind, and so narrows the fault as the clock does, without ending it. A node would have to ask a majority about every token that it waits for |
+| All of the leader's connections have broken | Not built. `pemba serve` has none, and voters that were put back together keep theirs. If they break for long, an election or the gap begins a term |
+| The hypervisor says that the machine was put back (VM Generation ID) | Not built. It would be sound where it exists, but nothing here can test it |

@@ -38,6 +38,10 @@ type leading struct {
 	slowStart     slowStart
 	// batchedAt is when the last batch was appended, and recordedAt when the last record was. Zero is never.
 	batchedAt, recordedAt time.Time
+	// batchedByWall is what the wall clock showed at the last batch, or zero.
+	batchedByWall tuple.Time
+	// gapTermsPaidAt is the uptime by which each term that began at a gap has had its gapTermInterval.
+	gapTermsPaidAt time.Duration
 	// stamps has one for each batch with records, from the last that is applied.
 	stamps []stamp
 	// creditedAt is the uptime at which the lanes were last given credit, and batched counts the requests of the last batch.
@@ -141,6 +145,7 @@ func (c *core) batchGap() time.Duration {
 func (c *core) fillBatch(began time.Time, now tuple.Time, off Offset, needsRecord bool) []byte {
 	s := c.sequencer
 	before, first := s.Revision(), c.batchedAt.IsZero()
+	c.endTermAtGap()
 	s.DoubtTime(off.TooLarge())
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
 	c.batchedAt, c.batched = began, 0
@@ -156,7 +161,7 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, off Offset, needsRecor
 		s.BeginEpoch(newEpochID(), c.life.DoubtedRecords())
 	}
 	if first {
-		s.BeginTerm(uint32(c.term))
+		s.BeginTerm(c.nextTermNumber())
 	}
 	for lane := range Lanes {
 		c.fillFrom(lane)

@@ -86,7 +86,7 @@ func (c *Checkpoint) AllTerms() token.Terms {
 func (c *Checkpoint) MayHave(record token.Stamp) bool {
 	terms := c.AllTerms()
 	doubted := terms.Through(record.Revision).Last().Epoch != c.Epochs().Stamp(record.Revision).Epoch
-	return doubted || terms.Expects(record)
+	return doubted || record.Revision > c.Revision || terms.Has(record)
 }
 
 // level2Mark ends the Text of every Schema record from format.Level2 on, so that the record alone says how its

@@ -13,6 +13,10 @@ const (
 	RecentTerms = 64
 	// maxTermsAhead is more elections than a running node can have missed.
 	maxTermsAhead = 1 << 16
+	// A drawn Number is Raft's modulo raftNumbers, and above that one of so many draws.
+	raftNumbers, draws = 1 << 18, 1 << 14
+	// maxDrawnAhead is maxTermsAhead for those. It lets as few names of other epochs pass for this one's.
+	maxDrawnAhead = maxTermsAhead / draws
 )
 
 // Term is a stretch of the log that one leader wrote. Only tokens and cursors name it.
@@ -24,7 +28,7 @@ type Term struct {
 	First tuple.Revision
 	Epoch EpochID
 	// Number is Raft's, which no two leaders of one epoch share. It is zero where the epoch begins, and so in every
-	// token from before format.Level4.
+	// token from before format.Level4. From format.Level5 on it comes from Draw, and a leader may have several terms.
 	Number uint32
 	// Merged makes the term stand for all the earlier ones of its epoch too.
 	Merged bool
@@ -33,6 +37,12 @@ type Term struct {
 }
 
 func (t Term) isLasting() bool { return t.Lasting }
+
+// Draw returns a Number for the next term, which differs from this one's. Voters that are put back with their memory use
+// Raft's numbers again, so those alone would name their terms as the forgotten ones were named.
+func (t Term) Draw(raft uint64, random uint32) uint32 {
+	return (t.Number/raftNumbers+1+random%(draws-1))*raftNumbers + uint32(raft%raftNumbers)
+}
 
 // id is what the term's tokens bear.
 func (t Term) id() EpochID { return t.Epoch ^ EpochID(t.Number) }
@@ -119,13 +129,14 @@ func (ts Terms) Stamp(revision tuple.Revision) Stamp {
 // Has reports whether a token is of this history, supposing that no further term begins before its revision.
 func (ts Terms) Has(at Stamp) bool { return ts.Through(at.Revision).Last().issued(at.Epoch) }
 
-// Expects reports whether a token is of this history, or will be once the list has the later terms of its last epoch.
+// Expects reports whether a token is of this history, or probably will be once the list has the next few terms.
 func (ts Terms) Expects(at Stamp) bool {
 	last := ts.Last()
 	if at.Revision < last.First {
 		return ts.Has(at)
 	}
-	return last.numberOf(at.Epoch)-last.Number < maxTermsAhead
+	ahead := last.numberOf(at.Epoch) - last.Number
+	return ahead < maxTermsAhead || (ahead-1)%raftNumbers < maxDrawnAhead
 }
 
 // Names returns up to so many of the names that Issuer has given for a cluster's tokens, joined and newest first.

@@ -244,3 +244,19 @@ func TestListsOfAnyLengthAreStoredAndThoseOfFormat4AsBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestTermsThatFollowOneSnapshotOfMemoryAreToldApartAndExpected(t *testing.T) {
+	for _, raft := range []uint64{1, raftNumbers - 2} {
+		last := Term{First: 10, Epoch: 0x9e3779b9, Number: Term{}.Draw(raft, 77), Lasting: true}
+		seen := map[Stamp]bool{Terms{last}.Stamp(20): true}
+		for elections := range uint64(maxDrawnAhead + 1) {
+			for random := range uint32(draws - 1) {
+				at := Terms{last, {First: 20, Epoch: last.Epoch, Number: last.Draw(raft+elections, random)}}.Stamp(20)
+				if expected := (Terms{last}).Expects(at); seen[at] || expected != (elections > 0) {
+					t.Fatalf("%d elections after %d, draw %d was seen before: %t, and is expected: %t", elections, raft, random, seen[at], expected)
+				}
+				seen[at] = true
+			}
+		}
+	}
+}

@@ -31,6 +31,9 @@ func (s *Sequencer) BeginTerm(number uint32) {
 	s.beginOwedTerm()
 }
 
+// OweTerm has the next batch open with a further term of the same leader.
+func (s *Sequencer) OweTerm(number uint32) { s.owedTerm = number }
+
 func (s *Sequencer) beginOwedTerm() {
 	if s.owedTerm == 0 || s.state.Format() < format.Level4 {
 		return

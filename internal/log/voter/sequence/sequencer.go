@@ -82,6 +82,7 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 		delete(s.unappliedKeys, s.keyOrder[0].Key)
 	}
 	s.batch = Batch{After: s.state.Revision, Plain: true, IDs: s.batch.IDs[:0], Keys: s.batch.Keys[:0], Records: s.batch.Records[:0]}
+	s.beginOwedTerm()
 	overflow := s.overflow
 	s.overflow = nil
 	for _, p := range overflow {
