@@ -1,6 +1,6 @@
 # A lone voter's clock was set ahead and corrected, and a banned user was allowed
 
-State: fixed for steps, for many short steps, and for a restart of the process. It is open for a clock that is wrong at the first start after a boot, or that gains under 0.1%, and no fix is possible for those.
+State: fixed for steps, for many short steps, and for a restart of the process. It is open for a clock that is wrong at the first start after a boot, unless a time service soon sets it, or that gains under 0.1%, and no fix is possible for those.
 
 Found by an independent tester (a model), working on the log's time.
 
@@ -37,6 +37,11 @@ Once the log has followed, the service refuses until the true time catches up. I
 `TestNoBanIsIgnoredWhileALoneVotersClockIsAhead` and `TestALoneVoterFollowsAStepOfOverFiveSecondsOnlyOnceItIsAccepted` fail with the bound at 48 hours, and `TestNoCheckIsJudgedAtTheOldTimeAroundAStepThatIsAccepted` fails with the first gap open. The code for macOS was compiled, and not run. The real programs were run with the voter's own setting for a wrong clock. No machine's clock was changed, and no machine was suspended.
 `TestALoneVoterThatRestartsFollowsNoStepOfItsClock` and `TestALoneVoterFollowsNoClockThatCreepsAhead` fail without the later fix, and `TestALoneVoterFollowsOrdinaryCorrections` bounds its cost.
 
+**A boot on a machine with a time service.** The likeliest wrong clock is the hardware's, as when it holds local time, in the seconds before the time service sets it. A voter that started in those seconds followed it for good.
+Asking the kernel had been rejected, since a machine without a time service is never synchronized. But the file `clock` can say whether this one was. If so, a lone voter waits until it is again, or until the machine has been up for a minute (`voter/timeservice.go`).
+The minute counts from the boot, so a supervisor that kills a slow start cannot prolong it. It costs up to that minute after a boot, in which the process also ignores a request to stop. macOS does not wait.
+`TestALoneVoterGivesItsMachinesTimeServiceAMinuteAfterABoot` fails without the wait. Its kernel is a stand-in: no machine was booted, and no real time service was run.
+
 ## Why no fix is possible for the rest
 
 In one history the machine is off for an hour, and boots with a right clock. In another it is off for a minute, and boots with a clock that is 59 minutes ahead. The disk and every reading of every clock are the same.
@@ -46,5 +51,5 @@ Likewise a clock that gains slowly reads the same as a right one that corrects a
 | Design | How it fails |
 |---|---|
 | Refuse after every boot until the operator accepts the clock | No power cut would end by itself. A threshold only moves the two histories below it |
-| Ask the kernel whether the clock is synchronized | A machine without a time service never is, and one with a wrong server is |
+| Ask the kernel whether the clock is synchronized | Built, as a wait of at most a minute. A machine without a time service never is, and one with a wrong server is |
 | Compare with the nodes' or the clients' clocks | `pemba serve` has one machine, and standard clients send no time. Three voters are the form of this that works |

@@ -10,7 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/disk"
 )
 
-// anchorFile is in the voter's folder. It is not synced, since it is of no use once the machine has restarted.
+// anchorFile is in the voter's folder. It is not synced, since its time is of no use once the machine has restarted.
 const anchorFile = "clock"
 
 // Boot is a reading of a clock that nobody can set, and that outlasts a process.
@@ -19,6 +19,8 @@ type Boot struct {
 	ID string
 	// Age is how long ago that was, with the time for which the machine has been suspended.
 	Age time.Duration
+	// Synchronized is set while the system says that a time service keeps the wall clock right.
+	Synchronized bool
 }
 
 // anchor ties the log's time to a Boot, so that a voter which restarts can tell a step from the time for which it was down.
@@ -62,22 +64,33 @@ func (c *core) recallAnchor() {
 	c.anchors = make(chan anchor, 1)
 	var a anchor
 	data, err := disk.ReadChecked(c.config.FS, c.config.FS.PathJoin(c.config.Dir, anchorFile))
-	if now := c.config.Boot(); err == nil && decode(data, &a) == nil && a.ID == now.ID && a.Age <= now.Age {
+	if err != nil || decode(data, &a) != nil {
+		return
+	}
+	if now := c.config.Boot(); a.ID == now.ID && a.Age <= now.Age {
 		elapsed := now.Age - a.Age - c.uptime()
 		a.Time, a.Stepped = a.Time+micros(elapsed), faded(a.Stepped, elapsed)
 		c.inherited = &a
+	} else if a.Synchronized && len(c.config.Members) == 1 {
+		c.config.awaitTimeService()
 	}
 }
 
 func (v *Voter) saveAnchors(anchors <-chan anchor) {
+	var a anchor
 	for {
 		select {
-		case a := <-anchors:
-			if err := saveAnchor(v.config.FS, v.config.FS.PathJoin(v.config.Dir, anchorFile), a); err != nil {
-				v.config.Logger.Warn("the clock's reading could not be saved, so the next start may misjudge it", "cause", err)
+		case a = <-anchors:
+		case <-time.After(serviceLookInterval):
+			if a.ID == "" || a.Synchronized == v.config.Boot().Synchronized {
+				continue
 			}
+			a.Synchronized = !a.Synchronized
 		case <-v.running.Done():
 			return
+		}
+		if err := saveAnchor(v.config.FS, v.config.FS.PathJoin(v.config.Dir, anchorFile), a); err != nil {
+			v.config.Logger.Warn("the clock's reading could not be saved, so the next start may misjudge it", "cause", err)
 		}
 	}
 }

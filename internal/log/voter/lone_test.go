@@ -11,7 +11,7 @@ import (
 func (g *group) onOneBoot(h *host) (reboot func()) {
 	reboot = func() {
 		booted := time.Now()
-		h.boot = func() Boot { return Boot{booted.String(), time.Since(booted)} }
+		h.boot = func() Boot { return Boot{ID: booted.String(), Age: time.Since(booted)} }
 	}
 	reboot()
 	g.restartAfter(h, 0)

@@ -22,5 +22,5 @@ func machineBoot() Boot {
 	if unix.ClockGettime(bootClock, &age) != nil {
 		return Boot{}
 	}
-	return Boot{bootID(), time.Duration(age.Nano())}
+	return Boot{bootID(), time.Duration(age.Nano()), isSynchronized()}
 }

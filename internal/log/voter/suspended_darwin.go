@@ -11,3 +11,6 @@ func bootID() string {
 	id, _ := unix.Sysctl("kern.bootsessionuuid")
 	return id
 }
+
+// isSynchronized is unknown here.
+func isSynchronized() bool { return false }

@@ -14,3 +14,9 @@ func bootID() string {
 	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	return string(id)
 }
+
+// isSynchronized only reads the clock's state. A sandbox may forbid that too.
+func isSynchronized() bool {
+	state, err := unix.Adjtimex(&unix.Timex{})
+	return err == nil && state != unix.TIME_ERROR
+}
