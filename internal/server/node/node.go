@@ -213,7 +213,7 @@ func (n *Node) tend(host Host) {
 		n.Meter.Sample()
 		n.Replica.Store().Governor().SetBusy(n.Meter.Load().ChecksPerSecond > busyChecksPerSecond)
 		usage, _ := host.FS.GetDiskUsage(host.Dir) // A disk that cannot be measured is not called full.
-		n.lookout.sample(usage.AvailBytes, usage.TotalBytes, n.Meter.Load().P99Millis)
+		n.lookout.sample(usage.AvailBytes, usage.TotalBytes, n.Meter.Totals(), n.Budget.Usage())
 		is := n.Replica.Ready()
 		countRun(&n.readySeconds, is)
 		switch {
