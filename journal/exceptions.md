@@ -46,3 +46,42 @@ A name links to the file of that bug.
 | 14 | A restart behind a balancer fails no check, or only if it notices in time; one process at a time, or three | The procedure has the condition, and allows one node of each region |
 | 15 | A token costs nothing and never expires, but a check may wait, and a restore refuses later ones | The table says when a check waits, and that a token does not expire with age. That of a lost write must be refused |
 | 16 | The changelog called 0d57b4c unreleased | It is the third version |
+
+## The same at de224f49
+
+A second such reading found 16 promises that the fifth version had weakened, and 14 contradictions. Most of the promises have not been restored.
+
+| | What was weakened | Now |
+|---|---|---|
+| 1 | A demoted voter cannot stand in for a lost one | [Open](bugs/demoted-voter-cannot-stand-in.md), and argued to have no fix |
+| 2 | Lost packets, and voters that are short of CPU | [The first is mended](bugs/election-in-a-bare-majority.md), as far as its cause is known. [The second is open](bugs/search-storms.md) |
+| 3 | A power cut after a new schema refused checks for minutes | [Mended](bugs/restart-after-a-new-schema-is-slow.md), but not run again at that size |
+| 4 | Disks that have moved wait for `pemba voter move` | Stays: [a move looks like a copy](binding.md) |
+| 5 | A lone voter's step of over 5 s needs `pemba accept-clock` | [Open](bugs/resumed-vm-refuses-checks.md). The old rule expired bans early |
+| 6 | Only the last release upgrades without a stop, and imports were refused meanwhile | [Imports go on](bugs/import-during-upgrade.md). The rest stays, since [older programs gave wrong answers](formats.md#the-floor-rises-to-the-fifth-release) |
+| 7 | `--resume` could commit twice with another job's note | [Mended](bugs/resume-old-note-other-rows.md). To resume on another machine still takes `--id` |
+| 8 | A tight limit shrinks the memory for requests | Stays, as a stated limit: the alternative is [to pass the process's own](bugs/requests-pass-memory-limit.md) |
+| 9, 10 | Queues of writes, bulk checks and unread calls are shorter | They stay, as stated limits. They refuse only in an overload, as P5 asks |
+| 11 | One home, an overloaded cell, and a first arrow | [A second cell stands in for a home](bugs/deep-groups-have-one-home.md). A lone cell, [its queue](bugs/overloaded-cell-queues.md) and [the arrow](bugs/skeleton-dropped.md) are open |
+| 12 | A busy node's checks are slower | Stays. It needs speed work, and the manual has the slower figures |
+| 13 | A key with types names only the subjects that those lead to | Stays: [other types' names leaked](bugs/limited-key-learns-members.md) |
+| 14 | `client.Newer` keeps 24 tokens | Stays, so that the result fits 1,024 characters. The page now says what dropping one loses |
+| 15 | Old disks must be a minority of every past membership | [Narrowed, and open](bugs/grown-old-disk.md) |
+| 16 | Faults had become assumptions | What remains of each is a known issue again, and [its argument was checked](faults-without-a-fix.md) |
+
+| | The contradiction | Now |
+|---|---|---|
+| 1 | A cold start of five with one demoted needs four, or three | Four, on both pages |
+| 2 | `--key` may do everything, or not | It lacks `route` and `assume`, and the example of assuming has a key of its own |
+| 3 | What a caller without a key may ask | The limits list all three things |
+| 4 | Writers are slowed above 25,000 a second, or 50,000 | 50,000, and 25,000 in `pemba serve` |
+| 5 | An upgraded node can go back, or not | It cannot |
+| 6 | Large imports during an upgrade | They go on, and both sentences are gone |
+| 7 | `--resume` never commits twice, or once can | Never |
+| 8 | A write is held for 150 ms, or 500 | The README gives both |
+| 9 | Which disks `pemba voter rollback` refuses | The help and the page both say those with a later write |
+| 10 | No promise depends on wall clocks, but expiry does | Only expiry does |
+| 11 | A chain has no limit, but one of nested bans had | [Mended](bugs/legal-chain-of-bans-refused.md) |
+| 12 | Nothing slows checks, but skeletons and large imports do | The page names both, and they are known issues |
+| 13 | A small file needs its last newline, or not | [Every file does](bugs/import-changes-rows.md) |
+| 14 | Never choose by revision, yet keep the greatest 24 | Only past 24, at the price above |

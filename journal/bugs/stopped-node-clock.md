@@ -36,3 +36,4 @@ Any machines may be frozen together, as the guests of one host or zone are. The 
 | Drop the proofs when a connection to the voter is found closed | The check can come first, a node that is also cut off is told nothing, and every voter's crash would refuse checks |
 | Take the time from the caller | Built, for the Go client and the proxy. Standard gRPC and HTTP requests carry none |
 | Read a clock of the host | Not built. It depends on the hypervisor, a check would have to leave the guest to read it, and nothing here can test it |
+| Probe before the first check of each new connection | Not built. A check that waited in an old connection is still answered, and a client that keeps no connections would pay a trip to a majority for each |
