@@ -173,7 +173,7 @@ func (r *run) sendLoads(ctx context.Context) error {
 }
 
 func inherit(ctx context.Context, nodes []grpc.ClientConnInterface, backup token.Lineage, chunk *trail.Chunk) error {
-	request := loading.Inherit{Backup: backup, Chunk: chunk.Encode()}
+	request := loading.Inherit{Backup: backup, Chunk: chunk.Encode(), NamedClients: true}
 	return retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) error { return loading.Client{Conn: node}.Inherit(ctx, request) })
 }
 

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -278,6 +279,46 @@ func TestNoOldNodeBeginsARestoreThatBringsKeys(t *testing.T) {
 				t.Errorf("with a client that is %s, the restore gave %v", name, err)
 			}
 		}
+	})
+}
+
+// fifthProgram sends of a restore only what that release's program does.
+type fifthProgram struct{ grpc.ClientConnInterface }
+
+func (p fifthProgram) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	switch method {
+	case loading.BeginRestoreMethod:
+		var begin loading.BeginRestore
+		must.Do(json.Unmarshal(request.(*wrapperspb.BytesValue).GetValue(), &begin))
+		request = must.Get(loading.Encode(loading.BeginRestore{Backup: cmp.Or(begin.Backup, begin.HeirOf), Schema: begin.Schema}))
+	case loading.InheritMethod:
+		var inherit loading.Inherit
+		must.Do(json.Unmarshal(request.(*wrapperspb.BytesValue).GetValue(), &inherit))
+		request = must.Get(loading.Encode(loading.Inherit{Backup: inherit.Backup, Chunk: inherit.Chunk}))
+	}
+	return p.ClientConnInterface.Invoke(ctx, method, request, reply, options...)
+}
+
+func TestTheOldProgramLeavesARestoreThatBringsKeysToTheNew(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		byOldProgram := func() (fixture, error) {
+			f.settle()
+			restored := start(f.T, "")
+			nodes := restored.Nodes
+			restored.Nodes = []grpc.ClientConnInterface{fifthProgram{nodes[0]}}
+			_, err := restored.restore(f.dir)
+			restored.Nodes, restored.Resume = nodes, true
+			return restored, err
+		}
+		f.client.MustWrite(testcluster.Delete(eve))
+		must.Get(byOldProgram())
+		f.follow()
+		f.grantAndRevokeEve()
+		restored, err := byOldProgram()
+		if err == nil || !strings.Contains(err.Error(), "whose idempotency keys") {
+			f.Fatalf("with keys, the old program's restore gave %v", err)
+		}
+		restored.mustRestore(f.dir).wantHarmlessRetry("a restore that the old program began")
 	})
 }
 

@@ -72,6 +72,8 @@ type Inherit struct {
 	Backup token.Lineage `json:"backup"`
 	// Chunk is an encoded trail.Chunk. A Tick in it only bears a key.
 	Chunk []byte `json:"chunk"`
+	// NamedClients says that the restore has given BeginRestore its Clients, which the fifth release's program does not.
+	NamedClients bool `json:"named_clients,omitempty"`
 }
 
 // FinishRestore commits the staged rows of the backup that was begun last. There is at least one part, which may be empty.

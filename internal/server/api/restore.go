@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -118,6 +119,10 @@ func (s *Server) inherit(ctx context.Context, request loading.Inherit) (struct{}
 	chunk, err := trail.DecodeChunk(request.Chunk)
 	if err != nil || request.Backup == "" {
 		return struct{}{}, invalidf("a restore needs the snapshot of its backup, and a sound chunk of changes")
+	}
+	if !request.NamedClients && slices.ContainsFunc(chunk.Changes, func(c trail.Change) bool { return c.Key != nil }) {
+		return struct{}{}, fault.New(codes.FailedPrecondition, "", "this program does not say whose idempotency keys it brings, so a retry could be applied again; "+
+			"finish the restore with the cluster's version of pemba")
 	}
 	snap, err := s.latestEvenIfRestoring(ctx)
 	if err != nil {
