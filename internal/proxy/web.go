@@ -59,14 +59,18 @@ func (p *Proxy) newWeb() http.HandlerFunc {
 			handler.ServeHTTP(w, r)
 			return
 		}
-		if err := p.passWeb(w, r, errorLog); err != nil {
-			writeError(w, err)
-		}
+		gateway.ServeUpload(w, r, func(w http.ResponseWriter) bool {
+			hasKey, err := p.passWeb(w, r, errorLog)
+			if err != nil {
+				writeError(w, err)
+			}
+			return hasKey
+		})
 	}
 }
 
-// passWeb returns an error if no node has begun to answer.
-func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Logger) (err error) {
+// passWeb reports whether the key may be valid, and returns an error if no node has begun to answer.
+func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Logger) (hasKey bool, err error) {
 	defer p.count("HTTP", &err)
 	ctx, cancel := context.WithCancel(r.Context())
 	defer cancel()
@@ -77,20 +81,20 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 
 	k, err := p.keys.acquire(front.Bearer(r.Header.Get("Authorization")))
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer k.release()
 	account := callers
 	if refused, err := k.AwaitVerdict(ctx); refused {
 		account = strangers
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	method := gateway.MethodOf(r.URL.Path)
 	grant := p.memory.Open(account, methods.Of(method).Memory)
 	defer grant.Close()
 	if err := prepareBody(r, method, grant); err != nil {
-		return err
+		return account == callers, err
 	}
 	relay := httputil.ReverseProxy{
 		Rewrite: rewrite, Transport: k, ErrorLog: errorLog,
@@ -105,7 +109,7 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 		},
 	}
 	relay.ServeHTTP(w, r)
-	return statusOf(err).Err()
+	return account == callers, statusOf(err).Err()
 }
 
 func rewrite(r *httputil.ProxyRequest) {
@@ -140,6 +144,9 @@ type patientBody struct {
 func (b *patientBody) Read(into []byte) (int, error) {
 	b.setDeadline(time.Now().Add(budget.Patience))
 	n, err := b.ReadCloser.Read(into)
+	if b.hasEnded() { // Some of the body may have been discarded, so no node may get the rest.
+		return 0, http.ErrBodyReadAfterClose
+	}
 	if err == nil || errors.Is(err, io.EOF) {
 		b.setDeadline(time.Time{}) // One left set would end a long response.
 	}
@@ -152,6 +159,12 @@ func (b *patientBody) setDeadline(deadline time.Time) {
 	if b.control != nil {
 		_ = b.control.SetReadDeadline(deadline) // Over HTTP/2 the port has its own.
 	}
+}
+
+func (b *patientBody) hasEnded() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.control == nil
 }
 
 func (b *patientBody) end() {

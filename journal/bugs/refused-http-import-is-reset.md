@@ -8,10 +8,10 @@ State: fixed.
 
 **Cause.** The node answered, and closed the connection with the rest of the body unread. It read past a refusal only for overload, and then only 16 MiB. Many clients look at no response until they have sent everything.
 
-**Fix.** The refusal is sent at once, with its length. The node then gives back the call's memory, and reads past the rest.
+**Fix.** The refusal is sent at once, with its length. The node then gives back the call's memory, and reads past the rest. The proxy had the same fault, and shares the fix.
 
 **Considered.** To read the rest first would make a client that does look, as curl does, send gigabytes for nothing.
 
-**Cost.** The connection lasts until the client has sent all, closes, or stalls for 30 s. A caller with no valid key is still not read, and may see a reset.
+**Cost.** The connection lasts until the client has sent all, closes, or stalls for 30 s, and is not used again. A caller with no valid key is still not read, and may see a reset.
 
-**Test.** `TestARefusedImportGetsItsStatusWhetherOrNotItsClientSendsItAll` fails without the fix.
+**Tests.** `TestARefusedImportGetsItsStatusWhetherOrNotItsClientSendsItAll` and `TestOnlyACallerWithAKeyMaySendAllOfARefusedImport` fail without the fix.

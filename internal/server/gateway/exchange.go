@@ -64,8 +64,6 @@ type exchange struct {
 	withheldBytes int
 	// succeeded is set once the last call has streamed all its replies.
 	succeeded bool
-	// bodyEnded is set once the body has been read, or has failed. refusedUpload is set if the rest is to be discarded.
-	bodyEnded, refusedUpload bool
 }
 
 type exchangeKey struct{}
@@ -128,7 +126,6 @@ func (x *exchange) Read(p []byte) (int, error) {
 	// Deadlines fail only where the transport has none. One left set would end a long response.
 	_ = x.control.SetReadDeadline(time.Now().Add(budget.Patience))
 	n, err := x.body.Read(p)
-	x.bodyEnded = err != nil
 	if err == nil || errors.Is(err, io.EOF) {
 		_ = x.control.SetReadDeadline(time.Time{})
 	}

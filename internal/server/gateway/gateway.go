@@ -93,16 +93,15 @@ func New(cfg Config) http.Handler {
 				return
 			}
 		}
-		x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, cfg: &cfg, ctx: r.Context()}
-		defer func() {
-			if x.grant.Close(); x.refusedUpload {
-				x.discardUpload()
-			}
-		}()
-		r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
-		r.Body = requestBody{io.NopCloser(withoutBOM(x)), x}
-		mux.ServeHTTP(x, r)
-		x.finish()
+		ServeUpload(w, r, func(w http.ResponseWriter) bool {
+			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, cfg: &cfg, ctx: r.Context()}
+			defer func() { x.grant.Close() }()
+			r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
+			r.Body = requestBody{io.NopCloser(withoutBOM(x)), x}
+			mux.ServeHTTP(x, r)
+			x.finish()
+			return true
+		})
 	})
 }
 
@@ -134,9 +133,7 @@ func routed(ctx context.Context, r *http.Request) metadata.MD {
 // reportRefusal gives a body that did not fit its own code, where grpc-gateway would call it invalid,
 // and a reused Idempotency-Key the status that the IETF draft asks for. It tells a key that is over its quota when to return.
 func reportRefusal(ctx context.Context, mux *runtime.ServeMux, codec runtime.Marshaler, w http.ResponseWriter, r *http.Request, err error) {
-	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok && x.refuseUpload(r) {
-		w, err = &sized{ResponseWriter: w}, cmp.Or(x.refusal, err)
-	} else if ok && x.refusal != nil {
+	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok && x.refusal != nil {
 		err = x.refusal
 		x.discardBody()
 	}
