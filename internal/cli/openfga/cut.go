@@ -24,6 +24,7 @@ var (
 
 	// documentEnd is YAML's own mark of the end.
 	documentEnd = regexp.MustCompile(`^\.\.\.(\s+#.*)?$`)
+	exportStart = regexp.MustCompile(`(?s)(^|[\r\n])name: .*?[\r\n]tuples:[\r\n]+    - user: `)
 )
 
 // CheckEnds refuses a store that is to be imported, if any of its files may have been cut inside its last line or its last tuple.
@@ -79,7 +80,8 @@ func checkEnd(text []byte, model *openfgav1.AuthorizationModel) error {
 
 // isCutExport knows `fga store export` by its order and its indentation. It writes tests even for a store that has none.
 func isCutExport(text []byte) bool {
-	return bytes.HasPrefix(text, []byte("name: ")) && bytes.Contains(text, []byte("\ntuples:\n    - user: ")) && !bytes.Contains(text, []byte("\ntests:"))
+	has := func(part string) bool { return bytes.Contains(text, []byte(part)) }
+	return has("tuples:") && !has("\ntests:") && !has("\rtests:") && exportStart.Match(text)
 }
 
 // tupleAtEnd returns the tuple in which a store or a list of tuples ends, unless brackets close it. A file of another kind has none.

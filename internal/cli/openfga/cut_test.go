@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"quillhouse.example/pemba/internal/cli/openfga"
 	"quillhouse.example/pemba/internal/lab/must"
 )
@@ -132,8 +134,14 @@ tests:
 `, ""
 	for line := range strings.Lines(export) {
 		cut += line
-		if got, err := imported(storeOf(t, "s.fga.yaml", cut)); len(got) != 3 && (len(got) > 0 || cut == export) {
-			t.Errorf("cut after %q, the export gave %q and %v", line, got, err)
+		windows := strings.ReplaceAll(cut, "\n", "\r\n")
+		for form, text := range map[string]string{
+			"LF": cut, "CRLF": windows, "CR": strings.ReplaceAll(cut, "\n", "\r"), "a byte order mark": "\ufeff" + cut, "a comment": "# From production.\n---\n" + cut,
+			"UTF-16": must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)),
+		} {
+			if got, err := imported(storeOf(t, "s.fga.yaml", text)); len(got) != 3 && (len(got) > 0 || cut == export) {
+				t.Errorf("with %s, and cut after %q, the export gave %q and %v", form, line, got, err)
+			}
 		}
 	}
 }
