@@ -10,6 +10,7 @@
 // TestVoterSeeds replaces voters, overrides them, and gives them old disks.
 // TestClockSeeds gives a minority of the voters wrong clocks, beside demotions, swaps and restarts, and makes every kind of call.
 // TestTermSeeds puts back copies of all disks from around a change of leader, and tries every token.
+// TestUpkeepSeeds replaces and damages voters whose idempotency keys and audit trail are only on disk, and asks for both.
 // TestCopySeeds moves voters, and runs copies of the whole cluster beside it.
 //
 //	go test ./internal/lab/sim                            # a few seeds, which between them run every fault

@@ -36,7 +36,7 @@ func (w *world) runRestores() {
 		w.mesh.importsRest.Store(true)
 		time.Sleep(time.Second)
 	}))
-	w.restartWithOldSkeleton("a damaged one", false, w.withTeamsRenamed)
+	w.restartWithOldSkeleton("a damaged one", false, w.withObjectsRenamed)
 	w.restartWithOldSkeleton("one of another history", false, w.redated)
 	w.restartWithOldSkeleton("one of an earlier schema", true, after(func() {
 		before := first.Node.Replica.Head().SchemaRevision
@@ -62,13 +62,20 @@ func (w *world) restartWithOldSkeleton(what string, isUsed bool, edit func([]byt
 	}
 }
 
-// withTeamsRenamed changes some teams' IDs, which leaves a saved skeleton well formed.
-func (w *world) withTeamsRenamed(saved []byte) []byte {
-	id := func(name string) []byte {
-		return binary.NativeEndian.AppendUint64(nil, w.Nodes[0].Node.Replica.Cluster().Of(tuple.Object{Type: "team", ID: name}).Hi)
+// withObjectsRenamed changes some objects' IDs, which leaves a saved skeleton well formed. An early save has no team.
+func (w *world) withObjectsRenamed(saved []byte) []byte {
+	for _, kind := range []string{"team", "group", "folder", "user"} {
+		id := func(name string) []byte {
+			return binary.NativeEndian.AppendUint64(nil, w.Nodes[0].Node.Replica.Cluster().Of(tuple.Object{Type: kind, ID: name}).Hi)
+		}
+		renamed := saved
+		for n := range 32 {
+			renamed = bytes.ReplaceAll(renamed, id(fmt.Sprint(n)), id(fmt.Sprint("other", n)))
+		}
+		if !bytes.Equal(renamed, saved) {
+			return renamed
+		}
 	}
-	for team := range 32 {
-		saved = bytes.ReplaceAll(saved, id(fmt.Sprint(team)), id(fmt.Sprint("other", team)))
-	}
-	return saved
+	w.Fatal("the saved skeleton has nothing to rename")
+	return nil
 }

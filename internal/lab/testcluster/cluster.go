@@ -41,6 +41,8 @@ type Options struct {
 	MemoryBytes int64
 	// RequestBytes is the room that each node's process has for requests. Zero means no limit.
 	RequestBytes int
+	// VoterBytes is each voter's memory. Zero means all that it has use for.
+	VoterBytes int
 	// Delays puts netem's round trips between the regions.
 	Delays bool
 	// Loopback gives each node a real port for clients, for programs outside the test.

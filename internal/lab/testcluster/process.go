@@ -79,6 +79,7 @@ func (p *Process) Start() {
 	host := node.Host{FS: storefault.SlowSegments(p.Disk, &p.SyncDelay), Dir: Dir, Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name), Format: p.reads}
 	var err error
 	if p.isVoter {
+		host.VoterBytes = c.options.VoterBytes
 		if host.FS = storefault.Slow(p.Disk, &p.SyncDelay); p.WrapDisk != nil {
 			host.FS = p.WrapDisk(host.FS)
 		}
