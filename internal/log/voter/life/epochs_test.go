@@ -15,7 +15,9 @@ type histories struct {
 	epochs bool
 	// undeclared is set from when a majority of disks are old until the declaration.
 	undeclared bool
-	elections  int
+	// mayStop is set if entries count again with no declaration, without which a stray may stop the others.
+	mayStop   bool
+	elections int
 	// issued holds each record that any voter has applied. It is replaced, never changed.
 	issued []record
 	// discarded holds the hosts as they were before all were put back.
@@ -94,6 +96,12 @@ func (w *world) declare(i int) bool {
 	return true
 }
 
+// goOnUndeclared holds the log to what its leader has committed since all were put back.
+func (w *world) goOnUndeclared() {
+	leader := w.hosts[w.hostsWhere(func(h *host) bool { return h.leads }).first()]
+	w.undeclared, w.mayStop, w.committed = false, true, leader.log[:leader.commit]
+}
+
 // declareRound has a leader take a round and tell every other voter. It reports whether all have noted it.
 func (w *world) declareRound(i int, round Rollback) bool {
 	if !w.hosts[i].leads || w.step(i, w.hosts[i].view(), round) != nil {
@@ -117,7 +125,7 @@ func (w *world) stray(i int) {
 
 // noteStop is told of each host that stops.
 func (w *world) noteStop(h *host) {
-	if w.discarded != nil && !w.undeclared && !h.strayed {
+	if w.discarded != nil && !w.undeclared && !w.mayStop && !h.strayed {
 		w.broken = fmt.Sprintf("%s stops after the rollback was declared", h.Addr)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/model/token"
 )
 
 var deep = flag.Bool("deep", false, "also run the searches that take minutes")
@@ -30,7 +31,9 @@ func (s search) run(t *testing.T, without flaw) (counterexample string) {
 	w := newWorld(s.voters, s.learners)
 	w.epochs, w.onlyEmpty, w.oneAddress, w.reboots = s.epochs, s.onlyEmpty, s.oneAddress, s.reboots
 	for line := range strings.SplitSeq(s.first, ",") {
-		if line != "" && !w.play(parseMove(line)) {
+		if line == goesOn {
+			w.goOnUndeclared()
+		} else if line != "" && !w.play(parseMove(line)) {
 			t.Fatalf("the move %q is not possible", line)
 		}
 	}
@@ -52,6 +55,13 @@ const secondTerm = "a wins b, a sends b 3, a opens b, a sends b 4"
 // rolledBack are the moves by which c is given a new disk, all are put back, b begins an epoch, and that is declared.
 const rolledBack = "c forgets, c hears ab, a writes, a writes, a sends b 4, a sends b 4, a sends c 4, a hears bc, b hears ac, a reverts," +
 	"a hears bc, b hears ac, c hears ab, b wins a, b sends a 3, b opens ac, b sends a 4, b sends a 4, b sends c 4, b declares"
+
+// undeclared are the moves by which all are put back, b begins an epoch, and then commits a batch that a lacks.
+const undeclared = "a writes, a writes, a sends b 4, a sends b 4, a sends c 4, a reverts, a hears bc, b hears ac, c hears ab," +
+	"b wins a, b sends a 3, b opens ac, b sends a 4, b sends a 4, b writes, b sends c 5," + goesOn
+
+// goesOn is no move. It has entries count again, though no rollback has been declared.
+const goesOn = "the log goes on"
 
 // fiveGoOn are the moves by which c is given a new disk, and a, b and c apply two batches. Voters d and e apply neither.
 const fiveGoOn = "c forgets, c hears abde, a writes, a writes, a sends b 4, a sends d 4, a sends b 4, a sends c 4,"
@@ -77,6 +87,7 @@ var (
 	mostDisksOld = search{name: "three, most disks old", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 2, Forgetful: 3}}
 	strayDisk    = search{name: "three, a stray disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Restarts: 1}}
 
+	undeclaredStray   = search{name: "three, an undeclared stray and an old disk", voters: 3, coarse: true, epochs: true, first: undeclared + ", c strays, b forgets 2 2", budget: budget{Elections: 1}}
 	forgottenRollback = search{name: "three, a forgotten rollback", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack + ", a forgets 2 2", budget: budget{Strays: 1}}
 )
 
@@ -87,7 +98,7 @@ var quickSearches = []search{
 	{name: "two and a learner", voters: 2, learners: 1, budget: budget{Writes: 1, Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, a demotion", voters: 3, budget: budget{Elections: 1, Demotions: 2, Losses: 1, Forgetful: 1}},
 	{name: "three, a snapshot", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 1, Losses: 1, Forgetful: 1}},
-	strayDisk, demotedAndDoubled, fourAndDoubled, replayedChanges, halfSwapped,
+	strayDisk, demotedAndDoubled, fourAndDoubled, replayedChanges, halfSwapped, undeclaredStray,
 }
 
 var deepSearches = []search{
@@ -166,6 +177,7 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 		{mostDisksOld, withoutColdness},
 		{strayDisk, withoutOrigins},
 		{forgottenRollback, withoutUnanimity},
+		{undeclaredStray, withoutRivalHistories},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if c.run(t, c.without) == "" {
@@ -257,6 +269,18 @@ func TestAVoterThatHasJoinedAStrangerTrustsNoSeatOfItsUntilItIsTold(t *testing.T
 	}
 }
 
+func TestTwoStrangersGoOnThoughOneRestartsAsTheOtherJoinsIt(t *testing.T) {
+	knownbug.Expect(t, "two-rebooted-voters-wait", "has been rebooted or moved", func(t *testing.T) {
+		w := newWorld(2, 0)
+		for line := range strings.SplitSeq("a reboots, b reboots, a hears b, b restarts, a hears b, b hears a, b hears a", ",") {
+			w.play(parseMove(line))
+		}
+		if b := &w.hosts[1].machine; !b.phase.InRaft() {
+			t.Error(b.Problem())
+		}
+	})
+}
+
 func TestVotersThatArePutBackWithTheirMemoryGiveNoTokenTwice(t *testing.T) {
 	knownbug.Expect(t, "reused-revisions", "gives a second record the token", func(t *testing.T) {
 		w := newWorld(3, 0)
@@ -319,6 +343,16 @@ func withoutUnapplied(v *View, e Event) Event {
 func withoutColdness(_ *View, e Event) Event {
 	if answered, ok := e.(Answered); ok {
 		answered.Testimony.Cold = false
+		return answered
+	}
+	return e
+}
+
+// withoutRivalHistories has each witness's history compared only with that of the voter which asks.
+func withoutRivalHistories(v *View, e Event) Event {
+	if answered, ok := e.(Answered); ok {
+		t := &answered.Testimony
+		t.Diverged, t.Applied = t.Diverged || v.History.lacks(t.Applied), token.Stamp{}
 		return answered
 	}
 	return e
