@@ -41,7 +41,9 @@ type core struct {
 	silentTicks int
 	// elections counts the terms that have begun since there was a leader.
 	elections int
-	candidacy candidacy
+	// electionAt is the tick at which the last of those began.
+	electionAt int
+	candidacy  candidacy
 	// yieldsUntil is the tick until which this voter leaves the field to a rival, or zero if it has not since the leader changed.
 	yieldsUntil int
 	// rivalUntil is the tick by which the last rival to which it would yield asks again.

@@ -61,7 +61,7 @@ func (c *core) tickElection() {
 	if c.silentTicks >= forgetTicks && c.leader != raft.None {
 		_ = c.raft.ForgetLeader() // It cannot fail.
 	}
-	if overdue := c.silentTicks - campaignTicks; overdue >= 0 && overdue%staggerTicks == 0 && overdue/staggerTicks >= c.placeInLine() {
+	if overdue := c.silentTicks - campaignTicks; overdue >= 0 && overdue%staggerTicks == 0 && overdue/staggerTicks >= c.placeInLine() && !c.awaitsSlowVote() {
 		if overdue/staggerTicks == c.placeInLine() {
 			c.config.Logger.Info("no leader has been heard, so this voter asks for votes")
 		}
@@ -91,7 +91,7 @@ func (c *core) awaitElection(term uint64) {
 		c.silentTicks = vacantTicks
 		return
 	}
-	c.elections++
+	c.elections, c.electionAt = c.elections+1, c.ticks
 	c.silentTicks = -c.electionTicks()
 }
 

@@ -13,6 +13,8 @@ const (
 	slowDiskBytes = 32 << 20
 	// maxVoteTime bounds what slow disks add to the time that an election is given.
 	maxVoteTime = 10 * time.Second
+	// That doubles up to maxVoteDoublings times while elections fail, and no majority is quicker.
+	maxVoteDoublings = 4
 )
 
 // busyTime is how long the disk has been at its present group, beyond what the group's size excuses. It is counted
@@ -43,6 +45,17 @@ func (c *core) majoritysSyncTime() (time.Duration, bool) {
 	}
 	slices.Sort(times)
 	return times[c.life.Membership().Quorum()-1], true
+}
+
+// awaitsSlowVote reports whether an election needs more than maxVoteTime. A disk that hangs reports ever longer syncs,
+// so this is judged anew each time, and ends as soon as a quicker majority is heard.
+func (c *core) awaitsSlowVote() bool {
+	if c.elections <= 2 {
+		return false
+	}
+	syncTime, _ := c.majoritysSyncTime()
+	needed := min(2*syncTime, maxVoteTime<<min(c.elections-2, maxVoteDoublings))
+	return needed > maxVoteTime && time.Duration(c.ticks-c.electionAt)*tickInterval < needed
 }
 
 // outpaced reports whether this voter's disk has stalled, and a majority would do much better without it.

@@ -1,0 +1,41 @@
+package voter
+
+import (
+	"testing"
+	"time"
+)
+
+func TestVotesThatTakeVeryLongToSyncStillElectALeader(t *testing.T) {
+	for _, syncTime := range []time.Duration{15 * time.Second, 20 * time.Second, time.Minute} {
+		t.Run(syncTime.String(), func(t *testing.T) {
+			withFrailGroup(t, 3, func(g frailGroup) {
+				leader, others := g.split()
+				g.disks[others[0]].syncTime.Store(int64(syncTime))
+				time.Sleep(10 * time.Second)
+				g.kill(leader)
+				time.Sleep(time.Second)
+				before := others[1].Status().Revision
+				if time.Sleep(10 * syncTime); others[1].Status().Revision == before {
+					g.Errorf("nothing has been committed, by term %d", others[1].term())
+				}
+			})
+		})
+	}
+}
+
+func TestNoElectionWaitsForASlowDiskOnceASoundVoterIsBack(t *testing.T) {
+	for _, away := range []time.Duration{45 * time.Second, 2 * time.Minute} {
+		withFrailGroup(t, 3, func(g frailGroup) {
+			leader, others := g.split()
+			g.disks[others[0]].hang()
+			time.Sleep(10 * time.Second)
+			heal := g.cut([]*host{leader}, others)
+			time.Sleep(away)
+			heal()
+			before := others[1].Status().Revision
+			if time.Sleep(maxVoteTime + 5*time.Second); others[1].Status().Revision == before {
+				g.Errorf("nothing has been committed since a cut of %v ended", away)
+			}
+		})
+	}
+}
