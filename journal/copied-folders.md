@@ -25,15 +25,16 @@ A copy keeps its old file until it has followed a leader or had the operator's w
 |---|---|
 | It counts as a disk at a new address | Not built. Such a disk is no witness, so one copy beside an outage would wait where it resumes today |
 | It waits only among one voter or two | That leaves the same loss for three whose machines have all been replaced |
-| **It waits while every disk that it hears is a copy or empty** | Chosen. It only adds a wait, so nothing that the search has shown changes |
+| It waits while every disk that it hears is a copy or empty | Built first. [One voter that had missed its own removal](bugs/one-original-among-copies.md) ended the wait |
+| **It waits until half of the voters answer with their own disks** | Chosen. It only adds a wait, so nothing that the search has shown changes |
 
-`pemba voter rollback` ends the wait, since it already was the next step after a cluster is put back, and it needs every voter. It refuses if it can itself reach a log that runs. A move or an override also does.
+`pemba voter rollback` ends the wait, since it already was the next step after a cluster is put back, and it needs every voter. It refuses if it can itself reach a log that runs. A move or an override also does, and [`pemba local`](bugs/copied-local-hangs.md) needs none.
 
 ## Result and cost
 
 The same run acknowledged and allowed nothing, both into a new folder and over the old one, and the voter rejoined 0.5 s after the others woke.
 
-A cluster whose voters' folders are all copied at once, and keep their addresses, used to serve by itself. It now waits for the command, which took 2 s. Each start and each change of members syncs one small file.
+A cluster whose voters' folders are mostly copied at once, and keep their addresses, used to serve by itself. It now waits for the command, which took 2 s. Each start and each change of members syncs one small file.
 
-Snapshots of a filesystem or a device are not noticed, nor are copies that an earlier release wrote, nor any on a filesystem that gives no time of birth. One original among the old disks ends the wait too.
+Snapshots of a filesystem or a device are not noticed, nor are copies that an earlier release wrote, nor any on a filesystem that gives no time of birth. The wait also ends if half of the old membership are originals that missed their removal.
 The code for macOS has been compiled, and never run. Some tools there copy the time of birth as well.

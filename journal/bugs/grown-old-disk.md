@@ -1,6 +1,6 @@
 # An old disk from a log of one voter led alone
 
-State: X49 is fixed. It is open for a whole earlier membership that is put back from snapshots of its filesystems, and cut off from the other voters, and for a lone voter from its running nodes too.
+State: X49 is fixed. It is open for a whole earlier membership that is put back from snapshots of its filesystems, and cut off from the other voters, and for a lone voter from its running nodes too. [A few copies of files](../copied-folders.md#result-and-cost) pass as well.
 
 Found by an independent tester (a model), working on the voters and their recovery.
 
@@ -23,7 +23,7 @@ A node now tells a nearer voter that confirms nothing which members it knows. A 
 The rule is not sound for more voters: after a power cut, all of them can lack the commit of a change that a node knows of. The cost is that a cluster which is put back on purpose to when it had one voter waits until its running nodes are stopped, or for an override.
 `TestNodesKeepALoneVotersOldDiskFromLeadingAGrownLog` fails without it, in both cases.
 
-**A fourth fix: copies know that they are copies.** A voter whose folder was copied file by file waits until it hears from one whose folder was not, or from the operator. [The decision](../copied-folders.md) has the options and the cost.
+**A fourth fix: copies know that they are copies.** A voter whose folder was copied file by file waits until it hears from enough whose folders were not, or from the operator. [The decision](../copied-folders.md) has the options and the cost.
 `TestCopiedFilesOfAnEarlierMembershipAcknowledgeNothing` fails without it, for one voter and for two.
 
 **What is assumed.** If every voter of an earlier membership is put back from a snapshot with its config file, and cut off from the others, nothing tells that from a restart. They lead until they reach the real log. A lone one then stops.

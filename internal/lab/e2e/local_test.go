@@ -131,6 +131,24 @@ func TestALocalClusterResumesOnOtherPorts(t *testing.T) {
 	}
 }
 
+func TestALocalClusterResumesOnACopyOfItsFolder(t *testing.T) {
+	t.Parallel()
+	dir, copied, base := t.TempDir(), filepath.Join(t.TempDir(), "copy"), strconv.Itoa(freePorts(t))
+	running, before := startLocal(t, dir, "--regions", "1", "--nodes", "1", "--cells", "1", "--base-port", base)
+	region := before.Nodes[0].Region
+	client := testcluster.Connect(t, before.APIs(region)[0], testcluster.Key)
+	client.MustWriteSchema(smallSchema)
+	client.MustWrite(testcluster.Touch(viewer(1, 1)))
+	running.signal(syscall.SIGINT)
+	must(t, os.CopyFS(copied, os.DirFS(dir)))
+
+	_, after := startLocal(t, copied, "--base-port", base)
+	newest := &v1.Consistency{Requirement: &v1.Consistency_FullyConsistent{FullyConsistent: true}}
+	if !testcluster.Connect(t, after.APIs(region)[0], testcluster.Key).MustAllow(newest, viewer(1, 1)) {
+		t.Error("the write is gone")
+	}
+}
+
 // A listener stands for a process that has been killed, and has yet to end.
 func TestALocalClusterWaitsForItsLastRunToEnd(t *testing.T) {
 	t.Parallel()

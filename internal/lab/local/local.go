@@ -24,6 +24,7 @@ import (
 
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/platform/credentials"
 	"quillhouse.example/pemba/internal/platform/disk"
@@ -147,6 +148,11 @@ func (c *Cluster) launch(ctx context.Context, o Options, file config.Cluster) er
 	for i := range c.Nodes {
 		if err := disk.IgnoreNotExist(os.Remove(syncFile(c.dir, c.Nodes[i].Name))); err != nil { // An earlier run's fault is over.
 			return err
+		}
+		if c.Nodes[i].Role == RoleLog { // The folder holds every voter, so no other can have gone on.
+			if err := voter.AcceptCopy(c.Nodes[i].Data); err != nil {
+				return err
+			}
 		}
 		started, err := startChild(c.Nodes[i], o.Logger, fail)
 		if err != nil {

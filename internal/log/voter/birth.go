@@ -3,6 +3,8 @@ package voter
 import (
 	"encoding/binary"
 	"errors"
+	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +29,11 @@ func (c Config) isCopy() bool {
 	noted, err := disk.ReadFile(c.FS, path)
 	born := c.Birth(path)
 	return err == nil && len(noted) == 8 && born != 0 && born != binary.BigEndian.Uint64(noted)
+}
+
+// AcceptCopy has the folder of a voter that is stopped count as an original.
+func AcceptCopy(dir string) error {
+	return disk.IgnoreNotExist(os.Remove(filepath.Join(dir, birthFile)))
 }
 
 // renewBirth leaves a copy's file alone, so that a restart does not make an original of it.

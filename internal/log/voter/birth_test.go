@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -74,6 +75,23 @@ func TestCopiedFilesOfAnEarlierMembershipAcknowledgeNothing(t *testing.T) {
 	}
 }
 
+func TestAVoterThatMissedItsRemovalVouchesForNoMajorityOfCopies(t *testing.T) {
+	withBirths(t, 3, func(g *group) {
+		old, listed := slices.Clone(g.hosts), slices.Clone(g.members)
+		putBack := g.copyFiles(old[:2]...)
+		g.kill(old[2])
+		successor := g.addHost("successor", old[2].member.Region)
+		g.members[2] = successor.member
+		g.start(successor)
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &successor.member, Remove: old[2].member.Name}))
+		putBack()
+		g.kill(successor)
+		g.members = listed
+		g.start(old...)
+		g.mustStayDown(old...)
+	})
+}
+
 func TestAClusterOfCopiesGoesOnAtTheOperatorsWordAndNeedsItOnce(t *testing.T) {
 	for _, n := range []int{1, 2, 3} {
 		for command, give := range map[string]func(*group){
@@ -133,6 +151,20 @@ func TestVotersThatAreCopiedInTurnNeedNoCommand(t *testing.T) {
 			g.mustResumeAfterAPowerCut(g.hosts, revision)
 		}
 	})
+}
+
+func TestAsManyCopiesAsTheLogSurvivesNeedNoCommand(t *testing.T) {
+	for _, n := range []int{2, 4, 5} {
+		withBirths(t, n, func(g *group) {
+			revision := g.write(g.hosts[0], "kept")
+			g.copyFiles(g.hosts[:max((n-1)/2, 1)]...)()
+			g.kill(g.hosts...)
+			g.start(g.hosts...)
+			for _, h := range g.hosts {
+				g.mustHold(h, revision, "kept")
+			}
+		})
+	}
 }
 
 func TestRealFilesAreToldFromTheirCopies(t *testing.T) {

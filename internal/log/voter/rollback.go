@@ -34,7 +34,7 @@ func (a Admin) Rollback(ctx context.Context) error {
 	return err
 }
 
-// acceptCopies lets the voters go on that wait because all their disks are copies. Beside a log that runs, they would begin a second.
+// acceptCopies lets the voters go on that wait because most disks are copies. Beside a log that runs, they would begin a second.
 func (a Admin) acceptCopies(ctx context.Context) error {
 	voters := a.Survey(ctx)
 	copies := slices.DeleteFunc(slices.Clone(voters), func(s Status) bool { return !s.AmongCopies })

@@ -19,7 +19,7 @@ const (
 		"and check that the others have the right folders. Only if this is the cluster's first start, add --new-cluster"
 	// MoveAdvice follows the news that the log waits because voters' disks are at new addresses.
 	MoveAdvice = "If the cluster has moved, or this is a copy of it, check that the config file lists only its own addresses, and run `pemba voter move`."
-	// CopyAdvice follows the news that the log waits because all its disks are copies.
+	// CopyAdvice follows the news that the log waits because most of its disks are copies.
 	CopyAdvice = "If any voter has been added since the copy and may still run, list all the voters in the config file, and reconnect them. " +
 		"If you have put the whole cluster back, or copied it to new disks, start every voter and run `pemba voter rollback`."
 )
@@ -123,7 +123,7 @@ func (m *Machine) describeWait(s findings) string {
 		return "has a disk from before the voters changed, as a node knows. List all the voters, and start it with an empty disk. " +
 			"If you put the whole cluster back on purpose, stop the nodes that have run since before that, and restart it"
 	case m.amongCopies():
-		return "has a disk that is a copy, and reaches no voter whose disk is not, so it waits for one, or for `pemba voter rollback`"
+		return "has a disk that is a copy, and reaches too few voters whose disks are not, so it waits for more, or for `pemba voter rollback`"
 	case m.membership.OnlyVoter(m.id):
 		return "is starting"
 	case m.view.AppliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:
