@@ -12,8 +12,6 @@ State: fixed, but where the ban's way does not fit in memory and the subject als
 
 **A second fix.** That allowance [failed covers on small nodes](wide-ban-refuses-cover.md), and a longer way was still inexact. Now the way takes what memory is to spare. If it does not fit, the cover tries the other end: it lists the resources under the subject's own parents, and decides each by a check.
 
-**A third fix.** Listing the subject's resources walked down its folders a second time, so a subject with very many got an inexact cover although it had few documents. A walk now starts from any set that the call has already listed. `TestABanOverVeryManyFoldersIsExactForASubjectWithManyFoldersAndFewDocuments` fails without that.
-
 **What is left.** Both ends can be too wide. An exact answer must find the resources that have one parent in each of two huge sets, and neither set can be held or walked within the cover's limits. Checking each of the subject's resources as it streams by would do, but that is a lookup, which a cover exists to avoid. The cover says that it is inexact, and never leaves out an allowed resource.
 
 **Cost.** A ban over very many folders is followed for seconds, where it was given up at 100,000 relationships.

@@ -10,4 +10,6 @@ State: fixed. de224f49 has it, as part of [cover-inexact-below-limit](cover-inex
 
 **Fix.** Both use one function, `listFew`.
 
-**Test.** `TestABanOverVeryManyFoldersIsExactForASubjectWithManyFoldersAndFewDocuments` fails without the fix.
+**A second cause.** That listing walked down her folders once more, so with very many they did not fit twice. A walk now starts from any set that the call has already listed.
+
+**Test.** `TestABanOverVeryManyFoldersIsExactForASubjectWithManyFoldersAndFewDocuments` fails without either fix.

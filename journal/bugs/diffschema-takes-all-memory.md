@@ -1,6 +1,6 @@
 # A short caveat took the type checker for ever
 
-State: fixed, but for about 2 s of work that cannot be stopped. X95.
+State: fixed. X95.
 
 **Found by.** An independent tester (a model), working on limits and overload.
 
@@ -16,9 +16,9 @@ stalls the log, and a cached schema of 5,000 caveats holds only their text.
 
 **Tried, or ruled out.** A limit on chained loops alone misses the other two costs.
 
-**Cost.** One caveat at the limit can still take about 2 s that cannot be stopped. The first check that meets a caveat on a node prepares it.
+**Cost.** The first check that meets a caveat on a node prepares it, which takes about 2 s at the limit. That is not stopped if the check gives up, since every later check needs the result.
 
-**Looked into, and not built.** CEL's checker, by its source, takes no context and calls nothing of ours while it works on declared variables and operators. It could be unwound by a panic from wrapped nodes of the tree, which rests on the order in which it calls their methods. Preparing in a goroutine of its own would free the caller but not the core, and would let cancelled calls start such work without bound. The work is bounded now: by the limit on complexity, and by the turns.
+**A second fix** stops the work inside one caveat too. CEL's checker takes no context, so the operands in the parsed tree are wrapped, and unwind it with a panic of their own once the call has ended (`condition/stop.go`). Each compilation has its own environment, so nothing shared is left half changed. If a later CEL copies the tree first, the test below fails. Preparing in a goroutine of its own would free the caller but not the core.
 
-**Test.** `TestCompilingEndsWithItsCallInsideOneCaveat` is expected to fail. `TestACaveatThatWouldTakeLongToCheckIsRefused` failed without the fix. See also `TestAStoredCaveatThatIsTooComplexToCheckStillRuns` and
+**Test.** `TestCompilingEndsWithItsCallInsideOneCaveat` fails without the second fix. `TestACaveatThatWouldTakeLongToCheckIsRefused` failed without the fix. See also `TestAStoredCaveatThatIsTooComplexToCheckStillRuns` and
 `TestCompilingEndsWithItsCall`. The script passes.

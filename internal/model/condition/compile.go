@@ -1,6 +1,7 @@
 package condition
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -61,6 +62,11 @@ func Load(name string, parameters []Parameter, expression string) *Compiled {
 
 // Compile checks a boolean expression over the parameters.
 func Compile(name string, parameters []Parameter, expression string) (*Compiled, error) {
+	return CompileUntil(context.Background(), name, parameters, expression)
+}
+
+// CompileUntil is Compile for a caller that may give up.
+func CompileUntil(ctx context.Context, name string, parameters []Parameter, expression string) (*Compiled, error) {
 	c := Load(name, parameters, expression)
 	env, tree, err := c.parse()
 	if err != nil {
@@ -69,25 +75,33 @@ func Compile(name string, parameters []Parameter, expression string) (*Compiled,
 	if !isCheckable(tree.NativeRep(), parameters) {
 		return nil, errComplex
 	}
-	if tree, err = check(env, tree); err != nil {
+	if err := untilDone(ctx, tree.NativeRep(), func() error { return c.examine(env, tree) }); err != nil {
 		return nil, err
+	}
+	return c, nil
+}
+
+// examine checks the expression's types, and notes its layout and the parameters that it does not use.
+func (c *Compiled) examine(env *cel.Env, tree *cel.Ast) (err error) {
+	if tree, err = check(env, tree); err != nil {
+		return err
 	}
 	laidOut, err := cel.AstToString(tree)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	c.expression = func() string { return laidOut }
 	used := map[string]bool{}
 	for _, reference := range tree.NativeRep().ReferenceMap() {
 		used[reference.Name] = true
 	}
-	for _, p := range parameters {
+	for _, p := range c.parameters {
 		if !used[p.Name] {
 			c.unused = append(c.unused, p.Name)
 		}
 	}
 	_, err = env.Program(tree)
-	return c, err
+	return err
 }
 
 func (c *Compiled) parse() (*cel.Env, *cel.Ast, error) {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxComplexity bounds the work of CEL's type checker, which cannot be stopped, to a second or two.
+	// maxComplexity bounds the work of CEL's type checker to a second or two.
 	maxComplexity = 5_000_000
 	// hugeType is past that limit by itself.
 	hugeType = 1 << 12

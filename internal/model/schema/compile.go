@@ -27,7 +27,7 @@ func CompileWithImports(text string, files fs.FS) (*Schema, error) {
 }
 
 // CompileInTurns is Compile for a server. Each caveat, which may take a second, waits for a place in turns, and the
-// context's end stops the work there. It also pays for one use of the result at a time: its
+// context's end stops the work. It also pays for one use of the result at a time: its
 // description, or CheckArrows.
 func CompileInTurns(ctx context.Context, text string, turns chan struct{}, pay Payer) (*Schema, error) {
 	s, err := compiler{pay: pay, caveats: func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error) {
@@ -39,7 +39,7 @@ func CompileInTurns(ctx context.Context, text string, turns chan struct{}, pay P
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		return condition.Compile(name, parameters, body)
+		return condition.CompileUntil(ctx, name, parameters, body)
 	}}.compile(text)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/schema"
 )
@@ -76,17 +75,15 @@ func (c endingContext) Err() error {
 
 // Allocations stand in for time.
 func TestCompilingEndsWithItsCallInsideOneCaveat(t *testing.T) {
-	knownbug.Expect(t, "diffschema-takes-all-memory", "after its call had ended", func(t *testing.T) {
-		text, turns := "caveat one(x int) { "+strings.Repeat("x == 1 || ", 300)+"x == 2 }", make(chan struct{}, 1)
-		whole := testing.AllocsPerRun(1, func() { must.Get(schema.CompileInTurns(t.Context(), text, turns, schema.Free)) })
-		ended := testing.AllocsPerRun(1, func() {
-			ctx, cancel := context.WithCancel(t.Context())
-			_, _ = schema.CompileInTurns(endingContext{ctx, cancel}, text, turns, schema.Free)
-		})
-		if ended > whole/2 {
-			t.Errorf("after its call had ended, it made %v of %v allocations", ended, whole)
-		}
+	text, turns := "caveat one(x int) { "+strings.Repeat("x == 1 || ", 300)+"x == 2 }", make(chan struct{}, 1)
+	whole := testing.AllocsPerRun(1, func() { must.Get(schema.CompileInTurns(t.Context(), text, turns, schema.Free)) })
+	ended := testing.AllocsPerRun(1, func() {
+		ctx, cancel := context.WithCancel(t.Context())
+		_, _ = schema.CompileInTurns(endingContext{ctx, cancel}, text, turns, schema.Free)
 	})
+	if ended > whole/2 {
+		t.Errorf("after its call had ended, it made %v of %v allocations", ended, whole)
+	}
 }
 
 func TestTheKeptTextOfTheLargestSchemaCompiles(t *testing.T) {
