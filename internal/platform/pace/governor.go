@@ -37,6 +37,7 @@ type Governor struct {
 	processors Processors
 	started    time.Time
 	busy       atomic.Bool
+	saturated  atomic.Bool
 	wake       chan struct{}
 
 	mu    sync.Mutex // guards the fields below
@@ -63,6 +64,9 @@ func (g *Governor) SetBusy(busy bool) {
 
 // Busy reports what SetBusy was last told. It is for choices between ways of working, and not for their pace.
 func (g *Governor) Busy() bool { return g.busy.Load() }
+
+// Saturated reports whether checks have had to queue for a processor for a quarter of a second or more. It ends about as long after that does.
+func (g *Governor) Saturated() bool { return g.saturated.Load() && g.Busy() }
 
 // Cores returns how many cores a class may use for work that cannot wait for slices. That is infinite, unless checks have lately had to queue.
 func (g *Governor) Cores(class Class) float64 {
@@ -179,6 +183,7 @@ func (g *Governor) adjust(late bool) {
 	default:
 		g.share = min(g.share+shareGain, 1)
 	}
+	g.saturated.Store(g.share < 2*leastShare)
 }
 
 func (g *Governor) stop() {

@@ -22,6 +22,8 @@ import (
 const (
 	// maxStreamChecks is how many of a stream's checks may be unanswered before it is no longer read.
 	maxStreamChecks = 4096
+	// leastStreamChecks takes its place while the node is overloaded.
+	leastStreamChecks = 64
 	// openCheckBytes is what the stream holds for each: its query, and then its reply.
 	openCheckBytes = 256
 	// checksPerTurn is about half a millisecond of work, after which a stream lets others run.
@@ -156,8 +158,15 @@ func (c *checkStream) serveInline(encoded []byte, batch front.Batch) (checks int
 	return len(b.queries), true
 }
 
+// isFull reports whether the stream is not to be read for now. A node with no time for the checks that already wait for
+// its disk or its peers would only lengthen their queue. Its client sees what is unread, and refuses more at no cost to it.
 func (c *checkStream) isFull() bool {
-	return c.replies.unsent()-int(c.waiting.Load()) >= maxStreamChecks
+	open := c.replies.unsent() - int(c.waiting.Load())
+	if open >= leastStreamChecks && c.Replica.Store().Governor().Saturated() && c.Checker.Crowded(c.client) {
+		c.replies.busy.Store(true)
+		return true
+	}
+	return open >= maxStreamChecks
 }
 
 func (c *checkStream) read() (err error) {

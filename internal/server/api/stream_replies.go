@@ -200,7 +200,11 @@ func (r *streamReplies) sendWhile(ctx context.Context, holds func() bool) {
 	for holds() && ctx.Err() == nil {
 		select {
 		case <-r.sent:
+		case <-time.After(lookAgainTime):
 		case <-ctx.Done():
 		}
 	}
 }
+
+// lookAgainTime is how soon a stream that is not being read finds that its node has time again, if no reply tells it.
+const lookAgainTime = 20 * time.Millisecond

@@ -1,0 +1,83 @@
+package api_test
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/server/node"
+)
+
+// tiring stands for processors that keep checks waiting while it is set.
+type tiring struct{ atomic.Bool }
+
+func (*tiring) Idle() bool { return true }
+
+func (*tiring) AwaitRest(time.Duration) {}
+
+func (p *tiring) Await(limit time.Duration) bool { return !p.Load() || new(flooded).Await(limit) }
+
+// checksOwnedBy returns checks of so many documents that a node holds.
+func checksOwnedBy(owner *testcluster.Process, count int) (keys []tuple.Key) {
+	for i := 0; len(keys) < count; i++ {
+		if k := tuple.MustParse(fmt.Sprintf("doc:%d#viewer@user:ana", i)).Key; owner.Owns(k.Resource) {
+			keys = append(keys, k)
+		}
+	}
+	return keys
+}
+
+func TestAStreamWhoseChecksQueueIsLeftUnreadWhileItsNodeHasNoTime(t *testing.T) {
+	queueForASlowPeer(t, true)
+}
+
+func TestASlowPeerAloneLeavesNoStreamUnread(t *testing.T) { queueForASlowPeer(t, false) }
+
+func queueForASlowPeer(t *testing.T, isSaturated bool) {
+	testcluster.SkipOnRealClock(t)
+	processors := new(tiring)
+	options := testcluster.Options{Nodes: 2, Cells: 1, Configure: func(c *node.Config) { c.Processors = processors }}
+	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		asker, peer := cluster.Nodes[0], cluster.Nodes[1]
+		near := checksOwnedBy(asker, 1)
+		keepChecking := func(lasting time.Duration) {
+			for range lasting / (5 * time.Millisecond) {
+				c.MustAllow(nil, near[0].String())
+				time.Sleep(5 * time.Millisecond)
+			}
+		}
+		processors.Store(isSaturated)
+		keepChecking(4 * time.Second)
+
+		stream := must.Get(c.Conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, checkstream.Method))
+		must.Do(stream.RecvMsg(new(wrapperspb.BytesValue))) // The directory.
+		cluster.Network.Delay(peer.Name, asker.Name, 3*time.Second)
+		for keys := range slices.Chunk(append(checksOwnedBy(peer, 1000), near...), 100) {
+			var batch []byte
+			for _, k := range keys {
+				batch = checkstream.AppendQuery(batch, &checkstream.Query{Key: k})
+			}
+			must.Do(stream.SendMsg(wrapperspb.Bytes(batch)))
+			keepChecking(5 * time.Millisecond)
+		}
+		var isAnswered atomic.Bool // Only the last check can be, until the peer has replied.
+		go func() { isAnswered.Store(stream.RecvMsg(new(wrapperspb.BytesValue)) == nil) }()
+		if keepChecking(200 * time.Millisecond); isAnswered.Load() == isSaturated {
+			t.Errorf("saturated: %v, and the last message was read: %v", isSaturated, isAnswered.Load())
+		}
+		processors.Store(false)
+		if keepChecking(500 * time.Millisecond); !isAnswered.Load() {
+			t.Error("the stream still waits for the slow peer, although the node has time")
+		}
+		cluster.Network.Delay(peer.Name, asker.Name, 0)
+	})
+}
