@@ -16,8 +16,6 @@ const (
 	// has ended within patience: a longer queue would only be slower. Otherwise the budget bounds them.
 	crowd    = 1 << 10
 	patience = 100 * time.Millisecond
-	// Once a lane has had more than a crowd, and more than it ends within patience, for so many periods of that, it takes no more than those.
-	standingPeriods = 10
 )
 
 // lane counts one client's checks that could not be answered at once.
@@ -29,12 +27,6 @@ type lane struct {
 	grant *budget.Grant
 	// prompt is when one of them last ended within patience, by the engine's clock.
 	prompt atomic.Int64
-	// ended counts those that were answered in the period that began at began.
-	ended atomic.Int32
-	began atomic.Int64
-	// standing counts the periods in a row that had over most, which is what the last one ended, or that refused some for that.
-	standing, most atomic.Int32
-	refused        atomic.Bool
 	// begun has room for the long passes that take turns.
 	begun chan struct{}
 }
@@ -67,33 +59,12 @@ func (l *lane) enter(now time.Duration, paced bool) error {
 	if waiting > crowd && !paced && now-time.Duration(l.prompt.Load()) > patience {
 		return errOverloaded
 	}
-	if !paced && l.isTooLong(now, waiting) {
-		l.refused.Store(true)
-		return errOverloaded
-	}
 	return nil
-}
-
-// isTooLong reports whether so many are more than a lane with a standing queue takes.
-func (l *lane) isTooLong(now time.Duration, waiting int32) bool {
-	began := l.began.Load()
-	if took := now - time.Duration(began); took >= patience && l.began.CompareAndSwap(began, int64(now)) {
-		l.most.Store(max(crowd, int32(time.Duration(l.ended.Swap(0))*patience/took)))
-		if l.refused.Swap(false) || waiting > l.most.Load() {
-			l.standing.Add(1)
-		} else {
-			l.standing.Store(0)
-		}
-	}
-	return l.standing.Load() >= standingPeriods && waiting > l.most.Load()
 }
 
 var errOverloaded error = fault.Unavailable("this node is overloaded: too many checks from this client are waiting; try another")
 
 func (l *lane) leave(entered, now time.Duration, answered bool) {
-	if answered {
-		l.ended.Add(1)
-	}
 	if l.waiting.Add(-1) > crowd/2 && answered && now-entered < patience {
 		l.prompt.Store(int64(now))
 	}
