@@ -28,7 +28,8 @@ A copy keeps its old file until it has followed a leader or had the operator's w
 | It waits while every disk that it hears is a copy or empty | Built first. [One voter that had missed its own removal](bugs/one-original-among-copies.md) ended the wait |
 | **It waits until half of the voters answer with their own disks** | Chosen. It only adds a wait, so nothing that the search has shown changes |
 
-`pemba voter rollback` ends the wait, since it already was the next step after a cluster is put back, and it needs every voter. It refuses if it can itself reach a log that runs. A move or an override also does, and [`pemba local`](bugs/copied-local-hangs.md) needs none.
+`pemba voter rollback` ends the wait, since it already was the next step after a cluster is put back, and it needs every voter. It refuses if it can itself reach a log that runs.
+At first it accepted the copies before it looked who was missing, as an independent tester (a model) noticed. It now accepts none unless every member and every listed voter answers: `TestARollbackAcceptsNoCopyWhileAVoterIsMissing` failed before that. A move or an override also does, and [`pemba local`](bugs/copied-local-hangs.md) needs none.
 
 ## Result and cost
 
@@ -37,4 +38,5 @@ The same run acknowledged and allowed nothing, both into a new folder and over t
 A cluster whose voters' folders are mostly copied at once, and keep their addresses, used to serve by itself. It now waits for the command, which took 2 s. Each start and each change of members syncs one small file.
 
 Snapshots of a filesystem or a device are not noticed, nor are copies that an earlier release wrote, nor any on a filesystem that gives no time of birth. The wait also ends if half of the old membership are originals that missed their removal.
+Only ext4 has been tried. A filesystem that changed a time of birth in a power cut would make the log wait for the command.
 The code for macOS has been compiled, and never run. Some tools there copy the time of birth as well.

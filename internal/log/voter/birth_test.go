@@ -115,6 +115,36 @@ func TestAClusterOfCopiesGoesOnAtTheOperatorsWordAndNeedsItOnce(t *testing.T) {
 	}
 }
 
+func TestARollbackAcceptsNoCopyWhileAVoterIsMissing(t *testing.T) {
+	mustRefuse := func(g *group, admin Admin) {
+		if err := admin.Rollback(g.within(time.Minute)); err == nil || !strings.Contains(err.Error(), "not every voter answers") {
+			g.Errorf("the rollback gives %v", err)
+		}
+	}
+	t.Run("a member", func(t *testing.T) {
+		withBirths(t, 3, func(g *group) {
+			g.copyFiles(g.hosts...)()
+			g.start(g.hosts[0], g.hosts[2])
+			mustRefuse(g, g.admin())
+			g.start(g.hosts[1])
+			g.mustStayDown(g.hosts...)
+		})
+	})
+	t.Run("one that only the operator lists", func(t *testing.T) {
+		withBirths(t, 1, func(g *group) {
+			putBack := g.copyFiles(g.hosts...)
+			g.grow(3)
+			admin := g.admin()
+			g.kill(g.hosts...)
+			putBack()
+			g.members = g.members[:1]
+			g.start(g.hosts[0])
+			mustRefuse(g, admin)
+			g.mustStayDown(g.hosts[0])
+		})
+	})
+}
+
 func (g *group) mustResumeAfterAPowerCut(hosts []*host, kept tuple.Revision) {
 	g.Helper()
 	g.awaitServing(hosts...)

@@ -45,6 +45,14 @@ func (a Admin) acceptCopies(ctx context.Context) error {
 		return fmt.Errorf("voter %s belongs to a log that is running, and %s has a copied disk and does not hear from it: "+
 			"let them reach each other, or stop any voter whose disk is from after the copy", voters[i].Name, copies[0].Name)
 	}
+	listed := slices.Compact(slices.Sorted(slices.Values(a.Addrs)))
+	silent := func(p Peer) bool {
+		return !slices.ContainsFunc(voters, func(s Status) bool { return s.Name == p.Name })
+	}
+	if len(voters) < len(listed) || slices.ContainsFunc(copies, func(s Status) bool { return slices.ContainsFunc(s.Peers, silent) }) {
+		return fmt.Errorf("voter %s has a copied disk, and not every voter answers, so another may have gone on: start the rest, and run this again. "+
+			"Take out of the config file any that was added since the copy and is stopped for good", copies[0].Name)
+	}
 	for _, s := range copies {
 		if _, err := adminCall[struct{}](ctx, a, s.Addr, acceptCopyMethod, struct{}{}); err != nil {
 			return err
