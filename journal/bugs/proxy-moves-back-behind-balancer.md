@@ -30,7 +30,7 @@ It moves only to a cluster whose greeting names its own as an ancestor. Two rest
 
 We weighed two narrower rules. Staying only while the own cluster is heard fails for a client with one connection, whenever that ends. Never going back to a cluster that was left would pin a client to the first stray that it met.
 
-One case is not ambiguous. If the other cluster has every address of the old one's nodes, and is reached at one of them, the old one is gone. So a client still follows a wiped `pemba serve` or `pemba local`.
+So that a client could follow a wiped `pemba serve`, we made an exception for a cluster that has every address of the old one. It [was not safe](stray-behind-sidecar.md), and is gone.
 
 **What remains.** A restore or a copy of the live cluster that strays behind its balancer, as from a drill, sends the very greeting that its true successor would. To refuse both would not be safe either:
 after a real restore, a client that stayed would go on sending revocations to the abandoned cluster's nodes, which it reaches directly. `TestAGroupDoesNotFollowAStrayRestoreOfItsOwnCluster` is expected to fail.
@@ -38,4 +38,4 @@ A client that has just started has no cluster to compare with, and takes the fir
 
 **Cost.** To move to any other cluster, or back to the original, applications and proxies must be restarted. Until then they use the old cluster if they can reach it, and otherwise fail.
 
-**Tests.** `TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom`, `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` and `TestAGroupFollowsAnUnrelatedClusterOnlyIfThatHasDisplacedItsOwn` fail without the fixes. `TestAStrayOfAnEarlierVersionIsKnownForAnAncestor` fails with only the first.
+**Tests.** `TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom` and `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` fail without the fixes. `TestAStrayOfAnEarlierVersionIsKnownForAnAncestor` fails with only the first.

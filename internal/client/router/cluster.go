@@ -2,14 +2,11 @@ package router
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/platform/pause"
-	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
 var (
@@ -23,17 +20,17 @@ var (
 // The group moves to another when an address that it has used answers for that one, as after a restore or a cold
 // start, and nothing with as good a claim still answers for the old. Then it closes all that it had with the old.
 // It never moves to a cluster that its own was restored from, which lacks every revocation since. Nor does it to an
-// unrelated one while its own may exist, since a stray machine behind a balancer looks like a deliberate switch.
-func (g *Group) admit(l *link, said *checkstream.Directory) error {
+// unrelated one, since a stray machine behind a balancer looks like a deliberate switch.
+func (g *Group) admit(l *link) error {
 	d := &g.directory
 	if d.history != "" && d.history != l.history {
 		succeeds := l.cluster == d.cluster || slices.Contains(l.ancestors, token.ShortName(d.cluster))
 		switch {
 		case !succeeds && slices.Contains(d.ancestors, token.ShortName(l.cluster)):
 			return errAbandoned
-		case !succeeds && !d.isDisplaced(l.node.addr, said):
+		case !succeeds:
 			return errUnrelated
-		case !g.mayFollow(l, !succeeds || g.left[l.history]):
+		case !g.mayFollow(l):
 			return errOtherCluster
 		}
 		g.left[d.history] = true
@@ -62,32 +59,15 @@ func (g *Group) hasAdmitted(addr string) bool {
 	return admitted
 }
 
-// isDisplaced reports whether another cluster has all of this one's addresses, and was reached at one of them.
-// Then this one is gone, as when `pemba serve` is started again on an empty folder.
-func (d *directory) isDisplaced(reached string, by *checkstream.Directory) (direct bool) {
-	other, err := placement.Decode(by.Placement)
-	if err != nil || d.placement == nil {
-		return false
-	}
-	for _, own := range d.placement.Members() {
-		if !slices.ContainsFunc(other.Members(), func(m *placement.Member) bool { return m.API == own.API }) {
-			return false
-		}
-		listens, _ := netip.ParseAddrPort(own.API) // One that listens on every address may be any machine.
-		direct = direct || (!listens.Addr().IsUnspecified() && (reached == own.API || sameLoopback(reached, own.API)))
-	}
-	return direct
-}
-
 // mayFollow lets only an endpoint lead to another cluster: a node's old address may have been given to anyone.
-// Against one that may well be a stray, a link to the same address counts too.
-func (g *Group) mayFollow(l *link, mayBeStray bool) bool {
+func (g *Group) mayFollow(l *link) bool {
 	n, sameCluster := l.node, l.cluster == g.directory.cluster
 	isRival := func(other *node) bool { return other.addr != n.addr && (other.endpoint || !n.endpoint) }
 	// An endpoint that the cluster gave as its node's is as good as one that has answered for it.
 	may := (g.hasAdmitted(n.addr) && (n.endpoint || sameCluster)) || (n.endpoint && sameCluster && g.directory.names(n.addr))
+	// A balancer may still have a machine of what the group has left. So against that, a link to the same address counts too.
 	for other := range g.links {
-		if (mayBeStray || isRival(other.node)) && other.ctx.Err() == nil {
+		if (g.left[l.history] || isRival(other.node)) && other.ctx.Err() == nil {
 			may = false
 			pause.Wake(other.queued) // If its own history has moved on, a ping makes the node say so.
 		}

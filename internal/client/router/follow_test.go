@@ -171,33 +171,44 @@ func TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster(t *testing.T) {
 	})
 }
 
-func TestAGroupFollowsAnUnrelatedClusterOnlyIfThatHasDisplacedItsOwn(t *testing.T) {
-	for name, c := range map[string]struct {
-		endpoint   string
-		own, other []string
-		want       string
-	}{
-		"wiped":                    {"localhost:1", []string{"127.0.0.1:1"}, []string{"127.0.0.1:1"}, "definition other"},
-		"all of its machines":      {"a:1", []string{"a:1", "b:1"}, []string{"a:1", "b:1"}, "definition other"},
-		"one of its machines":      {"a:1", []string{"a:1", "b:1"}, []string{"a:1", "c:1"}, "no restore"},
-		"alike, behind a balancer": {"balancer:1", []string{"127.0.0.1:1"}, []string{"127.0.0.1:1"}, "no restore"},
-		"behind a local balancer":  {"localhost:1", []string{"[::]:1"}, []string{"[::]:1"}, "no restore"},
-	} {
-		at := func(addrs []string) testcluster.Options {
-			return testcluster.Options{Nodes: len(addrs), Configure: func(c *node.Config) { c.Self.API = addrs[c.Self.Name[len(c.Self.Name)-1]-'1'] }}
+// Behind sidecars or tunnels, the nodes of two clusters may both have the very address that the client dials.
+func TestAGroupDoesNotFollowAnUnrelatedClusterWithTheAddressOfItsOwn(t *testing.T) {
+	const addr = "127.0.0.1:1"
+	alike := testcluster.Options{Configure: func(c *node.Config) { c.Self.API = addr }}
+	testcluster.Simulate(t, alike, func(t *testing.T, own *testcluster.Cluster) {
+		a, stray := newAddresses(t, addr), named(testcluster.Start(t, alike), "stray")
+		a.nodes.Store(addr, named(own, "own"))
+		r := a.open()
+		a.expect(r, "definition own")
+		own.CrashAll()
+		a.nodes.Store(addr, stray)
+		a.expect(r, "no restore of the one in use")
+	})
+}
+
+func TestAGroupGoesBackFromACopyOnlyOnceThatHasStopped(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		blue, copied := named(cluster, "blue"), testcluster.Start(t, testcluster.Options{})
+		copied.CrashAll()
+		copied.Voters[0].Disk, copied.Nodes[0].Disk = cluster.Voters[0].CopyDisk(), blue.CopyDisk()
+		for _, p := range copied.Processes() {
+			p.Start()
 		}
-		t.Run(name, func(t *testing.T) {
-			testcluster.Simulate(t, at(c.own), func(t *testing.T, own *testcluster.Cluster) {
-				a, other := newAddresses(t, c.endpoint), named(testcluster.Start(t, at(c.other)), "other")
-				a.nodes.Store(c.endpoint, named(own, "own"))
-				r := a.open()
-				a.expect(r, "definition own")
-				own.CrashAll()
-				a.nodes.Store(c.endpoint, other)
-				a.expect(r, c.want)
-			})
-		})
-	}
+		copied.AwaitServing()
+		a, green := newAddresses(t, "balancer:1"), named(copied, "green")
+		a.nodes.Store("balancer:1", blue)
+		first := a.open()
+		a.expect(first, "definition blue")
+		a.nodes.Store("balancer:1", green)
+		a.expect(a.open(), "definition green")
+		a.expect(first, "definition green")
+
+		a.nodes.Store("balancer:1", blue)
+		a.expect(a.open(), "another cluster")
+		a.expect(first, "definition green")
+		green.Stop()
+		a.expect(first, "definition blue")
+	})
 }
 
 func TestAGroupDoesNotFollowAStrayRestoreOfItsOwnCluster(t *testing.T) {

@@ -86,6 +86,9 @@ func (w *webConn) probe(line *webLine) {
 		return
 	}
 	defer line.probing.Store(false)
+	if line.Reserve() != nil { // On a full line the probe would only wait for its turn.
+		return
+	}
 	silent, answered := context.WithCancel(w.life)
 	go func() {
 		for pause.For(silent, w.node.patience()) {

@@ -77,7 +77,7 @@ func (r *Router) learn(from *link, said *checkstream.Directory) error {
 	}
 	d, was := &g.directory, g.directory
 	if _, admitted := g.links[from]; !admitted {
-		if err := g.admit(from, said); err != nil {
+		if err := g.admit(from); err != nil {
 			return err
 		}
 	}

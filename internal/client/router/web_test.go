@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -79,5 +81,44 @@ func TestHTTPThatReachesAnotherNodeThanTheStreamIsGuardedToo(t *testing.T) {
 		r.LoseTimeOverHTTP(time.Second)
 		expect("clock has stood still", true)
 		expect("newer", false)
+	})
+}
+
+// The balancer ends HTTP/2, and allows one request on a connection. So no probe can be sent beside a slow one.
+func TestAFullConnectionIsNotTakenForAFrozenNode(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		node, protocols, dials := named(cluster, "live"), new(http.Protocols), new(atomic.Int32)
+		protocols.SetUnencryptedHTTP2(true)
+		onward := &http.Transport{Protocols: protocols, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return node.Dial(ctx, addr) }}
+		defer onward.CloseIdleConnections()
+		relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "node"})
+		relay.Transport = onward
+		balancer := &http.Server{Protocols: protocols, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1}, ReadHeaderTimeout: time.Minute}
+		balancer.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, "/v1/") {
+				time.Sleep(3 * time.Second)
+				relay.ServeHTTP(w, r)
+			}
+		})
+		listener := must.Get(cluster.Network.Host("balancer").Listen("balancer"))
+		go func() { _ = balancer.Serve(listener) }()
+		defer balancer.Close()
+		r := must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			switch {
+			case addr != "balancer:1":
+				return nil, errors.New("no route to host")
+			case dials.Add(1) == 1:
+				return node.Dial(ctx, addr)
+			}
+			return cluster.Network.Host(testcluster.ClientHost).Dial(ctx, "balancer")
+		}})).Open("Bearer " + testcluster.Key)
+		defer r.Close()
+
+		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/schema/read", strings.NewReader("{}")))
+		request.Header.Set("Authorization", "Bearer "+testcluster.Key)
+		response, err := r.RoundTrip(request)
+		if time.Sleep(3 * time.Second); err != nil || response.StatusCode != http.StatusOK || response.Body.Close() != nil {
+			t.Error(response, err)
+		}
 	})
 }

@@ -2,7 +2,6 @@ package router
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"net"
 	"net/http"
@@ -111,9 +110,7 @@ func (w *webConn) line(ctx context.Context, suits func(*webLine) bool) (*webLine
 	}
 	line = &webLine{ClientConn: conn}
 	line.heard, line.giveUp = context.WithCancel(context.Background())
-	if !suits(line) {
-		return nil, cmp.Or(conn.Err(), errStalled)
-	}
+	suits(line) // That may reserve it. If its challenge still has the only stream, a request waits for that.
 	return line, nil
 }
 

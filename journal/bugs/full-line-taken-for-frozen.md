@@ -1,0 +1,15 @@
+# The proxy took a full connection for a frozen node
+
+State: fixed. It came with [another fix](frozen-node-behind-balancer.md), so no release has it.
+
+**Found by** an independent tester (a model), working on that fix.
+
+**How it showed.** Behind a balancer that allows 100 requests on a connection, 100 reads that each took 2.8 s were all refused after 2 s.
+
+**Cause.** The health check that probes a connection waited for a free stream, and that wait counted as the node's silence.
+
+**Fix.** A probe begins only if it can be sent at once.
+
+**Cost.** If a frozen node's connection fills within 250 ms, its reads wait for the 20 s of HTTP/2's pings. Later ones go to a new connection.
+
+**Test.** `TestAFullConnectionIsNotTakenForAFrozenNode` fails without the fix.
