@@ -20,7 +20,7 @@ State: fixed for the Go client and the proxy. Open for other clients.
 | Streams are left unread whenever 512 wait | 10.2, 40.9, 33.7, 24.9 | 18.2, 21.6, 35.1, 20.8 | 11.8 | 1.9 |
 | **The same, only with no spare processor** | 19.6, 18.4, 42.7 | 19.4, 32.0, 33.4 | | 2.9, 2.8, 2.8 |
 
-Bounding the lane was our first guess, and showed no gain beyond the noise. With 256 in the lane and deadlines of 3 s, the median was still 1.7 s, so the queue had only moved in front of the node. Without the test for processors, one paused peer held up checks that did not need it.
+Bounding the lane (7ac5558e, taken out in 0f77d77d) was our first guess, and showed no gain beyond the noise. With 256 in the lane and deadlines of 3 s, the median was still 1.7 s, so the queue had only moved in front of the node. Without the test for processors, one paused peer held up checks that did not need it.
 
 At 15,000 and 25,000 a second, three runs each with the fix failed no check. An overloaded run with writes verified 12,356 answers, and 88% of its failures were refusals.
 

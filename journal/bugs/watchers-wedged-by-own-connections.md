@@ -1,6 +1,6 @@
 # Watchers' own connections left no room for any turn
 
-State: the minutes of silence are fixed, and were never released. Past about 850 watchers with a connection each, the smallest node still refuses some of them the largest write.
+State: fixed for every write and deletion. Open for a change of over 18 MiB, on the smallest node with over 900 watchers.
 
 **Found by** an independent tester (a model), working on the fourth version's fixes to Watch.
 
@@ -13,9 +13,10 @@ The tester's 700 watchers are now through in 2 s with no refusal, and so are 800
 
 **Tried.** The early refusal with only the 8 MiB taken off got 690 of the 700 through. The rest were refused for as long as those stayed.
 
-**What remains.** A turn at a write of 16 MiB takes 64 MiB, which by the budget's arithmetic fits beside about 850 such watchers, and the node admits about 1,000. Those past that are refused until others leave, and skip nothing.
-To fit them all, watchers would have to share one decoded record.
+**A second fix.** A turn at a write of 16 MiB still took 64 MiB, which fits beside about 850 watchers, and the node admits 1,024. But the encoded record is let go before the events are made. Three such turns held 34, 34 and 39 MiB at most, and allocated 63 to 68. So a large record is charged twice its size and 8 MiB, and that turn fits beside all of them.
 
-**Cost.** A watcher encodes each update that it wants twice, once to measure it.
+**What remains.** A change may also delete 8 MiB, and a turn at that takes 56 MiB. Watchers past about 900 are then refused until others leave, and skip nothing. To fit them, a record would have to be decoded in pieces.
 
-**Tests.** `TestAWatcherDoesNotWaitForRoomThatNoRoundWillGiveBack` and `TestALargeWriteReachesAWatcherBesideManyConnections` fail without the fix. `TestTheLargestWriteReachesWatchersOnTheMostConnections` shows what remains, and is expected to fail. The tester's script passes.
+**Cost.** A watcher encodes each update that it wants twice, once to measure it. By arithmetic, a turn at a large change that also deletes 100,000 rows may hold 8 MiB more than its charge.
+
+**Tests.** `TestAWatcherDoesNotWaitForRoomThatNoRoundWillGiveBack`, `TestALargeWriteReachesAWatcherBesideManyConnections` and `TestTheLargestWriteReachesWatchersOnTheMostConnections` fail without the fixes. `TestTheLargestChangeReachesWatchersOnTheMostConnections` shows what remains, and is expected to fail. The tester's script passes.

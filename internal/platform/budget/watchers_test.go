@@ -224,10 +224,11 @@ func TestAWatcherDoesNotWaitForRoomThatNoRoundWillGiveBack(t *testing.T) {
 	})
 }
 
-func TestTheLargestWriteReachesWatchersOnTheMostConnections(t *testing.T) {
+// A turn at a change that writes 16 MiB and deletes 8 MiB takes 56 MiB.
+func TestTheLargestChangeReachesWatchersOnTheMostConnections(t *testing.T) {
 	knownbug.Expect(t, "watchers-wedged-by-own-connections", "this node is overloaded", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			if err := connectWatchers(t, New(1, LeastRoomFor(1)), 1000)[0].AwaitTurn(t.Context(), 64<<20); err != nil {
+			if err := connectWatchers(t, New(1, LeastRoomFor(1)), 1000)[0].AwaitTurn(t.Context(), 56<<20); err != nil {
 				t.Error(err)
 			}
 		})

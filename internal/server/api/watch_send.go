@@ -38,8 +38,12 @@ type event struct {
 }
 
 // siftBytes is what deliver needs for a batch: the batch, the decoder's copy, the events, and the decoded updates, whose number has a limit.
+//
+// The batch is let go before the events are made, so a large record is charged for only two copies. The largest write then takes
+// 40 MiB, which the smallest node has room for beside all the watchers that it admits.
 func siftBytes(batchBytes int) int {
-	return min(budget.Copies*batchBytes, 3*batchBytes+mostUpdatesBytes)
+	const largeBytes = 16 << 20
+	return min(budget.Copies*batchBytes, 3*batchBytes+mostUpdatesBytes, 2*max(batchBytes, largeBytes)+mostUpdatesBytes/2)
 }
 
 // deliver sends what the watcher wants of a stretch, or returns errNoRoom before it has sent any. It lets go of

@@ -180,3 +180,27 @@ func TestALargeWriteReachesAWatcherBesideManyConnections(t *testing.T) {
 		}
 	})
 }
+
+func TestTheLargestWriteReachesWatchersOnTheMostConnections(t *testing.T) {
+	simulate(t, testcluster.Options{RequestBytes: budget.LeastRoomFor(0)}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		n, before := cluster.Nodes[0].Node, c.MustWrite(nil)
+		updates := testcluster.Delete(numbered("doc:"+strings.Repeat("a", 1000)+"%d#viewer@user:bob", 16_200)...)
+		must.Get(write.New(n.Replica, n.Feed).Write(t.Context(), write.Request{Updates: updates}))
+		const connectionBytes = 96 << 10
+		others, count := n.Budget.Open("others", budget.Watches), 0
+		defer others.Close()
+		for ; n.Budget.Connect(connectionBytes); count++ {
+			must.Do(others.Take(budget.CallBytes + budget.StreamBytes))
+		}
+		defer n.Budget.Disconnect(count * connectionBytes)
+		others.TakeTurns()
+		watch := must.Get(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: before}))
+		for left := len(updates); left > 0; {
+			reply, err := watch.Recv()
+			if err != nil || count < 1000 {
+				t.Fatalf("beside %d watchers, got %v", count, err)
+			}
+			left -= len(reply.GetUpdates())
+		}
+	})
+}
