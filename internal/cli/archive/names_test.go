@@ -181,6 +181,19 @@ func TestARestoreSaysIfItsBackupLacksTheNames(t *testing.T) {
 	})
 }
 
+func TestASecondRestoreSaysWhatTheFirstLacked(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "second-restore-silent", "gives no warning", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+			old := midUpgrade(t)
+			restored := start(t, "").mustRestore(old.backupThrough(fifthRelease{old.Nodes[0]}))
+			if len(must.Get(Open(restored.backup(), Until{})).Warnings) == 0 {
+				t.Error("the restored cluster's backup gives no warning")
+			}
+		})
+	})
+}
+
 func TestAnImportThatIsFollowedWithNoNameDuringTheUpgradeMayHaveHadOne(t *testing.T) {
 	for level, warns := range map[format.Level]bool{format.Level4: true, format.Level5: false} {
 		t.Run(fmt.Sprint("format ", level), func(t *testing.T) {
