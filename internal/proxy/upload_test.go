@@ -36,5 +36,11 @@ func TestOnlyACallerWithAKeyMaySendAllOfARefusedImport(t *testing.T) {
 		if code, err := send("wrong"); err == nil {
 			w.Errorf("with none, its whole body was read, and it got %d", code)
 		}
+		w.Network.Cut(w.Nodes[0].Name, w.proxy.Name)
+		defer w.Network.Heal(w.Nodes[0].Name, w.proxy.Name)
+		time.Sleep(30 * time.Second)
+		if code, err := send(testcluster.Key); code != http.StatusServiceUnavailable {
+			w.Errorf("with a key and no node, the caller got %d and %v", code, err)
+		}
 	})
 }

@@ -88,7 +88,7 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 	if refused, err := k.AwaitVerdict(ctx); refused {
 		account = strangers
 	} else if err != nil {
-		return false, err
+		return true, err
 	}
 	method := gateway.MethodOf(r.URL.Path)
 	grant := p.memory.Open(account, methods.Of(method).Memory)

@@ -9,6 +9,7 @@ State: fixed.
 **Cause.** The node answered, and closed the connection with the rest of the body unread. It read past a refusal only for overload, and then only 16 MiB. Many clients look at no response until they have sent everything.
 
 **Fix.** The refusal is sent at once, with its length. The node then gives back the call's memory, and reads past the rest. The proxy had the same fault, and shares the fix.
+A second tester (a model) found two refusals that it had missed: a query parameter, and a proxy with no node. Such a proxy cannot judge a key, so it now reads past for any.
 
 **Considered.** To read the rest first would make a client that does look, as curl does, send gigabytes for nothing.
 

@@ -83,17 +83,18 @@ func New(cfg Config) http.Handler {
 			handler.ServeHTTP(w, r)
 			return
 		}
-		if r.URL.Path != healthPath {
-			err := cmp.Or(cfg.authenticate(r), refuseQuery(r.URL))
-			if err == nil && cfg.Greet != nil {
-				err = cfg.Greet(r.Context(), r.Header, w.Header())
-			}
-			if err != nil {
-				runtime.HTTPError(r.Context(), mux, codec, w, r, err)
-				return
-			}
-		}
 		ServeUpload(w, r, func(w http.ResponseWriter) bool {
+			if r.URL.Path != healthPath {
+				unknown := cfg.authenticate(r)
+				err := cmp.Or(unknown, refuseQuery(r.URL))
+				if err == nil && cfg.Greet != nil {
+					err = cfg.Greet(r.Context(), r.Header, w.Header())
+				}
+				if err != nil {
+					runtime.HTTPError(r.Context(), mux, codec, w, r, err)
+					return unknown == nil
+				}
+			}
 			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, cfg: &cfg, ctx: r.Context()}
 			defer func() { x.grant.Close() }()
 			r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))

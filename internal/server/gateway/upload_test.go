@@ -34,10 +34,11 @@ func TestARefusedImportGetsItsStatusWhetherOrNotItsClientSendsItAll(t *testing.T
 	const bodyBytes = 64 << 20 // More than the sockets hold.
 	server := httptest.NewServer(gatewayOf(refuser{}))
 	defer server.Close()
-	for first, want := range map[string]string{"{}": "a bad row", "!!": "invalid character"} {
+	for _, c := range [][3]string{{"", "{}", "a bad row"}, {"", "!!", "invalid character"}, {"?x=1", "{}", "query"}} {
+		query, first, want := c[0], c[1], c[2]
 		for _, sentBytes := range []int{bodyBytes, 64 << 10} {
 			conn := must.Get(new(net.Dialer).DialContext(t.Context(), "tcp", server.Listener.Addr().String()))
-			_, err := fmt.Fprintf(conn, "POST /v1/relationships/importbulk HTTP/1.1\r\nHost: pemba\r\nContent-Length: %d\r\n\r\n", bodyBytes)
+			_, err := fmt.Fprintf(conn, "POST /v1/relationships/importbulk%s HTTP/1.1\r\nHost: pemba\r\nContent-Length: %d\r\n\r\n", query, bodyBytes)
 			message := first + strings.Repeat(" ", 8<<10-len(first))
 			for sent := 0; err == nil && sent < sentBytes; sent += len(message) {
 				_, err = io.WriteString(conn, message)
