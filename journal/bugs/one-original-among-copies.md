@@ -10,6 +10,8 @@ State: fixed, unless half of the earlier membership are such voters.
 
 **Fix.** A copy needs such witnesses to be half of the voters.
 
+**Again.** That held back only the copies, so [a second tester got past it](original-copy-and-empty.md).
+
 **What stays.** One copy and one such voter are enough if the log had two. To refuse that is to refuse the plain case in which one of two voters is put back.
 
 **Cost.** The command is now needed when most folders are copies or empty, where it was when all were.

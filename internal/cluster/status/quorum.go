@@ -88,7 +88,7 @@ func (q quorum) remedy() string {
 		return v.testifies() && !v.awaiting && !v.doubtsAddress && !v.amongCopies && (!v.Unvouched || q.couldVouchFor(v))
 	})
 	displaced := q.names(func(v *Voter) bool { return v.displaced })
-	copies := q.names(func(v *Voter) bool { return v.amongCopies })
+	copies := q.names(func(v *Voter) bool { return v.amongCopies && q.couldVouchFor(v) })
 	awaitsMove := fmt.Sprintf("That does not end by itself, since a disk is at a new address for %s. %s", list(displaced), voter.MoveAdvice)
 	switch {
 	case len(displaced) >= q.majority():
@@ -96,7 +96,7 @@ func (q quorum) remedy() string {
 	case len(doubting) > 0 && len(displaced) == 0:
 		return fmt.Sprintf("That does not end by itself, since a voter is at an unexpected address, or has been rebooted: do as %s says.", list(doubting))
 	case len(copies) >= q.majority() && len(displaced) == 0:
-		return fmt.Sprintf("That does not end by itself, since the disk is a copy for %s. %s", list(copies), voter.CopyAdvice)
+		return "That does not end by itself, since too many of their disks are copies. " + voter.CopyAdvice
 	case len(q)-len(silent) == q.majority()-1 && q.demoted() != "":
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s. %s is demoted, and cannot stand in. "+
 			"In place of a voter that is lost, start one with its name and an empty disk. Empty no disk that still works: it may have the only copy of some writes.", list(silent), q.demoted())

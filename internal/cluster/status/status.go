@@ -133,7 +133,7 @@ type Voter struct {
 	awaiting bool
 	// doubtsAddress says that it waits because a voter is at an unexpected address.
 	doubtsAddress bool
-	// amongCopies says that it waits because its disk is a copy, and it hears too few that are not.
+	// amongCopies says that it or a voter that it hears has a copied disk, and too few have their own.
 	amongCopies bool
 	// knownDemoted names the voter that it knows to be demoted, if any.
 	knownDemoted string

@@ -76,20 +76,23 @@ func TestCopiedFilesOfAnEarlierMembershipAcknowledgeNothing(t *testing.T) {
 }
 
 func TestAVoterThatMissedItsRemovalVouchesForNoMajorityOfCopies(t *testing.T) {
-	withBirths(t, 3, func(g *group) {
-		old, listed := slices.Clone(g.hosts), slices.Clone(g.members)
-		putBack := g.copyFiles(old[:2]...)
-		g.kill(old[2])
-		successor := g.addHost("successor", old[2].member.Region)
-		g.members[2] = successor.member
-		g.start(successor)
-		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &successor.member, Remove: old[2].member.Name}))
-		putBack()
-		g.kill(successor)
-		g.members = listed
-		g.start(old...)
-		g.mustStayDown(old...)
-	})
+	for _, emptied := range []int{0, 1} {
+		withBirths(t, 3, func(g *group) {
+			old, listed := slices.Clone(g.hosts), slices.Clone(g.members)
+			putBack := g.copyFiles(old[:2]...)
+			g.kill(old[2])
+			successor := g.addHost("successor", old[2].member.Region)
+			g.members[2] = successor.member
+			g.start(successor)
+			g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &successor.member, Remove: old[2].member.Name}))
+			putBack()
+			wipe(old[:emptied]...)
+			g.kill(successor)
+			g.members = listed
+			g.start(old...)
+			g.mustStayDown(old...)
+		})
+	}
 }
 
 func TestAClusterOfCopiesGoesOnAtTheOperatorsWordAndNeedsItOnce(t *testing.T) {

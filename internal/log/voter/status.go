@@ -54,7 +54,7 @@ type Status struct {
 	Awaiting bool
 	// DoubtsAddress is set while it waits because a voter is at an unexpected address. Problem then says what to do.
 	DoubtsAddress bool `cbor:",omitempty"`
-	// AmongCopies is set while it waits because its disk is a copy, and it hears too few that are not.
+	// AmongCopies is set while it or a voter that it hears has a copied disk, and too few have their own.
 	AmongCopies bool `cbor:",omitempty"`
 	// Unfounded is set while neither it nor any voter that it hears has data, so that an override would found a cluster.
 	Unfounded bool

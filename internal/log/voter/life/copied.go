@@ -13,9 +13,18 @@ func (AcceptCopy) happen(m *Machine) { m.config.Copied = false }
 // Copied reports whether the disk is a copy that neither a leader nor the operator has accepted.
 func (m *Machine) Copied() bool { return m.config.Copied && !m.warm }
 
-// amongCopies reports whether that holds of this voter's disk, and under half of the voters answer with their own.
-// Any one of those may have been down while it was replaced.
+// amongCopies reports whether a survey has such a disk, and under half of the voters have their own in it. Any one of
+// those may have been down while it was replaced, so it must not take a copy's word either.
 func (m *Machine) amongCopies() bool {
-	original := func(t *Testimony) bool { return !t.Copied && t.Standing != recovery.Lossy }
-	return m.Copied() && !m.phase.InRaft() && 2*m.countWitnesses(original) < m.membership.Voters()
+	if m.phase.InRaft() || (!m.Copied() && m.countWitnesses(func(t *Testimony) bool { return t.Copied }) == 0) {
+		return false
+	}
+	originals := m.countWitnesses(func(t *Testimony) bool { return !t.Copied && t.Standing != recovery.Lossy })
+	if !m.Copied() && !m.note.Lossy && m.membership.Votes(m.id) {
+		originals++
+	}
+	return 2*originals < m.membership.Voters()
 }
+
+// doubtsCopies reports whether enough voters answer, but for that.
+func (m *Machine) doubtsCopies() bool { return m.amongCopies() && m.witnessed(m.gather(m.membership)) }

@@ -70,7 +70,7 @@ func (m *Machine) Complaint() string {
 	advice := OverrideAdvice
 	if len(m.displacedVoters()) > 0 {
 		advice = MoveAdvice
-	} else if m.amongCopies() {
+	} else if m.doubtsCopies() {
 		return m.Problem() + ". " + CopyAdvice
 	}
 	return m.Problem() + "; start or reconnect the others. " + advice
@@ -122,8 +122,8 @@ func (m *Machine) describeWait(s findings) string {
 	case m.outgrownByNodesWord():
 		return "has a disk from before the voters changed, as a node knows. List all the voters, and start it with an empty disk. " +
 			"If you put the whole cluster back on purpose, stop the nodes that have run since before that, and restart it"
-	case m.amongCopies():
-		return "has a disk that is a copy, and reaches too few voters whose disks are not, so it waits for more, or for `pemba voter rollback`"
+	case m.doubtsCopies():
+		return "finds that too many of the disks are copies, so it waits for `pemba voter rollback`"
 	case m.membership.OnlyVoter(m.id):
 		return "is starting"
 	case m.view.AppliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:
