@@ -97,6 +97,8 @@ The [manual](../README.md#documentation) describes the product as it is now.
 ## Storage
 
 - [Leads on the store and on loads](leads-on-storage.md)
+- [Leads on checks, crashes and hangs](leads-on-checks.md)
+- [The limits, tried at their values and past them](limits-tried.md)
 - [The layout of the store, and the cost of a cold read](storage-layout.md)
 - [Segments, the delta and the history](segments.md)
 - [What a tuple takes on disk](segment-size.md)

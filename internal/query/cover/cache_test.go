@@ -12,10 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/saved"
@@ -190,4 +192,18 @@ func TestAnAssumedParentNeverEntersTheCache(t *testing.T) {
 			t.Errorf("cover %d has %d folders, and the cache %d bytes", i, len(folders), e.cache.sizeBytes)
 		}
 	}
+}
+
+func TestTheCacheGivesWayToALoneCallThatNeedsItsRoom(t *testing.T) {
+	knownbug.Expect(t, "cover-cache-keeps-room", "this node is overloaded", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			b := budget.New(0, budget.LeastRoomFor(0))
+			if !NewCache(b.Open("all covers", budget.Lookups)).take(50 << 20) {
+				t.Fatal("the cache had no room")
+			}
+			if err := b.Open("app", budget.Writes).Await(t.Context(), 150<<20); err != nil {
+				t.Error(err)
+			}
+		})
+	})
 }
