@@ -23,3 +23,11 @@ Testers of the fifth release left leads that they had read in the code and had n
 
 `TestRowsTokensKeysAndTrailOutliveKillsPruningDamageAndRestores` holds three generations of backups and restores to a model.
 `TestNoFileGoesWhileACrashWouldLeaveItNamed` and `TestASyncThatFailsOnceStopsTheStoreAndCostsNoShare` take the store through every step that removes a file, with a fault at each write or sync.
+
+## The testers' scripts
+
+The 30 scripts on imports, backups and undo were run twice, in 37 forms, three at a time on three cores. All passed at cf319642, and 36 at ae77b52f.
+The other was `kill-after-import-drops-share` with three regions, whose import passed the script's limit of 120 s.
+
+That import was then timed eight times with a longer limit, and always succeeded: six took 17 to 51 s, and two took 139 and 148 s. In the slowest, both distant regions relayed its rows over the link that the script had slowed to 400 kB/s, beside the copy of slots.
+So we take the failure for that slowness, and not for a hang. A relay is not chosen by its links, and we left that as it is.
