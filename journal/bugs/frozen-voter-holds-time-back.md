@@ -15,4 +15,4 @@ State: fixed.
 
 **Cost.** If a machine of a bare majority boots with a fast clock, whatever depends on expiry is refused until that is corrected or another voter returns. It used to go on.
 
-**Tests.** `TestAVoterThatRestartsContradictsOneWhoseClocksStoodStill` failed before the fix, in all four cases. `TestAVoterThatRestartsOnOneBootStillTakesTheTimePastAWrongClock` bounds its cost.
+**Tests.** `TestAVoterThatRestartsContradictsOneWhoseClocksStoodStill` failed before the fix, in all four cases. `TestAVoterThatRestartsOnOneBootStillTakesTheTimePastAWrongClock` and `TestPowerCutsBesideAFastClockLeaveTheTimeTrueOrDisputed` bound its cost.

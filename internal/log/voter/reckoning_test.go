@@ -65,11 +65,7 @@ func TestElectionsBetweenTwoClocksLoseNoTime(t *testing.T) {
 			}
 			alive[1].skew.Store(int64(skew))
 			for round := range 6 {
-				leader, _ := g.split()
-				busy := g.within(2 * time.Second)
-				for i := 0; pause.For(busy, 10*time.Millisecond); i++ {
-					go leader.Propose(busy, touch(leader, fmt.Sprint(round, "-", i))) //nolint:errcheck // Only the batches matter.
-				}
+				leader := g.keepLeaderBusy(round)
 				disk := leader.disk
 				if g.kill(leader); skew > 0 {
 					leader.disk = disk
@@ -78,6 +74,36 @@ func TestElectionsBetweenTwoClocksLoseNoTime(t *testing.T) {
 				g.awaitServing(alive...)
 				g.wantTrueTime(leader, fmt.Sprint(round))
 			}
+		})
+	}
+}
+
+func (g *group) keepLeaderBusy(round int) *host {
+	leader, _ := g.split()
+	busy := g.within(2 * time.Second)
+	for i := 0; pause.For(busy, 10*time.Millisecond); i++ {
+		go leader.Propose(busy, touch(leader, fmt.Sprint(round, "-", i))) //nolint:errcheck // Only the batches matter.
+	}
+	return leader
+}
+
+func TestPowerCutsBesideAFastClockLeaveTheTimeTrueOrDisputed(t *testing.T) {
+	for fast := range 2 {
+		withOutage(t, 3, func(g *group, alive, _ []*host) {
+			alive[fast].skew.Store(int64(time.Hour))
+			for round := range 6 {
+				leader := g.keepLeaderBusy(round)
+				g.kill(leader)
+				g.start(leader)
+				g.awaitServing(alive...)
+				head, err := leader.Confirm(g.within(5 * time.Second))
+				if g.must(err); head.Offset != Disputed {
+					g.wantTrueTime(leader, fmt.Sprint(round))
+				}
+			}
+			alive[fast].skew.Store(0)
+			time.Sleep(time.Second)
+			g.wantTrueTime(alive[0], "corrected")
 		})
 	}
 }
