@@ -1,6 +1,6 @@
 # A lone voter followed a short step back, and an expired grant allowed for 9 s
 
-State: narrowed. It is open for a clock that is left behind, which is then followed by a millisecond in each second.
+State: open. A fix was built, and taken out. It can be tried again.
 
 **Found by** an independent tester (a model), working on the log's time.
 
@@ -8,15 +8,17 @@ State: narrowed. It is open for a clock that is left behind, which is then follo
 
 **Cause.** Steps of up to 5 s were believed at once, and nodes already use nearly all of those 5 s for their proofs.
 
-**Fix.** The log's time runs on through such a step by the monotonic clock, also across a restart. It gives up its lead at the rate at which steps are forgiven. A step back that undoes a recent one ahead is still followed at once.
+**The attempt** is commit da1332ad. The log's time ran on through such a step by the monotonic clock, and gave up its lead by a millisecond in each second. The tester's script passed with it.
+
+**How it failed.** A second tester (a model) stepped the clock 4 s ahead and back twice, or once beside a restart. With a right clock, expiry then came 1.3 to 2.4 s early, and three such steps had checks refused.
+By the code, `loneTime` counts a step ahead from the log's last record, and a step back from the kept time. Those differ while the log's time stands still, so undoing a step left a lead. At a restart, `followLogTime` probably does the same.
+Another try must count both kinds of step from the wall clock's own last reading, and keep that in the file `clock`.
 
 | Other designs | Why they were not built |
 |---|---|
 | Follow, and have nodes shorten their proofs, as [several voters do](slightly-slow-clock-delays-expiry.md) | A true correction of a few seconds would have every check refused for up to an hour, whatever the schema |
 | Never give up the lead | A fast oscillator that is corrected by steps would gain for ever. Bans would expire early, and then checks would be refused |
 
-**Cost.** If the step was a true correction, grants and bans go on expiring early, by less and less, for up to 83 minutes.
+No design can cover a clock that stays behind, which reads the same as one that was ahead and has been corrected.
 
-**What is left.** A clock that stays behind reads the same as one that was ahead and has been corrected, so one of the two must be misjudged. After a few minutes a node that is cut off can pass P4's 5 s, and after 80 the whole step counts.
-
-**Tests.** `TestALoneVotersTimeRunsOnThroughAShortStepBack` fails without the fix. `TestALoneVotersTimeOutlastsAClockThatStaysBehind` is expected to fail.
+**Test.** `TestALoneVotersTimeRunsOnThroughAShortStepBack` is expected to fail.

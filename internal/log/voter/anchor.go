@@ -26,15 +26,15 @@ type Boot struct {
 // anchor ties the log's time to a Boot, so that a voter which restarts can tell a step from the time for which it was down.
 type anchor struct {
 	Boot
-	Time, Stepped, Lead tuple.Time
+	Time, Stepped tuple.Time
 }
 
 type anchoring struct {
 	// inherited is the anchor of an earlier run on this boot, as of this one's start, until the voter knows better.
 	inherited *anchor
-	// anchoredAt and anchoredLead are the logAtStart and the lead of the last anchor that was given to anchors.
-	anchoredAt, anchoredLead tuple.Time
-	anchors                  chan anchor
+	// anchoredAt is the logAtStart of the last anchor that was given to anchors.
+	anchoredAt tuple.Time
+	anchors    chan anchor
 }
 
 // rememberedTime returns the log's time by the inherited anchor, or zero.
@@ -46,16 +46,16 @@ func (c *core) rememberedTime() tuple.Time {
 }
 
 func (c *core) renewAnchor() {
-	if moved, led := c.logAtStart-c.anchoredAt, c.lone.lead-c.anchoredLead; max(moved, -moved, led, -led) <= micros(jumpTime) {
+	if moved := c.logAtStart - c.anchoredAt; max(moved, -moved) <= micros(jumpTime) {
 		return
 	}
-	c.anchoredAt, c.anchoredLead = c.logAtStart, c.lone.lead
+	c.anchoredAt = c.logAtStart
 	select {
 	case <-c.anchors:
 	default:
 	}
 	if boot := c.config.Boot(); boot.ID != "" {
-		c.anchors <- anchor{boot, c.logAtStart + micros(c.uptime()), c.lone.stepped, c.lone.lead}
+		c.anchors <- anchor{boot, c.logAtStart + micros(c.uptime()), c.lone.stepped}
 	}
 }
 
@@ -70,7 +70,6 @@ func (c *core) recallAnchor() {
 	if now := c.config.Boot(); a.ID == now.ID && a.Age <= now.Age {
 		elapsed := now.Age - a.Age - c.uptime()
 		a.Time, a.Stepped = a.Time+micros(elapsed), faded(a.Stepped, elapsed)
-		a.Time -= a.Lead - faded(a.Lead, elapsed)
 		c.inherited = &a
 	} else if a.Synchronized && len(c.config.Members) == 1 {
 		c.config.awaitTimeService()

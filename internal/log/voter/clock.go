@@ -90,7 +90,7 @@ func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
 	if !trusted {
 		return now, Disputed, true
 	}
-	c.clockError, c.inherited, c.lone.lead = Offset(c.wallAtStart-c.logAtStart), nil, 0
+	c.clockError, c.inherited = Offset(c.wallAtStart-c.logAtStart), nil
 	c.renewAnchor()
 	if off = Offset(max(c.machine.Time-now, 0)); !off.TooLarge() {
 		off -= Offset(c.reckoning.slack)

@@ -19,8 +19,6 @@ type loneClock struct {
 	// stepped is the sum of the recent steps that the log's time has followed, as of the uptime reckonedAt.
 	stepped    tuple.Time
 	reckonedAt time.Duration
-	// lead is the sum of the short steps back that it has yet to follow. That fades in the same way.
-	lead tuple.Time
 	// isAnchored is set if the time has been kept since before this run.
 	isAnchored bool
 }
@@ -41,7 +39,7 @@ func (c *core) loneTime(clock tuple.Time) (now tuple.Time, off Offset) {
 	c.inherited, l.stepped, l.reckonedAt = nil, faded(l.stepped, elapsed), l.reckonedAt+elapsed
 
 	steady := c.steadyTime()
-	now, off, l.lead = clock, Offset(max(c.machine.Time-clock, 0)), 0
+	now, off = clock, Offset(max(c.machine.Time-clock, 0))
 	switch stepped := l.stepped + clock - max(steady, c.machine.Time); {
 	case !c.life.Warm() && !l.isAnchored: // Nothing tells a step from the time for which the voter was down.
 		c.setTime(clock)
@@ -51,10 +49,6 @@ func (c *core) loneTime(clock tuple.Time) (now tuple.Time, off Offset) {
 		if !off.TooLarge() {
 			off = SetBack
 		}
-	case l.stepped+clock < steady: // To follow would delay every expiry, and nodes use all of the delay that is allowed.
-		l.lead, l.stepped = faded(steady-l.stepped-clock, elapsed), 0
-		now += l.lead
-		c.setTime(now)
 	case clock < c.machine.Time:
 		c.setTime(max(clock, steady))
 	default:

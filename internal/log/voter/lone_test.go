@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -180,30 +179,13 @@ func TestTheBootClockRunsOnOneBoot(t *testing.T) {
 }
 
 func TestALoneVotersTimeRunsOnThroughAShortStepBack(t *testing.T) {
-	const step = 4800 * time.Millisecond
-	withGroup(t, 1, func(g *group) {
-		h := g.hosts[0]
-		g.onOneBoot(h)
-		for i, steps := range [][]time.Duration{{-step / 2, -step}, {0}, {step, 0}, {step, -step}} {
-			for _, skew := range steps {
-				h.skew.Store(int64(skew))
-				time.Sleep(5 * time.Second)
-			}
-			g.wantTrueTime(h, fmt.Sprint("steps", i))
-			g.restartAfter(h, time.Second)
-			g.wantTrueTime(h, fmt.Sprint("restart", i))
-		}
-	})
-}
-
-func TestALoneVotersTimeOutlastsAClockThatStaysBehind(t *testing.T) {
-	knownbug.Expect(t, "lone-small-step-back", "later bears a time -4", func(t *testing.T) {
+	knownbug.Expect(t, "lone-small-step-back", "stepped bears a time -4", func(t *testing.T) {
 		withGroup(t, 1, func(g *group) {
 			g.write(g.hosts[0], "before")
 			time.Sleep(time.Second)
 			g.hosts[0].skew.Store(int64(-4500 * time.Millisecond))
-			time.Sleep(80 * time.Minute)
-			g.wantTrueTime(g.hosts[0], "later")
+			time.Sleep(10 * time.Second)
+			g.wantTrueTime(g.hosts[0], "stepped")
 		})
 	})
 }
