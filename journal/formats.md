@@ -84,3 +84,4 @@ A process with an empty disk knows no format, and takes either. It refuses new c
 The rolling upgrade's tests no longer excuse refused imports.
 
 The code that served only 0388a78 has not been deleted yet: proposals as single calls, and the voters' tests of a peer's format.
+The test of the format in `mayHasten` is such code too. It stays, since it only keeps the full waits until the format rises, and to delete it would change the timing of the fault tests that run below format 4.

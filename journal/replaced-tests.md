@@ -109,5 +109,6 @@ Independent testers (models) read most of these. The last column is their verdic
 | The witness of `pemba chaos` | If both watchers have lost the log, the run still fails, but only what the log covers is judged | Not read |
 | `TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster`, `TestNoKeyGoesBackToAClusterThatTheProxyHasLeft`, `TestAClientFollowsItsEndpointWhole`, `TestAClientWorksAgainOnceItsClusterIsReplaced` | An unrelated cluster stood in for a restored one, and is now refused. They make a real restore, and assert the same | Not read |
 | `TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped` | It asserted the move that was the fault. `TestAGroupGoesBackFromACopyOnlyOnceThatHasStopped` has the same steps with a copy | It was first deleted, which a mutant showed to leave a guard untested. This form is the one that the reader asked for |
+| The damage in `TestSavedSkeletonSeeds` | It renamed teams, and so left a file that had none whole, and then required that it be refused. It now renames objects of another type in that case, and fails if it changes nothing | Not read |
 | `group.write` in the voters' tests | It tries once more if its head was over a minute old | Not read |
 | `TestAStreamThatIsCutBetweenLinesIsAShorterStream`, `TestAStoredDeadArrowExcludesNobodyUntilItIsCorrected` | They asserted faults, and are expected failures again | Not read |

@@ -67,3 +67,40 @@ The last needs a write that is waiting as the log resumes, and a node that has n
 
 Its first 700 fresh seeds found two bugs: [a leader whose clock kept jumping](bugs/jumping-clock-stops-the-log.md), and [a clock that was slightly slow](bugs/slightly-slow-clock-delays-expiry.md).
 Two more failed by the test's own fault. It took a voter for recovered 10 s after its start, while those that had to vouch for it were away. A fault that loses a disk as a vote changes now excuses refusals until it ends.
+
+## Keys and the trail
+
+No seed ran for long enough that a key left the voters' memory, and none read the trail, so four of the log's worst faults were out of reach. `TestUpkeepSeeds` makes 2,400 keyed writes, waits six minutes, and then replaces, empties and damages voters. Each fix was taken out, and the four seeds of `go test` were run.
+
+| Taken out | Found by | Reported as |
+|---|---|---|
+| [The seal of the keys' index](bugs/damaged-key-index-forgets-keys.md) | Seeds 0 and 2 | P1: a repeat got another token |
+| [The copy of the trail](bugs/voter-swaps-drop-audit-trail.md) | All four | A voter's trail lacks revision 1 |
+| [Its walk past an election](bugs/trail-copy-stops-at-election.md) | All four | The same |
+| [That a voter which is short of space holds up no swap](bugs/short-voter-strands-swap.md) | Seeds 1 and 3, which have such a voter | The change of members did not end |
+
+## Fresh seeds, after the sixth version's fixes
+
+Each ran once, in a process of its own, with the self-checks on. They were taken from 700,001 upwards. The third column had the two changes of the tests as well.
+
+| Test | At 84a0caa7 | 8672717d | dc10a988 | fa643478 | Failed |
+|---|---|---|---|---|---|
+| `TestClockSeeds` | 890 | 1,110 | 528 | 362 | 0 |
+| `TestVoterSeeds` | 178 | 222 | 175 | 120 | 0 |
+| `TestTermSeeds` | 89 | 111 | 176 | 119 | 0 |
+| `TestOutageSeeds` | 89 | 111 | 175 | 120 | 0 |
+| `TestCopySeeds` | 89 | 111 | 175 | 120 | 0 |
+| `TestCostSeeds` | 89 | 111 | 175 | 120 | 0 |
+| `TestSlowSeeds` | 35 | 45 | 43 | 60 | 1 |
+| `TestSeeds` | 36 | 44 | 44 | 24 | 0 |
+| `TestUpkeepSeeds` | 0 | 0 | 88 | 60 | 0 |
+| `TestMoveSeeds` | 36 | 44 | 43 | 13 | 0 |
+| `TestSavedSkeletonSeeds` | 6 | 7 | 44 | 12 | 4 |
+| `TestStorageSeeds` | 18 | 22 | 0 | 12 | 0 |
+| `TestSlowNodeSeeds` | 18 | 22 | 0 | 12 | 0 |
+| `TestPileSeeds` | 17 | 23 | 0 | 0 | 0 |
+| `TestSkeletonSeeds` | 6 | 8 | 0 | 12 | 0 |
+| `TestSubproblemSeeds` | 5 | 8 | 0 | 0 | 0 |
+| All 6,432 | 1,601 | 1,999 | 1,666 | 1,166 | 5 |
+
+Four failures were the fault of `TestSavedSkeletonSeeds`, which [damaged nothing](replaced-tests.md) in an early save. Those seeds pass now. The fifth is [a slow write](bugs/nearly-late-leader-holds-write.md), which is open. No seed lost a write or answered wrongly.

@@ -85,27 +85,32 @@ Without the voters' word that they are cold, the search gives one token to two r
 ## The deep searches, with seats
 
 The deep searches were run again once [seats](bugs/two-voters-at-one-address.md) had their final rules, each in a process of its own under a cap of 6 GB. Forty of the 44 ran to their end, with 19 million states in all, and found nothing.
-On the way they [broke two versions](bugs/own-voter-waits-after-unused-replacement.md) of the rule for two strangers, which the quick searches had passed. These four did not end on a machine with a load of 150:
+On the way they [broke two versions](bugs/own-voter-waits-after-unused-replacement.md) of the rule for two strangers, which the quick searches had passed. Four did not end on a machine with a load of 150, and were run again later. None has ever failed.
 
-| Search | How far it got |
+| Search | Result |
 |---|---|
-| Three, a swap | It passed just before seats, with 7,613,000 states. It has no second process and no reboot, so no stranger |
-| Five, a swap | Stopped after about ten minutes, before seats |
-| Five, a stray, a forgotten rollback and an election | Not run. It has never ended |
-| Three, one demoted, a power cut, a clone and a disk | Stopped after 400 s, with nothing found |
+| Three, a swap | Passed, with 7,602,000 states |
+| Five, a swap | Passed, with 1,662,000 states |
+| Five, a stray, a forgotten rollback and an election | Passed, with 612,000 states |
+| Three, one demoted, a power cut, a clone and a disk | Stopped at 5,460,000 states, with nothing found. It has never ended |
 
-Two fixes were taken out of the source, one at a time:
+Three fixes were taken out of the source, one at a time:
 
 | Fix taken out | The search that fails | Moves |
 |---|---|---|
 | [The doubt about a voter in an unexpected place](bugs/replaced-voter-counts-again.md) | Three, one demoted, any copy and a disk | 8, after the demotion |
 | [Counting by the next members only if they are one vote away](bugs/refilled-voter-panics.md) | Two, each replaced | 6, after the first swap |
+| [Witnesses are of one history](bugs/stray-and-old-disk.md) | Three, an undeclared stray and an old disk | 2, after both have started |
+
+The last needed a new search. The others excuse every loss between a rollback and its declaration.
 
 **Paths that are cut.** A stranger waits, so two processes of one name can now lack witnesses at once, and outbid each other without end. A path ends at its fourth such bid, and each search reports how many did.
 Only three have any: 90 paths in one that had ended by itself before seats, and 460 and 17,641 in the two with reboots. A bid changes no log, term or seat. It gives a run that nobody has vouched for a higher claim, and voids the answers that it had.
 The rules only compare claims, so the world after a fourth bid should differ from one after an earlier bid in their numbers alone. That is an argument, and the search does not check it.
 
-**The six coarse searches.** 1f23e724 made six searches coarse so that they would end, and none had failed. That was still a weaker test, so each was tried as it was first written.
+A search with reboots also drops each move after which more disks are old than its budget allows. That of a process which has been superseded counts as old, once it has to be vouched for.
+
+**The six coarse searches.** 1f23e724 made six searches coarse so that they would end, and none had failed. That was still a weaker test, so five were tried as they were first written.
 
 | Search | Coarse | As first written | Now |
 |---|---|---|---|

@@ -14,4 +14,5 @@ State: fixed.
 
 **Cost.** 12 bytes in each report for each epoch. Two witnesses that both run the fourth release are not compared.
 
-**Test.** `TestADiscardedDiskVouchesForNoOldOne` failed before the fix.
+**Test.** `TestADiscardedDiskVouchesForNoOldOne` failed before the fix. Its disks are put back as snapshots are, so they do not [wait as copied files do](../copied-folders.md). [The search](../voter-life.md) finds the loss with the fix taken out.
+The tester's script copied files, and now stops at that wait. Another tester (a model) had it put back whole images of devices instead. It then failed 3 runs of 3 on de224f49, and passed 3 of 3 with the fix.
