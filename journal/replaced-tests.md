@@ -107,8 +107,43 @@ Independent testers (models) read most of these. The last column is their verdic
 | `TestNoCutOfTheFileMakesANewKey`, `TestTheHeaderOfAssumedRelationships` | They expect the new refusals | Stricter |
 | `TestAddingAVoterSaysIfThereWasNoneToReplace` | It asserted the fault. `TestOnlyTheRepeatOfASwapSucceedsWithoutAVoterToReplace` replaces it | None was called weaker |
 | The witness of `pemba chaos` | If both watchers have lost the log, the run still fails, but only what the log covers is judged | Not read |
-| `TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster`, `TestNoKeyGoesBackToAClusterThatTheProxyHasLeft`, `TestAClientFollowsItsEndpointWhole`, `TestAClientWorksAgainOnceItsClusterIsReplaced` | An unrelated cluster stood in for a restored one, and is now refused. They make a real restore, and assert the same | Not read |
 | `TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped` | It asserted the move that was the fault. `TestAGroupGoesBackFromACopyOnlyOnceThatHasStopped` has the same steps with a copy | It was first deleted, which a mutant showed to leave a guard untested. This form is the one that the reader asked for |
 | The damage in `TestSavedSkeletonSeeds` | It renamed teams, and so left a file that had none whole, and then required that it be refused. It now renames objects of another type in that case, and fails if it changes nothing | Not read |
-| `group.write` in the voters' tests | It tries once more if its head was over a minute old | Not read |
 | `TestAStreamThatIsCutBetweenLinesIsAShorterStream`, `TestAStoredDeadArrowExcludesNobodyUntilItIsCorrected` | They asserted faults, and are expected failures again | Not read |
+
+## Later changes of the same kind
+
+An independent tester (a model) read the changes to existing tests and harnesses from f8f49a8a up to 0f77d77d. It ran the quick searches of `life` at 1e445524, and judged the rest by reading.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The searches of `life` | A path ends at the fourth time that two processes outbid each other (`maxOutbids`) | The earlier quick searches lose no path. By the journal, one earlier deep search loses 90, so it is slightly weaker. The reason is good, since such paths may have no end |
+| The new searches of `life` with reboots | They count a superseded host as an old disk, and leave out moves that pass the budget for those | The earlier searches are unaffected |
+| Four deep searches of `life` | They are fine again, as first written | Stricter. "Three, a swap" and "five, a promotion" are still coarse |
+| `withoutAddresses` in `life` | It takes out seats too, since they prevent the same loss | It no longer shows that the rule on addresses is needed by itself. The search of the real code is as strict |
+| `TestElectionsBetweenTwoClocksLoseNoTime` | With a clock an hour ahead, only the process restarts, where the machine lost power | Weaker. The reason is good, since that case is now refused on purpose, but this test should have kept it and accepted the refusal |
+| `TestOneClockOfTwoThatIsAheadDoesNotMoveTheTime`, `TestALoneVoterFollowsAClockThatReturnsFromAStepBack` | They require a dispute, and the second requires the true time where it expected one a minute behind | Stricter |
+| `TestANodeMakesCallsUntilTheFormatHasRisen`, the runs by calls of the tests in `feed`, and `earlier-release.txt` in `fitness` | They were deleted with the code for the fourth release | As strict on the code that remains. The runs by streams are unchanged, and `dismissed.txt` keeps the other assertions |
+| `TestAFileThatWasCutBetweenLinesIsAShorterFile` | It asserted the fault, and is now an expected failure | Stricter |
+| `TestNoCutOfALargeFileChangesARowInAnyForm`, `TestALastLineNeedsNoEndIfItIsClosedOrItsFileIsShort` | They have new names, and hold short files to the same rule | Stricter |
+| Other tests of imported files | Their samples end with a newline | As strict. The former samples are now refused, which has its own test |
+| `TestTheNoteOfAReleasedProgramIsFoundInAnyEpoch`, `TestPartsInCommonDoNotMakeANoteThisJobs` | They expect the refusal of a job that may have committed. The first then requires a new run to use the staged parts | As strict on data. One resumption that worked is refused, on purpose |
+| `TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade` | It was an expected failure. The restore must now be refused until the format rises | As strict on the retry |
+| `TestAPlanNamesEveryPermissionThatAnyEditChangesAndItsExamplesAreTrue`, and one case in `preview_test.go` | A plan may be unproved, where none could be. Those may not outnumber the plans that pass, and each comparison must be whole | Weaker on how often a plan passes, on purpose. A new test holds passing plans to assumed relationships |
+| `randomcase` | It replaces dead bans by `nil`, unless asked to keep them | Narrower, since servers now refuse such answers. A new random test covers checks with dead bans, but lookups have only fixed cases |
+| `TestACheckPastTheLimitOnWorkIsAnErrorAndNotAnAnswer` | It uses a clique, since its chain is now answered | As strict. The chain is tested in `eval`, with far fewer steps allowed |
+| `TestASavedHaloIsUsedOnlyIfItIsBeyondDoubt` | A halo of an earlier schema must now be restored, after two real changes of schema | As strict |
+| `TestTokensAreToldApartAfterMoreElectionsThanTheListHolds` | It runs at format 4, since format 5 keeps every term | As strict, with the new test for format 5 |
+| `TestTwoLeadersShow` | It first requires that there is no second leader, and then overrides to get one | Stricter |
+| `TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster`, `TestNoKeyGoesBackToAClusterThatTheProxyHasLeft`, `TestAClientFollowsItsEndpointWhole`, `TestAClientWorksAgainOnceItsClusterIsReplaced` | They make a real restore in place of an unrelated cluster | As strict |
+| `TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped` | `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` replaces it | Stricter |
+| `TestEachCallNeedsItsKeysAccess` in `authzen` | An unknown key gets 401 in place of 403, as the manual now says | As strict |
+| The checker of `sim` | It excuses a record's time during a dispute, or after most clocks were wrong. It also judges refusals, required permissions and times that have yet to come | Stricter. The excuses apply only to the new runs with wrong clocks |
+| `runSubproblemFaults`, `TestAssumedRelationshipsCountAsStoredForTheirRequestAlone` | They have their longer workloads back | Stricter |
+| `withTeamsRenamed` in `sim` | It damages another kind of object if the file has no team, and fails if it changed nothing | As strict |
+| `testcluster` | A test fails if a call panicked or leaked | Stricter |
+| `TestALargeWriteHoldsUpNoOtherToAnEmptyObject` | It was an expected failure. It judges commits and waiting, in place of the proposal's claims | Stricter |
+| `TestASlowImportLeavesTheRestInUse` | It was an expected failure. Its import now says which kinds it touches | Narrower. A new expected failure shows what is left |
+| `TestAStreamThatIsCutBetweenLinesIsNoShorterStream` | It was an expected failure. It looks for the last line's mark, after a cut at every byte | Stricter. A reader that ignores the mark is a new expected failure |
+| The other expected failures that now pass | They lose their marks, and many assert more | As strict, or stricter |
+| `group.write` in the voters' tests, which changed earlier | It tries once more if its head was over a minute old | As strict. It repeats only a definite refusal, within the same deadline |
