@@ -36,4 +36,4 @@ The searches of the voters' states that became coarse are in [their own entry](v
 ## Still lacking
 
 - The simulation still spares a node's journal from a slow disk, and `starveOfPeers` starves no node with the defaults. Those are gaps in what is covered.
-- `TestChaosOnSegments` still cannot finish under the race detector on starved cores, and `pemba chaos` still takes none of the newer calls.
+- `TestChaosOnSegments` still cannot finish under the race detector on starved cores.

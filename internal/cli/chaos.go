@@ -65,7 +65,7 @@ func newChaosCommand() *cobra.Command {
 	flags.Int64Var(&config.Tuples, "tuples", 100_000, "relationships to load")
 	flags.Float64Var(&config.Rate, "rate", 500, "the benchmark's checks a second")
 	flags.Float64Var(&config.WriteRate, "write-rate", 50, "the benchmark's writes a second")
-	flags.BoolVar(&config.SafetyOnly, "safety-only", false, "excuse the refused checks and paused writes of slow faults, as on a busy machine")
+	flags.BoolVar(&config.SafetyOnly, "safety-only", false, "excuse refused calls and paused writes, as on a busy machine")
 	flags.BoolVar(&config.Proxied, "proxied", false, "send single checks through a proxy in each region")
 	flags.StringVar(&jsonFile, "json", "", "also write the report, with every episode, to this `FILE`")
 	return cmd

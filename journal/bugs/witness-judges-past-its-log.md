@@ -17,4 +17,9 @@ A sound record gives those same reports when its log is cut.
 
 **A run after the fix**, with the race detector on four cores of a busy machine, reached its limit of 20 minutes before any judging. Refills still ended, in 12 to 25 s, but the witness's own lookups took 6 to 8 s at the end. No race was reported.
 
+**Two later runs** of the same command with the detector looked for the cause. With four cores to itself it passed in 7 minutes, and used 3.4 of them. With about two left to it, one export took two minutes to succeed, and we stopped it.
+The witness sends about 70 lookups and scans a second whatever becomes of them. Profiles of the nodes had 58% in the detector, a quarter of the rest in those scans, and nothing that spun.
+One node had 17 such reads open. Long reads are served oldest first, so from reading the code, each new one waits behind those that are about to miss their deadlines.
+Refusing a key's new reads while its earlier ones are late might end that. It has not been measured.
+
 **Test.** `TestALogThatIsCutShortJudgesOnlyWhatItCovers`.

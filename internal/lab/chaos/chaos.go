@@ -12,6 +12,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/internal/lab/bench"
 	"quillhouse.example/pemba/internal/lab/bench/driver"
 	"quillhouse.example/pemba/internal/lab/bench/history"
@@ -45,6 +47,12 @@ const (
 	maxSample = 1_000_000
 )
 
+// These keys give access only to a cluster that lasts for one run.
+const (
+	routingKey, assumingKey = "chaos-routing-key", "chaos-assuming-key"
+	keyFile                 = "routing route " + routingKey + "\nassuming read-only,assume " + assumingKey + "\n"
+)
+
 // Config describes a run.
 type Config struct {
 	// Dir takes the cluster's data and logs. It must be empty or absent.
@@ -60,7 +68,7 @@ type Config struct {
 	Rate, WriteRate float64
 	// Proxied sends single checks through a proxy in each region, whatever the seed.
 	Proxied bool
-	// SafetyOnly excuses what slow faults cost, for a machine that is itself too busy to keep time.
+	// SafetyOnly excuses every refusal and pause, for a machine that is itself too busy to keep time.
 	SafetyOnly bool
 	// Progress gets notes.
 	Progress io.Writer
@@ -102,10 +110,14 @@ func Run(ctx context.Context, c Config) (_ *Report, err error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
+	keys := filepath.Join(c.Dir, "chaos.keys")
+	if err := errors.Join(os.MkdirAll(c.Dir, 0o700), os.WriteFile(keys, []byte(keyFile), 0o600)); err != nil {
+		return nil, err
+	}
 	cluster, err := local.Start(ctx, local.Options{
 		Dir: c.Dir, Regions: c.Regions, Nodes: c.Nodes, Cells: c.Cells, BasePort: c.BasePort, Memory: memory, Threads: 2,
 		CarryAll: true, Skewable: true, SlowDisks: true, History: witness.History, LogTail: logTail, DeadAfter: nemesis.DeadAfter,
-		RoutingKey: routingKey, Logger: slog.New(slog.NewTextHandler(c.Progress, nil)),
+		Keys: keys, Logger: slog.New(slog.NewTextHandler(c.Progress, nil)),
 	})
 	if err != nil {
 		return nil, err
@@ -116,6 +128,12 @@ func Run(ctx context.Context, c Config) (_ *Report, err error) {
 		return nil, err
 	}
 	defer trial.Close()
+	retrier, err := client.New(client.Config{Endpoints: cluster.APIs(trial.Target.Regions()[0]), Key: cluster.Key})
+	if err != nil {
+		return nil, err
+	}
+	defer retrier.Close()
+	trial.Witness.Further = &witness.Further{Client: retrier, AssumingKey: assumingKey}
 	faults, err := nemesis.Open(ctx, nemesis.Config{
 		Cluster: cluster, Target: trial.Target, Writer: trial.Witness, Dir: c.Dir, Seed: c.Seed, Faults: c.Faults, Progress: c.Progress,
 	})
@@ -221,6 +239,7 @@ func (t *Trial) Drive(ctx context.Context, faults func(ctx context.Context, orig
 		return r, err
 	}
 	fmt.Fprintln(c.Progress, "checking the record")
+	r.refusals = observer.Refusals()
 	r.measure(result)
 	var witnessErr error
 	r.Witness, witnessErr = observer.Judge(ctx, result.Record)

@@ -11,9 +11,6 @@ import (
 	"quillhouse.example/pemba/internal/proxy"
 )
 
-// routingKey gives access to nothing but the hash key of a cluster that lasts for one run.
-const routingKey = "chaos-routing-key"
-
 // startProxies runs a proxy for each region in this process. Call stop even after an error.
 func startProxies(ctx context.Context, cluster *target.Target, progress io.Writer) (_ *target.Target, stop func(), _ error) {
 	var ends []func()

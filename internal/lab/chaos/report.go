@@ -27,9 +27,14 @@ type Report struct {
 	Witness  *witness.Result `json:"witness"`
 	// WrongErrors counts the benchmark's calls that failed in a way that no fault excuses.
 	WrongErrors map[string]uint64 `json:"wrong_errors,omitempty"`
+	// Unexcused counts the refusals that the promises do not allow. The benchmark's count once for each region and second.
+	Unexcused         int      `json:"unexcused,omitempty"`
+	UnexcusedExamples []string `json:"unexcused_examples,omitempty"`
+
+	refusals []witness.Refusal
 }
 
-// Episode is a fault, and what it cost the benchmark's clients. Only those of a slow fault are promised.
+// Episode is a fault, and what it cost the benchmark's clients.
 type Episode struct {
 	nemesis.Episode
 	// WritePause is the longest time without an acknowledgement, from the strike until convergence.
@@ -63,6 +68,15 @@ func (r *Report) measure(result *driver.Result) {
 	}
 	slices.Sort(acknowledged)
 	regions := report.New(result.Measurement, nil).Regions
+	for _, region := range regions {
+		for second, calls := range region.Series {
+			if sent := time.Duration(second) * time.Second; calls.Failed > 0 { // A check may be in flight for a part of the next second.
+				r.refusals = append(r.refusals, witness.Refusal{
+					Region: region.Name, Sent: sent, Done: sent + 2*time.Second, What: fmt.Sprintf("%s refused %d of the benchmark's checks", region.Name, calls.Failed),
+				})
+			}
+		}
+	}
 	for i := range r.Episodes {
 		e := &r.Episodes[i]
 		first, _ := slices.BinarySearch(acknowledged, e.Struck)
@@ -95,25 +109,6 @@ func (e *Episode) findLastAnswer(checks []history.Check) {
 	}
 }
 
-// maxSlowPause is how long a slow part may keep the log from taking writes. It is inside a proof of freshness.
-const maxSlowPause = 3500 * time.Millisecond
-
-// judgeAvailability holds the slow faults to what they may cost.
-func (r *Report) judgeAvailability() {
-	for i := range r.Episodes {
-		e := &r.Episodes[i]
-		if e.Slowness == "" {
-			continue
-		}
-		if e.Refused > 0 {
-			e.Broken = append(e.Broken, fmt.Sprintf("sound regions refused %d of %d checks (%s)", e.Refused, e.Refused+e.Answered, e.Slowness))
-		}
-		if e.WritePause > maxSlowPause {
-			e.Broken = append(e.Broken, fmt.Sprintf("writes paused for %s (%s)", seconds(e.WritePause), e.Slowness))
-		}
-	}
-}
-
 // Broken describes the broken promises: how many there are of each kind, and some examples.
 func (r *Report) Broken() (all []string) {
 	for _, e := range r.Episodes {
@@ -123,6 +118,9 @@ func (r *Report) Broken() (all []string) {
 	}
 	for _, kind := range slices.Sorted(maps.Keys(r.WrongErrors)) {
 		all = append(all, fmt.Sprintf("%s: %d %s", witness.WrongError, r.WrongErrors[kind], kind))
+	}
+	if r.Unexcused > 0 {
+		all = append(append(all, fmt.Sprintf("no fault excuses %d refusals", r.Unexcused)), r.UnexcusedExamples...)
 	}
 	if r.Bench != nil && len(r.Bench.Violations) > 0 {
 		all = append(append(all, fmt.Sprint("the benchmark's verifier found ", r.Bench.Violations)), r.Bench.Examples...)

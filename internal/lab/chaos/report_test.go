@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/chaos/nemesis"
+	"quillhouse.example/pemba/internal/lab/chaos/witness"
 )
 
-func TestOnlySlowFaultsAreJudgedByTheirCost(t *testing.T) {
+func TestSlowFaultsAreJudgedByTheirCost(t *testing.T) {
 	slow := nemesis.Episode{Fault: "slow-disk-voter", Slowness: "syncs: 1s"}
 	r := Report{Episodes: []Episode{
 		{Episode: nemesis.Episode{Fault: "restart-all"}, Refused: 900, WritePause: time.Minute},
@@ -23,5 +24,40 @@ func TestOnlySlowFaultsAreJudgedByTheirCost(t *testing.T) {
 	}
 	if got := r.Broken(); !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestAFaultExcusesOnlyWhatThePromisesAllow(t *testing.T) {
+	const s = time.Second
+	node := nemesis.Episode{Spared: []string{"spared"}, Struck: 10 * s, Repaired: 20 * s, Converged: 21 * s}
+	region, most := node, node
+	region.SomeVoters, most.SomeVoters, most.MostVoters = true, true, true
+	check := func(in string, at time.Duration) []witness.Refusal {
+		return []witness.Refusal{{Region: in, Sent: at, Done: at + s}}
+	}
+	write := func(in string, at time.Duration) []witness.Refusal {
+		return []witness.Refusal{{Region: in, Sent: at, Done: at + s, NeedsLog: true}}
+	}
+	for name, c := range map[string]struct {
+		fault    nemesis.Episode
+		refusals []witness.Refusal
+		pause    time.Duration
+		excused  bool
+	}{
+		"where it struck":            {node, check("struck", 15*s), 0, true},
+		"before it":                  {most, check("struck", 8*s), 0, false},
+		"long after it":              {most, check("struck", 32*s), 0, false},
+		"a check elsewhere":          {region, check("spared", 10*s), 0, false},
+		"a write beside a lost node": {node, write("spared", 10*s), 0, false},
+		"the Go client's":            {node, write("", 10*s), 0, false},
+		"a write in the election":    {region, write("spared", 10*s), 2 * s, true},
+		"a write after it":           {region, write("spared", 16*s), 0, false},
+		"a long election":            {region, nil, 6 * s, false},
+		"with no majority":           {most, check("spared", 16*s), time.Minute, true},
+	} {
+		r := Report{Episodes: []Episode{{Episode: c.fault, WritePause: c.pause}}, refusals: c.refusals}
+		if r.judgeAvailability(); len(r.Broken()) == 0 != c.excused {
+			t.Errorf("%s: found %q", name, r.Broken())
+		}
 	}
 }

@@ -69,6 +69,9 @@ type Episode struct {
 	Struck    time.Duration `json:"struck_ns"`
 	Repaired  time.Duration `json:"repaired_ns"`
 	Converged time.Duration `json:"converged_ns"`
+	// SomeVoters is set if the victims include a voter, and MostVoters if more than may be lost at once.
+	SomeVoters bool `json:"some_voters,omitempty"`
+	MostVoters bool `json:"most_voters,omitempty"`
 	// Healthy is how long after a region was cut off one of its nodes last called itself healthy.
 	Healthy time.Duration `json:"healthy_ns,omitempty"`
 	// Broken lists what the cluster did that it must not.
@@ -195,6 +198,8 @@ func (n *Nemesis) strike(victims ...local.Process) {
 			e.Spared = slices.DeleteFunc(e.Spared, func(region string) bool { return region == p.Region })
 		}
 	}
+	voters := len(n.where(func(p local.Process) bool { return p.Role == local.RoleLog && slices.Contains(e.Victims, p.Name) }))
+	e.SomeVoters, e.MostVoters = voters > 0, voters > n.minority()
 }
 
 func (n *Nemesis) broken(format string, args ...any) {

@@ -25,10 +25,12 @@ func touch(format string, args ...any) tuple.Update {
 
 // check asks whether the key's subject has its relation or permission.
 func check(ctx context.Context, node *target.Node, k tuple.Key, c *v1.Consistency) (allowed bool, at history.Snapshot, err error) {
-	reply, err := permissions(node).CheckPermission(ctx, &v1.CheckPermissionRequest{
-		Consistency: c, Resource: wire.Object(k.Resource), Permission: k.Relation, Subject: wire.Subject(k.Subject),
-	})
+	reply, err := permissions(node).CheckPermission(ctx, checkRequest(k, c))
 	return reply.GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION, target.SnapshotOf(reply.GetCheckedAt()), err
+}
+
+func checkRequest(k tuple.Key, c *v1.Consistency) *v1.CheckPermissionRequest {
+	return &v1.CheckPermissionRequest{Consistency: c, Resource: wire.Object(k.Resource), Permission: k.Relation, Subject: wire.Subject(k.Subject)}
 }
 
 // each passes on every message of a stream that has just been opened.

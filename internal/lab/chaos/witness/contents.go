@@ -47,8 +47,8 @@ func isParcel(updates []*v1.RelationshipUpdate) bool {
 }
 
 func (w *Witness) importParcels(ctx context.Context, random *rand.Rand, node *target.Node) {
-	p := parcel{id: random.Uint64()}
-	p.acknowledged = w.answered("import", node, p.send(ctx, node))
+	p, sent := parcel{id: random.Uint64()}, w.now()
+	p.acknowledged = w.answered("import", node, sent, p.send(ctx, node))
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.imports = append(w.imports, p)

@@ -39,7 +39,7 @@ func (w *Witness) WriteLarge(ctx context.Context, node *target.Node) {
 	out := write{sent: w.now()}
 	reply, err := permissions(node).WriteRelationships(ctx, request)
 	out.Snapshot = target.SnapshotOf(reply.GetWrittenAt())
-	w.answered("large write", node, err)
+	w.answered("large write", node, out.sent, err)
 	for _, u := range abridged(request.Updates) {
 		t, _ := wire.TupleOf(u.Relationship) // It is valid, or the service's refusal has been noted.
 		out.updates = append(out.updates, tuple.Update{Tuple: t})

@@ -22,7 +22,7 @@ func (w *Witness) WriteSmall(ctx context.Context, node *target.Node, conn *grpc.
 	}
 	reply, err := v1.NewPermissionsServiceClient(conn).WriteRelationships(ctx, &v1.WriteRelationshipsRequest{Updates: updates})
 	out.Snapshot = target.SnapshotOf(reply.GetWrittenAt())
-	w.answered("write of a flood", node, err)
+	w.answered("write of a flood", node, out.sent, err)
 	w.record(out)
 	return err
 }

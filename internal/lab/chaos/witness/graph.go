@@ -70,9 +70,9 @@ func (w *Witness) editGraph(ctx context.Context, random *rand.Rand, node *target
 			updates[i] = tuple.Update{Tuple: tuple.Tuple{Key: updates[i].Key}, Delete: true}
 		}
 	}
-	if out := w.write(ctx, node, updates); out.Revision != 0 {
+	if out := w.write(ctx, directly(node), updates); out.Revision != 0 {
 		// The newest token there is goes straight to another node.
-		w.read(ctx, random, w.target.Nodes[random.IntN(len(w.target.Nodes))], reading{mode: atLeast, token: out.Snapshot})
+		w.read(ctx, random, w.target.Nodes[random.IntN(len(w.target.Nodes))], usualReads, reading{mode: atLeast, token: out.Snapshot})
 	}
 }
 
@@ -96,6 +96,8 @@ type reading struct {
 	revision tuple.Revision
 	// got is the sorted answer.
 	got []string
+	// A cover also allows the pages in binders, and none of except.
+	binders, except []string
 }
 
 // question is a check, a lookup or a read. A check is a lookup with one candidate.
@@ -111,14 +113,19 @@ const (
 	readCall      = "read"
 )
 
-func (w *Witness) readGraph(ctx context.Context, random *rand.Rand, node *target.Node) {
-	r := reading{mode: []mode{noToken, atLeast, exact, exact, latest}[random.IntN(5)]}
-	if r.mode == atLeast || r.mode == exact {
-		if r.token = w.recentToken(random); r.token.Revision == 0 {
-			r.mode = noToken
+var usualReads = []string{checkCall, checkCall, checkCall, resourcesCall, subjectsCall, readCall}
+
+// reader returns a client that makes these kinds of call.
+func (w *Witness) reader(kinds []string) func(context.Context, *rand.Rand, *target.Node) {
+	return func(ctx context.Context, random *rand.Rand, node *target.Node) {
+		r := reading{mode: []mode{noToken, atLeast, exact, exact, latest}[random.IntN(5)]}
+		if r.mode == atLeast || r.mode == exact {
+			if r.token = w.recentToken(random); r.token.Revision == 0 {
+				r.mode = noToken
+			}
 		}
+		w.read(ctx, random, node, kinds, r)
 	}
-	w.read(ctx, random, node, r)
 }
 
 // recentToken returns the token of one of the latest writes, or zero if that one failed or is too old.
@@ -131,11 +138,14 @@ func (w *Witness) recentToken(random *rand.Rand) history.Snapshot {
 	return history.Snapshot{}
 }
 
-func (w *Witness) read(ctx context.Context, random *rand.Rand, node *target.Node, r reading) {
-	kinds := []string{checkCall, checkCall, checkCall, resourcesCall, subjectsCall, readCall}
+func (w *Witness) read(ctx context.Context, random *rand.Rand, node *target.Node, kinds []string, r reading) {
 	r.question = question{kinds[random.IntN(len(kinds))], random.IntN(pages), random.IntN(people)}
 	r.node, r.sent = node.Name, w.now()
-	if !w.answered(r.question.kind, node, r.ask(ctx, node)) {
+	what, err := r.question.kind, r.ask(ctx, w.Further, node)
+	if r.mode == latest {
+		what = string(latest) + " " + what
+	}
+	if !w.answered(what, node, r.sent, err) {
 		return
 	}
 	slices.Sort(r.got)
@@ -144,7 +154,7 @@ func (w *Witness) read(ctx context.Context, random *rand.Rand, node *target.Node
 	w.readings = append(w.readings, r)
 }
 
-func (r *reading) ask(ctx context.Context, node *target.Node) error {
+func (r *reading) ask(ctx context.Context, further *Further, node *target.Node) error {
 	c := map[mode]*v1.Consistency{atLeast: wire.AtLeast(tokenOf(r.token)), exact: wire.Exactly(tokenOf(r.token)), latest: wire.Latest()}[r.mode]
 	k := readKey(r.question.page, r.question.person)
 	found := func(key tuple.Key, at *v1.ZedToken) {
@@ -173,24 +183,45 @@ func (r *reading) ask(ctx context.Context, node *target.Node) error {
 			k.Subject.ID = row.GetSubject().GetSubjectObjectId()
 			found(k, row.GetLookedUpAt())
 		})
-	default:
+	case readCall:
 		stream, err := permissions(node).ReadRelationships(ctx, &v1.ReadRelationshipsRequest{
 			Consistency: c, RelationshipFilter: &v1.RelationshipFilter{ResourceType: k.Resource.Type},
 		})
 		return each(stream, err, func(row *v1.ReadRelationshipsResponse) { found(keyOf(row.GetRelationship()), row.GetReadAt()) })
 	}
+	at, err := r.askFurther(ctx, further, node, c)
+	r.revision = target.SnapshotOf(at).Revision
+	return err
+}
+
+// covered returns what a cover allows, given the rows of its snapshot.
+func (r *reading) covered(rows []tuple.Tuple) []string {
+	all := slices.Clone(r.got)
+	for _, t := range rows {
+		if t.Relation == "binder" && slices.Contains(r.binders, t.Subject.ID) {
+			k := readKey(0, r.question.person)
+			k.Resource = t.Resource
+			all = append(all, k.String())
+		}
+	}
+	slices.Sort(all)
+	return slices.DeleteFunc(slices.Compact(all), func(k string) bool { return slices.Contains(r.except, k) })
 }
 
 // answer returns what the reference evaluator says.
 func (q question) answer(graph *reference.History, at tuple.Revision) (want []string, err error) {
 	var candidates []tuple.Key
 	switch q.kind {
-	case checkCall:
+	case checkCall, httpCall, authzenCall:
 		candidates = append(candidates, readKey(q.page, q.person))
-	case resourcesCall:
+	case resourcesCall, coverCall, assumedCall:
 		for page := range pages {
-			candidates = append(candidates, readKey(page, q.person))
+			if q.kind != assumedCall || page != q.page {
+				candidates = append(candidates, readKey(page, q.person))
+			}
 		}
+	case grantsCall:
+		want = grantsOn(graph.At(at, 0).Source, readKey(q.page, 0).Resource)
 	case subjectsCall:
 		for person := range people {
 			candidates = append(candidates, readKey(q.page, person))
@@ -213,6 +244,20 @@ func (q question) answer(graph *reference.History, at tuple.Revision) (want []st
 	}
 	slices.Sort(want)
 	return want, nil
+}
+
+// grantsOn returns the grants and bans of a page or a binder, and of the binders above it.
+func grantsOn(rows reference.Source, object tuple.Object) (all []string) {
+	for _, relation := range []string{"reader", "banned", "binder", "parent"} {
+		for t := range rows.Subjects(object, relation, tuple.Subject{}) {
+			if t.Subject.Type == "binder" {
+				all = append(all, grantsOn(rows, t.Subject.Object)...)
+			} else {
+				all = append(all, t.Key.String())
+			}
+		}
+	}
+	return all
 }
 
 // judgeReadings compares each reading's snapshot with what it asked for, and its answer with the reference evaluator's.
@@ -239,6 +284,9 @@ func (w *Witness) judgeReadings(log []logged, told *acks) error {
 		want, err := r.question.answer(graph, r.revision)
 		if err != nil {
 			return err
+		}
+		if r.question.kind == coverCall {
+			r.got = r.covered(graph.Tuples(r.revision, 0))
 		}
 		if !slices.Equal(r.got, want) {
 			w.result.fail(verify.WrongAnswer, "%s: it said %v, and the reference evaluator says %v", what, r.got, want)

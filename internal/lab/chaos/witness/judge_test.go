@@ -103,3 +103,26 @@ func TestALogThatIsCutShortJudgesOnlyWhatItCovers(t *testing.T) {
 		}
 	}
 }
+
+func TestAWrongAnswerToEachFurtherReadIsFound(t *testing.T) {
+	allowed := []string{readKey(1, 1).String()}
+	for kind, c := range map[string]struct{ right, wrong reading }{
+		coverCall:   {reading{got: allowed}, reading{got: allowed, except: allowed}},
+		grantsCall:  {reading{got: []string{"page:p1#reader@team:t1#member", "page:p1#reader@user:w0"}}, reading{got: []string{"page:p1#reader@user:w0"}}},
+		assumedCall: {reading{}, reading{got: allowed}},
+		httpCall:    {reading{got: allowed}, reading{}},
+		authzenCall: {reading{got: allowed}, reading{}},
+	} {
+		for wrong, answer := range []reading{c.right, c.wrong} {
+			if kind == coverCall || kind == assumedCall {
+				answer.got = append([]string{readKey(0, 1).String()}, answer.got...)
+			}
+			r := soundRecord(t)
+			answer.question, answer.revision = question{kind, 1, 1}, 10
+			r.readings = []reading{answer}
+			if err := r.judgeReadings(r.log, newAcks(r.writes)); err != nil || len(r.result.Examples) != wrong {
+				t.Errorf("of %+v it found %v: %v", answer, r.result.Examples, err)
+			}
+		}
+	}
+}

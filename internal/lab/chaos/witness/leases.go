@@ -35,7 +35,7 @@ func (w *Witness) grantLease(ctx context.Context, random *rand.Rand, node *targe
 	u := touch("lease:l%x#holder@user:w0", random.Uint64())
 	expires := w.now() + time.Second + time.Duration(random.Int64N(int64(15*time.Second)))
 	u.Expires = tuple.Expiry(w.origin.Add(expires))
-	if out := w.write(ctx, node, []tuple.Update{u}); out.Revision != 0 {
+	if out := w.write(ctx, directly(node), []tuple.Update{u}); out.Revision != 0 {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.leases = append(w.leases, lease{u.Key, out.Snapshot, expires})
@@ -51,8 +51,9 @@ func (w *Witness) checkLease(ctx context.Context, random *rand.Rand, node *targe
 		return
 	}
 	l := leases[len(leases)-1-random.IntN(min(recent, len(leases)))]
+	sent := w.now()
 	held, at, err := check(ctx, node, l.key, wire.AtLeast(tokenOf(l.token)))
-	if w.answered("lease check", node, err) {
+	if w.answered(leaseCall, node, sent, err) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		w.sightings = append(w.sightings, sighting{l, node.Name, w.now(), at.Revision, held})

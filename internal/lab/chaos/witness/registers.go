@@ -59,6 +59,31 @@ func (w *Witness) firstValues() (updates []tuple.Update) {
 
 // useRegister swaps a register's value, reads it, or checks a guess at it.
 func (w *Witness) useRegister(ctx context.Context, random *rand.Rand, node *target.Node) {
+	w.onRegister(random, node, func(op *operation) bool {
+		switch random.IntN(4) {
+		case 0:
+			var values []string
+			stream, err := permissions(node).ReadRelationships(ctx, &v1.ReadRelationshipsRequest{Consistency: wire.Latest(), RelationshipFilter: op.filter()})
+			err = each(stream, err, func(row *v1.ReadRelationshipsResponse) {
+				values = append(values, keyOf(row.GetRelationship()).Subject.ID)
+			})
+			// No value, or several, is a value that nobody wrote.
+			if op.value, op.held = strings.Join(values, ","), true; err == nil && len(values) == 1 {
+				w.registers[op.register].guess.Store(&values[0])
+			}
+			return w.answered("register read", node, op.sent, err)
+		case 1:
+			var err error
+			op.held, _, err = check(ctx, node, valueOf(op.register, op.value).Key, wire.Latest())
+			return w.answered("register check", node, op.sent, err)
+		}
+		w.swap(ctx, random, directly(node), op)
+		return true
+	})
+}
+
+// onRegister makes a call on some register, and records it if it says so.
+func (w *Witness) onRegister(random *rand.Rand, node *target.Node, call func(*operation) (counts bool)) {
 	i := random.IntN(registerCount)
 	r := &w.registers[i]
 	defer r.open.Add(-1)
@@ -66,39 +91,29 @@ func (w *Witness) useRegister(ctx context.Context, random *rand.Rand, node *targ
 		return
 	}
 	op := operation{register: i, node: node.Name, value: *r.guess.Load(), sent: w.now()}
-	guess := valueOf(i, op.value)
-	filter := &v1.RelationshipFilter{ResourceType: guess.Resource.Type, OptionalResourceId: guess.Resource.ID}
-	switch random.IntN(4) {
-	case 0:
-		var values []string
-		stream, err := permissions(node).ReadRelationships(ctx, &v1.ReadRelationshipsRequest{Consistency: wire.Latest(), RelationshipFilter: filter})
-		err = each(stream, err, func(row *v1.ReadRelationshipsResponse) {
-			values = append(values, keyOf(row.GetRelationship()).Subject.ID)
-		})
-		if !w.answered("register read", node, err) {
-			return
-		}
-		// No value, or several, is a value that nobody wrote.
-		if op.value, op.held = strings.Join(values, ","), true; len(values) == 1 {
-			r.guess.Store(&values[0])
-		}
-	case 1:
-		var err error
-		if op.held, _, err = check(ctx, node, guess.Key, wire.Latest()); !w.answered("register check", node, err) {
-			return
-		}
-	default:
-		op.next, guess.Delete = fmt.Sprintf("v%x", random.Uint64()), true
-		filter.OptionalSubjectFilter = &v1.SubjectFilter{SubjectType: guess.Subject.Type, OptionalSubjectId: op.value}
-		out := w.write(ctx, node, []tuple.Update{guess, valueOf(i, op.next)}, &v1.Precondition{Operation: v1.Precondition_OPERATION_MUST_MATCH, Filter: filter})
-		if op.held, op.doubtful = !out.rejected, !out.rejected && out.Revision == 0; out.Revision != 0 {
-			r.guess.Store(new(op.next))
-		}
+	if !call(&op) {
+		return
 	}
 	op.done = w.now()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.swaps = append(w.swaps, op)
+}
+
+func (op *operation) filter() *v1.RelationshipFilter {
+	resource := valueOf(op.register, firstValue).Resource
+	return &v1.RelationshipFilter{ResourceType: resource.Type, OptionalResourceId: resource.ID}
+}
+
+func (w *Witness) swap(ctx context.Context, random *rand.Rand, by way, op *operation) write {
+	guess, filter := valueOf(op.register, op.value), op.filter()
+	op.next, guess.Delete = fmt.Sprintf("v%x", random.Uint64()), true
+	filter.OptionalSubjectFilter = &v1.SubjectFilter{SubjectType: guess.Subject.Type, OptionalSubjectId: op.value}
+	out := w.write(ctx, by, []tuple.Update{guess, valueOf(op.register, op.next)}, &v1.Precondition{Operation: v1.Precondition_OPERATION_MUST_MATCH, Filter: filter})
+	if op.held, op.doubtful = !out.rejected, !out.rejected && out.Revision == 0; out.Revision != 0 {
+		w.registers[op.register].guess.Store(new(op.next))
+	}
+	return out
 }
 
 // judgeRegisters searches for an order of each register's operations. Values are never used twice, so the

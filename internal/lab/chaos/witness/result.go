@@ -2,6 +2,7 @@ package witness
 
 import (
 	"fmt"
+	"time"
 
 	"quillhouse.example/pemba/internal/lab/bench/verify"
 )
@@ -12,6 +13,7 @@ const (
 	WrongExpiry     verify.Violation = "wrong expiry"
 	WrongWatch      verify.Violation = "wrong watch"
 	WrongError      verify.Violation = "wrong error"
+	WrongTrail      verify.Violation = "wrong audit trail"
 	Diverged        verify.Violation = "diverged"
 )
 
@@ -32,6 +34,20 @@ type Result struct {
 	Relationships int                      `json:"relationships"`
 	Violations    map[verify.Violation]int `json:"violations"`
 	Examples      []string                 `json:"examples,omitempty"`
+}
+
+// Refusal is a call that was unavailable or late.
+type Refusal struct {
+	What string
+	// Region is empty for the Go client, which may use any.
+	Region     string
+	Sent, Done time.Duration
+	// NeedsLog is set unless a node can answer the call during an election.
+	NeedsLog bool
+}
+
+func (r Refusal) String() string {
+	return fmt.Sprintf("from %.2fs to %.2fs, %s", r.Sent.Seconds(), r.Done.Seconds(), r.What)
 }
 
 func newResult() Result {

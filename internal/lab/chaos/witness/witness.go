@@ -15,6 +15,8 @@ import (
 	_ "embed" // For the schema.
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,12 +40,17 @@ var definitions string
 const (
 	// CallTimeout outlasts the service's own limits, so that what it does on reaching them is seen.
 	CallTimeout = 8 * time.Second
+	// retryTimeout leaves the Go client time for another try after one that reached those limits.
+	retryTimeout = 3 * CallTimeout
 	// slowTimeout is for the calls before and after the faults, which must succeed.
 	slowTimeout = time.Minute
 )
 
 // Witness is one run's further clients and their record.
 type Witness struct {
+	// Further, if it is set before Run, adds changes, covers, grants, assumed relationships, the trail, HTTP and retries.
+	Further *Further
+
 	target *target.Target
 	world  *workload.World
 	schema *schema.Schema
@@ -67,6 +74,7 @@ type Witness struct {
 	leases    []lease
 	sightings []sighting
 	imports   []parcel
+	refusals  []Refusal
 	result    Result
 }
 
@@ -139,17 +147,22 @@ func (w *Witness) Close() {
 func (w *Witness) Run(ctx context.Context, origin time.Time, seed uint64, stop <-chan struct{}) {
 	w.origin = origin
 	var calls sync.WaitGroup
-	for i, client := range []struct {
+	type client struct {
 		every, timeout time.Duration
 		call           func(context.Context, *rand.Rand, *target.Node)
-	}{
+	}
+	clients := []client{
 		{20 * time.Millisecond, CallTimeout, w.useRegister},
 		{50 * time.Millisecond, CallTimeout, w.editGraph},
-		{10 * time.Millisecond, CallTimeout, w.readGraph},
+		{10 * time.Millisecond, CallTimeout, w.reader(usualReads)},
 		{time.Second, CallTimeout, w.grantLease},
 		{50 * time.Millisecond, CallTimeout, w.checkLease},
 		{40 * time.Second, slowTimeout, w.importParcels},
-	} {
+	}
+	if w.Further != nil {
+		clients = append(clients, client{200 * time.Millisecond, CallTimeout, w.reader(furtherReads)}, client{300 * time.Millisecond, retryTimeout, w.swapFurther})
+	}
+	for i, client := range clients {
 		calls.Go(func() {
 			draws := rand.New(rand.NewPCG(seed, uint64(i+1)))
 			for ctx.Err() == nil {
@@ -172,17 +185,19 @@ func (w *Witness) Run(ctx context.Context, origin time.Time, seed uint64, stop <
 
 func (w *Witness) now() time.Duration { return time.Since(w.origin) }
 
-// write sends one write, once, and records it.
-func (w *Witness) write(ctx context.Context, node *target.Node, updates []tuple.Update, conditions ...*v1.Precondition) write {
+// write sends one write, and records it.
+func (w *Witness) write(ctx context.Context, by way, updates []tuple.Update, conditions ...*v1.Precondition) write {
 	out := write{updates: updates, sent: w.now()}
 	converted, err := wire.Updates(updates)
 	if err == nil {
-		var reply *v1.WriteRelationshipsResponse
-		reply, err = permissions(node).WriteRelationships(ctx, &v1.WriteRelationshipsRequest{Updates: converted, OptionalPreconditions: conditions})
-		out.Snapshot = target.SnapshotOf(reply.GetWrittenAt())
+		var token *v1.ZedToken
+		token, err = by.send(ctx, by.conn, &v1.WriteRelationshipsRequest{Updates: converted, OptionalPreconditions: conditions})
+		out.Snapshot = target.SnapshotOf(token)
 	}
-	if out.rejected = len(conditions) > 0 && status.Code(err) == codes.FailedPrecondition; !out.rejected {
-		w.answered("write", node, err)
+	// After a try of unknown outcome, the Go client reports a failed precondition as unknown too. But the service has answered.
+	unsettled := by.node.Region == "" && Excusable(status.Code(err)) && strings.Contains(err.Error(), "unable to satisfy write precondition")
+	if out.rejected = len(conditions) > 0 && status.Code(err) == codes.FailedPrecondition; !out.rejected && !unsettled {
+		w.answered(by.what, by.node, out.sent, err)
 	}
 	return w.record(out)
 }
@@ -196,7 +211,7 @@ func (w *Witness) record(out write) write {
 }
 
 // answered counts a call's outcome, and reports whether it succeeded. A fault may only make a call unavailable or late.
-func (w *Witness) answered(what string, node *target.Node, err error) bool {
+func (w *Witness) answered(what string, node *target.Node, sent time.Duration, err error) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	switch code := status.Code(err); {
@@ -204,11 +219,25 @@ func (w *Witness) answered(what string, node *target.Node, err error) bool {
 		w.result.Answered[what]++
 	case Excusable(code):
 		w.result.Refused[what]++
+		if code == codes.DeadlineExceeded && w.now()-sent < CallTimeout/2 { // A read after a write has only the time that is left.
+			break
+		}
+		w.refusals = append(w.refusals, Refusal{
+			What: fmt.Sprintf("%s refused a %s: %v", node.Name, what, err), Region: node.Region, Sent: sent, Done: w.now(), NeedsLog: !slices.Contains(plainCalls, what),
+		})
 	default:
 		w.result.fail(WrongError, "%s failed a %s at %s: %v", node.Name, what, w.now().Round(time.Millisecond), err)
 	}
 	return err == nil
 }
+
+// plainCalls need no leader.
+var plainCalls = slices.Concat(usualReads, furtherReads, []string{leaseCall, strangersCall})
+
+const leaseCall, strangersCall = "lease check", "check of strangers"
+
+// Refusals may be called once every call has ended.
+func (w *Witness) Refusals() []Refusal { return w.refusals }
 
 // Excusable reports whether a fault may make a valid call end with the code.
 func Excusable(code codes.Code) bool {

@@ -28,12 +28,12 @@ const shelves = "\ndefinition shelf { relation item: page#reader | register#valu
 func (w *Witness) Reshape(ctx context.Context, node *target.Node) {
 	ctx, cancel := context.WithTimeout(ctx, slowTimeout)
 	defer cancel()
-	text := w.schema.Text
+	text, sent := w.schema.Text, w.now()
 	if w.reshapes.Add(1)%2 == 1 {
 		text += shelves
 	}
 	_, err := v1.NewSchemaServiceClient(node.Conn()).WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: text})
-	w.answered("change of schema", node, err)
+	w.answered("change of schema", node, sent, err)
 }
 
 // KeepBusy asks a node about 160 strangers a second, until the context ends. None may be allowed.
@@ -51,8 +51,9 @@ func (w *Witness) KeepBusy(ctx context.Context, node *target.Node) {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), CallTimeout)
 			defer cancel()
+			sent := w.now()
 			reply, err := permissions(node).CheckBulkPermissions(ctx, request)
-			w.answered("check of strangers", node, err)
+			w.answered(strangersCall, node, sent, err)
 			for _, pair := range reply.GetPairs() {
 				if pair.GetItem().GetPermissionship() > v1.CheckPermissionResponse_PERMISSIONSHIP_NO_PERMISSION {
 					w.mu.Lock()
