@@ -159,6 +159,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 
 - [The simulation](simulation.md)
 - [Fault tests: an independent, model-made check](fault-tests.md)
+- [What `pemba chaos` may excuse](chaos-availability.md)
 - [Testing the skeleton](skeleton-tests.md)
 - [What the segment store's first model test missed](storage-tests.md)
 - [The tests of 0388a78 that were replaced](replaced-tests.md)

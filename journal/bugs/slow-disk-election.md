@@ -11,7 +11,7 @@ Found by an independent tester (a model), working on faults of the voters' disks
 **Fix.** An election is also given twice the time that the quickest majority's disks report, up to 10 s. From the third in a row its time doubles besides, for causes that nobody reports.
 
 **A second fix.** Syncs of over about 14 s still elected nobody. Lifting the limit had been rejected unbuilt: a hung disk reports ever longer syncs, so the voters would be waiting out one election long after a sound voter had returned.
-It was then tried, with syncs of 20 s for ten minutes. Eight writes of ten were saved in two terms, against none in 42.
+It was then tried, with syncs of 20 s for ten minutes. Eight writes of ten were saved in two terms, against none in 42. On real processes with such syncs, an independent tester (a model) saw a leader after a minute, but had no write acknowledged in 200 s.
 So from the third election in a row the limit doubles, up to 160 s. The part beyond 10 s is judged anew on every tick, and ends once a quicker majority is heard (`awaitsSlowVote`).
 
 **Cost.** After two split votes, the third election is given 0.5 s more.

@@ -189,3 +189,23 @@ func TestALoneVotersTimeRunsOnThroughAShortStepBack(t *testing.T) {
 		})
 	})
 }
+
+func TestALoneVoterKeepsNothingOfStepsAheadThatAreUndone(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		withGroup(t, 1, func(g *group) {
+			h := g.hosts[0]
+			g.onOneBoot(h)
+			for _, id := range []string{"first", "second", "third"} {
+				h.skew.Store(int64(4 * time.Second))
+				g.write(h, id)
+				time.Sleep(time.Second)
+				if h.skew.Store(0); restarts {
+					g.restartAfter(h, 0)
+				}
+				time.Sleep(2 * time.Second)
+			}
+			time.Sleep(10 * time.Second)
+			g.wantTrueTime(h, "undone")
+		})
+	}
+}

@@ -1,0 +1,13 @@
+# A lone voter's time stayed ahead after a step of its clock was undone
+
+State: ended by taking out the change that caused it. No release had it.
+
+**Found by** an independent tester (a model), working on the fix of [lone-small-step-back](lone-small-step-back.md).
+
+**How it showed.** The clock was stepped 4 s ahead and back, twice or beside a restart. Expiry then came 1.3 to 2.4 s early, and after larger steps checks were still refused 40 s later.
+
+**Cause.** Commit da1332ad measured steps ahead and steps back from different times. The other bug's file has the details.
+
+**Fix.** f4c345e7 undoes that commit, which opens the other bug again. Three of the tester's sequences were run afterwards, and passed.
+
+**Test.** `TestALoneVoterKeepsNothingOfStepsAheadThatAreUndone` fails with da1332ad put back.
