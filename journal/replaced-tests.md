@@ -108,7 +108,7 @@ Independent testers (models) read most of these. The last column is their verdic
 | `TestAddingAVoterSaysIfThereWasNoneToReplace` | It asserted the fault. `TestOnlyTheRepeatOfASwapSucceedsWithoutAVoterToReplace` replaces it | None was called weaker |
 | The witness of `pemba chaos` | If both watchers have lost the log, the run still fails, but only what the log covers is judged | Not read |
 | `TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped` | It asserted the move that was the fault. `TestAGroupGoesBackFromACopyOnlyOnceThatHasStopped` has the same steps with a copy | It was first deleted, which a mutant showed to leave a guard untested. This form is the one that the reader asked for |
-| The damage in `TestSavedSkeletonSeeds` | It renamed teams, and so left a file that had none whole, and then required that it be refused. It now renames objects of another type in that case, and fails if it changes nothing | Not read |
+| The damage in `TestSavedSkeletonSeeds` | It renamed teams, and so left a file that had none whole, and then required that it be refused. It now renames objects of another type in that case, and fails if it changes nothing | As strict |
 | `TestAStreamThatIsCutBetweenLinesIsAShorterStream`, `TestAStoredDeadArrowExcludesNobodyUntilItIsCorrected` | They asserted faults, and are expected failures again | Not read |
 
 ## Later changes of the same kind
@@ -147,3 +147,12 @@ An independent tester (a model) read the changes to existing tests and harnesses
 | `TestAStreamThatIsCutBetweenLinesIsNoShorterStream` | It was an expected failure. It looks for the last line's mark, after a cut at every byte | Stricter. A reader that ignores the mark is a new expected failure |
 | The other expected failures that now pass | They lose their marks, and many assert more | As strict, or stricter |
 | `group.write` in the voters' tests, which changed earlier | It tries once more if its head was over a minute old | As strict. It repeats only a definite refusal, within the same deadline |
+
+Another read the changes from there up to 0c2bd578.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The expected failure about watchers in `budget` | Its turn has 56 MiB in place of 64, and a passing test has the largest write | Acceptable. No changed test measures that a watcher holds only two copies |
+| The tests of following in `router` | Two cases of following a wiped cluster went with that behaviour | Stricter on refusals |
+| The tests of `pemba chaos` | They make eight more calls a second. `TestOnlySlowFaultsAreJudgedByTheirCost` is now `TestSlowFaultsAreJudgedByTheirCost` | Stricter. They use `--safety-only`, so the new rules on refusals do not apply to them |
+| `TestALoneVotersTimeOutlastsAClockThatStaysBehind` | It went with [the fix that was taken out](bugs/lone-small-step-back.md) | Right. The fault is an expected failure |

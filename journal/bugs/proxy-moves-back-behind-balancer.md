@@ -32,8 +32,9 @@ We weighed two narrower rules. Staying only while the own cluster is heard fails
 
 So that a client could follow a wiped `pemba serve`, we made an exception for a cluster that has every address of the old one. It [was not safe](stray-behind-sidecar.md), and is gone.
 
-**What remains.** A restore or a copy of the live cluster that strays behind its balancer, as from a drill, sends the very greeting that its true successor would. To refuse both would not be safe either:
+**What remains.** A restore or a copy of the live cluster that strays behind its balancer, as from a drill, sends the very greeting that its true successor would. To stay in both cases would not be safe either:
 after a real restore, a client that stayed would go on sending revocations to the abandoned cluster's nodes, which it reaches directly. `TestAGroupDoesNotFollowAStrayRestoreOfItsOwnCluster` is expected to fail.
+A second reader (a model) saw a choice that is safe in both: once it has met a descendant, the client fails every call until it is restarted. That has not been built. No client would then follow a restore by itself, which the manual promises.
 A client that has just started has no cluster to compare with, and takes the first that answers. It knows of a restore only once it has greeted the restored cluster, up to a second after the restore ends.
 
 **Cost.** To move to any other cluster, or back to the original, applications and proxies must be restarted. Until then they use the old cluster if they can reach it, and otherwise fail.

@@ -62,7 +62,7 @@ No real snapshot of a machine was tried. The first test takes a running cluster 
 - A token that a copy issued for a record which it inherited, shown to the real log over 64 elections later. [The design](../token-terms.md#what-is-left) says why.
 - A loss before the format is raised. An epoch then begins with the raise, and only later revisions are told apart. Until then an earlier release must read every token, so the lost write's is the same, byte for byte, as its replacement's.
 
-## Why no fix is possible for the rest
+## What a fix of the rest would cost
 
 This is of voters and nodes that are all put back with their memory and their clocks. A client shows the token of revision 100 of the present term.
 
@@ -73,7 +73,7 @@ Every process is in the same state in both, so only a token that named its recor
 The obstacle is the node's side. A snapshot can be taken before any batch, and no token expires, so a node must know for ever which of a batch's possible tokens is right.
 No hash of the whole log can stand for that. Someone who had the keys could try the candidates for the first batch, then those for the second, and so read the whole history out of what the node keeps. So what it keeps grows with every batch.
 At 4 bytes a batch and 100 batches a second, that is 13 GB a year on every node and voter and in every backup, and a read of the disk for a check with an old token. Released clients would also join every two tokens, since their names would differ, and keep only 24.
-So a sound fix needs either that, or tokens that expire. Neither was built.
+So a sound fix needs either that, or tokens that expire. Neither was built. A second reader (a model) noted that only the voters would need to keep those bytes.
 
 | Other signs | Why they were left out |
 |---|---|

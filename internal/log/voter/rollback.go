@@ -42,7 +42,7 @@ func (a Admin) acceptCopies(ctx context.Context) error {
 		return nil
 	}
 	if i := slices.IndexFunc(voters, func(s Status) bool { return s.Leader != "" }); i >= 0 {
-		return fmt.Errorf("voter %s belongs to a log that is running, and %s has a copied disk and does not hear from it: "+
+		return fmt.Errorf("voter %s belongs to a log that is running, and %s waits among copied disks and does not hear from it: "+
 			"let them reach each other, or stop any voter whose disk is from after the copy", voters[i].Name, copies[0].Name)
 	}
 	listed := slices.Compact(slices.Sorted(slices.Values(a.Addrs)))
@@ -50,7 +50,7 @@ func (a Admin) acceptCopies(ctx context.Context) error {
 		return !slices.ContainsFunc(voters, func(s Status) bool { return s.Name == p.Name })
 	}
 	if len(voters) < len(listed) || slices.ContainsFunc(copies, func(s Status) bool { return slices.ContainsFunc(s.Peers, silent) }) {
-		return fmt.Errorf("voter %s has a copied disk, and not every voter answers, so another may have gone on: start the rest, and run this again. "+
+		return fmt.Errorf("voter %s waits among copied disks, and not every voter answers, so another may have gone on: start the rest, and run this again. "+
 			"Take out of the config file any that was added since the copy and is stopped for good", copies[0].Name)
 	}
 	for _, s := range copies {
