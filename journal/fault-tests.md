@@ -814,3 +814,17 @@ So we take the cause to be a lack of CPU, which we did not measure in the runs t
 
 Batches also agreed with the reference under about 18,000 random schemas of nested gates, with long runs, conditions and cycles. [The changed tests](replaced-tests.md) are as strict.
 The judge has no Grants, quotas, or AuthZEN searches and batches. No run was seen to shed subjects that had an overlay.
+
+## 2027-01-09: after the fixes of de224f49's faults
+
+An independent tester (a model) taught the judge today's rules for undo and restores, and gave it new faults: lost unsynced writes, failing and full disks, damaged files, a minority of wrong clocks, and swaps of voters. Another ran it again after the last fixes. No violation was excused by a flag.
+
+| Commit | Runs | Runs that did not pass |
+|---|---|---|
+| 84a0caa7 | 20 | Four by faults of the harness. Two upgrades, each on one undo |
+| 0c2bd578 | 11, two of them upgrades from de224f49 | None. All 49 planted lies were caught |
+
+**No run found a wrong answer to a read, or a lost write.** The judge was loosened for the two undos. One had run on a node of the old release, and the other skipped a row that was written already expired, which is the safe side.
+The second tester found both defensible, and the first slightly wide, since it also excuses upgraded nodes until the format rises.
+
+**Not explained.** One of the four, without a skeleton and on overloaded cores, also missed the limit of 90 s on recovery. In a third tester's run, one node ended with nothing in its log. Process ids were being used again within minutes, so another harness may have killed it.
