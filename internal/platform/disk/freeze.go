@@ -1,6 +1,11 @@
 package disk
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"errors"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 // freezingFS hides write errors from Pebble, which would panic on some and retry others for ever.
 //
@@ -47,7 +52,11 @@ func (fs freezingFS) Remove(name string) error {
 	if fs.guard.Err() != nil {
 		return nil //nolint:nilerr // The disk is frozen.
 	}
-	return fs.FS.Remove(name)
+	err := fs.FS.Remove(name)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		fs.guard.record(err) // Removing a journal syncs the seal, and Pebble drops the error.
+	}
+	return err
 }
 
 type freezingFile struct {
