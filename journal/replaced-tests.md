@@ -156,3 +156,10 @@ Another read the changes from there up to 0c2bd578.
 | The tests of following in `router` | Two cases of following a wiped cluster went with that behaviour | Stricter on refusals |
 | The tests of `pemba chaos` | They make eight more calls a second. `TestOnlySlowFaultsAreJudgedByTheirCost` is now `TestSlowFaultsAreJudgedByTheirCost` | Stricter. They use `--safety-only`, so the new rules on refusals do not apply to them |
 | `TestALoneVotersTimeOutlastsAClockThatStaysBehind` | It went with [the fix that was taken out](bugs/lone-small-step-back.md) | Right. The fault is an expected failure |
+
+These changed with the fix of [a lone voter's short step back](bugs/lone-small-step-back.md).
+
+| Test | Change |
+|---|---|
+| `TestALoneVotersTimeRunsOnThroughAShortStepBack` | It was an expected failure that asked for the design which was taken out. `TestALoneVoterAdmitsAShortStepBack` takes its step and two more, and `TestAShortStepBackDelaysNoExpiryPastThePromise` judges P4 by the true time |
+| `TestARestartRevivesNoStepThatALoneVoterHadForgiven` | Its steps are 3 s back and 7 s ahead, in place of 4 and 8, since 4 s back is no longer believed. It still fails in both directions without its fix |

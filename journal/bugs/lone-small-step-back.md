@@ -1,6 +1,6 @@
 # A lone voter followed a short step back, and an expired grant allowed for 9 s
 
-State: open. A fix was built, and taken out. It can be tried again.
+State: fixed, at the second try. A clock that stays behind comes to count as [one that drifts](lone-voter-clock-ahead.md#why-no-fix-is-possible-for-the-rest).
 
 **Found by** an independent tester (a model), working on the log's time.
 
@@ -8,17 +8,18 @@ State: open. A fix was built, and taken out. It can be tried again.
 
 **Cause.** Steps of up to 5 s were believed at once, and nodes already use nearly all of those 5 s for their proofs.
 
-**The attempt** is commit da1332ad. The log's time ran on through such a step by the monotonic clock, and gave up its lead by a millisecond in each second. The tester's script passed with it.
+**Fix.** The clock may have been right before the step, or after it, so the answer must suit both. The log's time follows the clock, and nothing expires early if the step was a correction.
+The voter also tells nodes the sum of its recent steps back, and they shorten their proofs by it, as [they do for several voters](slightly-slow-clock-delays-expiry.md). So nothing expires over 5 s late if the step was wrong.
+A proof must last until the next one, so past 3.5 s the time is in doubt. Proofs are now shortened only under a schema with expiry.
 
-**How it failed.** A second tester (a model) stepped the clock 4 s ahead and back twice, or once beside a restart. With a right clock, expiry then came 1.3 to 2.4 s early, and three such steps had checks refused.
-By the code, `loneTime` counts a step ahead from the log's last record, and a step back from the kept time. Those differ while the log's time stands still, so undoing a step left a lead. At a restart, `followLogTime` probably does the same.
-Another try must count both kinds of step from the wall clock's own last reading, and keep that in the file `clock`.
+Every step is counted from the clock's own last reading that was believed, which the file `clock` keeps across a restart. Steps ahead used to be counted from the log's last record, which differs while the log's time stands still.
 
-| Other designs | Why they were not built |
+| Other designs | How they fail |
 |---|---|
-| Follow, and have nodes shorten their proofs, as [several voters do](slightly-slow-clock-delays-expiry.md) | A true correction of a few seconds would have every check refused for up to an hour, whatever the schema |
-| Never give up the lead | A fast oscillator that is corrected by steps would gain for ever. Bans would expire early, and then checks would be refused |
+| Run the log's time on through the step, and give up the lead slowly | Built as da1332ad, and taken out. It counted the two kinds of step from different times, so [undoing a step left a lead](lone-undone-step-sticks.md). Even with that mended, a true correction would have bans expire early for up to 83 minutes, under a right clock |
+| Never forget a step back | A fast oscillator that is corrected by steps would have checks refused again and again |
 
-No design can cover a clock that stays behind, which reads the same as one that was ahead and has been corrected.
+**Cost.** Under a schema with expiry, a true correction of 3.5 to 5 s back now needs `pemba accept-clock`. After a shorter one, a node outlasts a stall of the voter by that much less, and regains a millisecond in each second. A node of the fifth release does not shorten its proofs.
 
-**Test.** `TestALoneVotersTimeRunsOnThroughAShortStepBack` is expected to fail.
+**Tests.** `TestAShortStepBackDelaysNoExpiryPastThePromise`, `TestALoneVoterAdmitsAShortStepBack` and the property test `TestAnyStepsRestartsAndBootsLeaveALoneVotersTimeHonest` fail without the fix. `TestAShortStepBackShortensNoProofIfNothingCanExpire` and `TestALoneVoterKeepsNothingOfStepsAheadThatAreUndone` bound its cost.
+The scripts of both testers pass.

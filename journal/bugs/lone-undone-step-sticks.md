@@ -8,6 +8,6 @@ State: ended by taking out the change that caused it. No release had it.
 
 **Cause.** Commit da1332ad measured steps ahead and steps back from different times. The other bug's file has the details.
 
-**Fix.** f4c345e7 undoes that commit, which opens the other bug again. Three of the tester's sequences were run afterwards, and passed.
+**Fix.** f4c345e7 undoes that commit, and the other bug has since been fixed in another way. All of the tester's sequences were run after that, and passed.
 
 **Test.** `TestALoneVoterKeepsNothingOfStepsAheadThatAreUndone` fails with da1332ad put back.

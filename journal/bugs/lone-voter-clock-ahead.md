@@ -1,6 +1,6 @@
 # A lone voter's clock was set ahead and corrected, and a banned user was allowed
 
-State: fixed for steps, for many short steps, and for a restart of the process. It is open for a clock that is wrong at the first start after a boot, unless a time service soon sets it, or that gains under 0.1%, and no fix is possible for those.
+State: fixed for steps, for many short steps, and for a restart of the process. It is open for a clock that is wrong at the first start after a boot, unless a time service soon sets it, or that drifts by under 0.1%, or steps under 5 s ahead, and no fix is possible for those.
 
 Found by an independent tester (a model), working on the log's time.
 
@@ -47,6 +47,8 @@ The minute counts from the boot, so a supervisor that kills a slow start cannot 
 In one history the machine is off for an hour, and boots with a right clock. In another it is off for a minute, and boots with a clock that is 59 minutes ahead. The disk and every reading of every clock are the same.
 A grant that had half an hour left must be denied in the first, and a ban like it must hold in the second. The first must also resume with no operator. `TestALoneVoterFollowsNoWrongClockAfterItsMachineRestarts` is expected to fail.
 Likewise a clock that gains slowly reads the same as a right one that corrects a slow oscillator.
+So does one that takes a short step. A wrong step of under 5 s ahead has bans expire that much early. A wrong step back is [allowed for](lone-small-step-back.md), by less and less, so a clock that stays behind delays expiry by up to 3.5 s more in the end.
+Every time service corrects a clock by drift or by steps, so to refuse them all is to refuse every machine that has one, and any other bound has two such histories below it. `TestALoneVoterFollowsNoShortStepThatIsWrong` is expected to fail.
 
 | Design | How it fails |
 |---|---|

@@ -19,6 +19,9 @@ const probeInterval = 250 * time.Millisecond
 // Fresh reports whether a snapshot at the applied revision may stand for the present, as fresh.Proofs.Fresh does.
 func (c *Client) Fresh(applied tuple.Revision) bool { return c.proofs.Fresh(applied) }
 
+// HasWrites is Fresh for a snapshot in which nothing can expire.
+func (c *Client) HasWrites(applied tuple.Revision) bool { return c.proofs.HasWrites(applied) }
+
 // CheckTime refuses to let a snapshot's time stand for the present, while the log's time is in doubt.
 func (c *Client) CheckTime(snapshotTime tuple.Time) error {
 	if problem := c.proofs.Offset(snapshotTime).Problem(); problem != "" {

@@ -28,7 +28,7 @@ func (c *Client) writeLimit() int {
 // progress returns the revision that the log should wait for this node to pass, or zero if it should not.
 func (c *Client) progress() tuple.Revision {
 	if applied := c.applied.Load(); applied != nil {
-		if revision := (*applied)(); c.Fresh(revision) {
+		if revision := (*applied)(); c.HasWrites(revision) {
 			return revision
 		}
 	}

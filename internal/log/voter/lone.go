@@ -7,16 +7,19 @@ import (
 )
 
 const (
-	// maxStep is the furthest that a lone voter's clock is believed to have stepped, either way. Only the operator can
+	// maxStep is the furthest that a lone voter's clock is believed to have stepped ahead. Only the operator can
 	// say that more is right. See acceptClock. Until then the log's time does not follow ahead, since it can never return.
 	maxStep = maxOffset
+	// maxStepBack is less, since nodes shorten their proofs by it, and one must still last until the next.
+	maxStepBack = 3500 * time.Millisecond
 	// Steps add up, less a microsecond in each driftTime, which is ten times what an ordinary clock needs for its corrections.
 	driftTime = time.Millisecond
 )
 
 // loneClock is what a voter keeps that has no other clock to compare its own with.
 type loneClock struct {
-	// stepped is the sum of the recent steps that the log's time has followed, as of the uptime reckonedAt.
+	// stepped is the sum of the recent steps that the voter has believed, as of the uptime reckonedAt. Each is counted
+	// from the clock's last such reading, which is steadyTime, so one that is undone leaves nothing.
 	stepped    tuple.Time
 	reckonedAt time.Duration
 	// isAnchored is set if the time has been kept since before this run.
@@ -29,31 +32,39 @@ func faded(stepped tuple.Time, elapsed time.Duration) tuple.Time {
 	return stepped - min(max(stepped, -drift), drift)
 }
 
-// loneTime is logTime for such a voter.
+// loneTime is logTime for such a voter. It gives the time of a clock that it believes, so a right clock gives the right
+// time. The clock may also have been right before its recent steps, so the offset admits those that went back.
 func (c *core) loneTime(clock tuple.Time) (now tuple.Time, off Offset) {
 	l := &c.lone
-	if a := c.inherited; a != nil && !c.life.Warm() {
-		c.logAtStart, l.stepped, l.isAnchored = a.Time, a.Stepped, true
+	if c.life.Warm() {
+		c.inherited = nil
+	} else if a := c.inherited; a != nil { // Each time, since the records that are being replayed move steadyTime.
+		c.logAtStart, *l = a.Time, loneClock{stepped: a.Stepped, isAnchored: true}
 	}
 	elapsed := (c.clockReadAt - l.reckonedAt).Truncate(driftTime)
-	c.inherited, l.stepped, l.reckonedAt = nil, faded(l.stepped, elapsed), l.reckonedAt+elapsed
+	l.stepped, l.reckonedAt = faded(l.stepped, elapsed), l.reckonedAt+elapsed
 
-	steady := c.steadyTime()
+	unstepped := c.steadyTime() - l.stepped
+	stepped := clock - unstepped
+	if c.machine.Time-unstepped > micros(maxStep) { // The machine booted far behind the log, and may catch up with that.
+		stepped = min(stepped, max(clock-c.machine.Time, 0))
+	}
 	now, off = clock, Offset(max(c.machine.Time-clock, 0))
-	switch stepped := l.stepped + clock - max(steady, c.machine.Time); {
+	switch {
 	case !c.life.Warm() && !l.isAnchored: // Nothing tells a step from the time for which the voter was down.
 		c.setTime(clock)
-	case stepped > micros(maxStep) && clock > steady:
-		now, off = steady, Offset(-stepped)
-	case l.stepped+clock-steady < -micros(maxStep): // The time is kept as it was, so that to undo the step is none ahead.
+	case stepped > micros(maxStep):
+		now, off = c.steadyTime(), Offset(-stepped)
+	case stepped < -micros(maxStepBack): // The time is kept as it was, so that to undo the step is none ahead.
 		if !off.TooLarge() {
 			off = SetBack
 		}
-	case clock < c.machine.Time:
-		c.setTime(max(clock, steady))
 	default:
 		l.stepped = stepped
 		c.setTime(clock)
+		if behind := -Offset(stepped) - off; behind > Offset(micros(driftTime)) { // Less is noise between two clocks' readings.
+			off = -behind
+		}
 	}
 	c.reckoning = reckoning{settled: c.life.Warm() && !off.TooLarge()}
 	c.renewAnchor()

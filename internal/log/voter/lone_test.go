@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -126,7 +128,7 @@ func TestALoneVoterFollowsOrdinaryCorrections(t *testing.T) {
 func TestARestartRevivesNoStepThatALoneVoterHadForgiven(t *testing.T) {
 	for _, c := range []struct{ old, next, followed time.Duration }{
 		{4 * time.Second, 2 * time.Second, 2 * time.Second},
-		{-4 * time.Second, 8 * time.Second, 0},
+		{-3 * time.Second, 7 * time.Second, 0},
 	} {
 		t.Run(c.old.String(), func(t *testing.T) {
 			withGroup(t, 1, func(g *group) {
@@ -178,16 +180,84 @@ func TestTheBootClockRunsOnOneBoot(t *testing.T) {
 	}
 }
 
-func TestALoneVotersTimeRunsOnThroughAShortStepBack(t *testing.T) {
-	knownbug.Expect(t, "lone-small-step-back", "stepped bears a time -4", func(t *testing.T) {
+func TestALoneVoterAdmitsAShortStepBack(t *testing.T) {
+	for _, step := range []time.Duration{500 * time.Millisecond, 3 * time.Second, 4500 * time.Millisecond} {
 		withGroup(t, 1, func(g *group) {
 			g.write(g.hosts[0], "before")
 			time.Sleep(time.Second)
-			g.hosts[0].skew.Store(int64(-4500 * time.Millisecond))
+			g.hosts[0].skew.Store(int64(-step))
 			time.Sleep(10 * time.Second)
-			g.wantTrueTime(g.hosts[0], "stepped")
+			g.wantHonestTime(g.hosts[0])
 		})
-	})
+	}
+}
+
+// Each of these reads the same as a correction.
+func TestALoneVoterFollowsNoShortStepThatIsWrong(t *testing.T) {
+	for name, step := range map[string]time.Duration{"ahead": 3 * time.Second, "back": -3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "lone-voter-clock-ahead", "the voters admit 0s", func(t *testing.T) {
+				withGroup(t, 1, func(g *group) {
+					g.write(g.hosts[0], "before")
+					time.Sleep(time.Second)
+					g.hosts[0].skew.Store(int64(step))
+					time.Sleep(time.Minute + max(-step, 0)*1000)
+					g.wantHonestTime(g.hosts[0])
+				})
+			})
+		})
+	}
+}
+
+// The clock is right at each boot. In between, the true time is known to within a thousandth of the machine's age.
+func TestAnyStepsRestartsAndBootsLeaveALoneVotersTimeHonest(t *testing.T) {
+	skews := []int{0, 0, 0, 0, 300, 2000, 4000, 4800, 7000, 8000, 3600_000, -300, -2000, -3200, -4800, -7000, -3600_000}
+	for seed := range uint64(16) {
+		withGroup(t, 1, func(g *group) {
+			h, random, booted := g.hosts[0], rand.New(rand.NewPCG(seed, 0)), time.Now()
+			reboot, skew := g.onOneBoot(h), time.Duration(0)
+			for round := range 30 {
+				restarts := random.IntN(3) == 0
+				if skew = time.Duration(skews[random.IntN(len(skews))]) * time.Millisecond; restarts {
+					time.Sleep(time.Millisecond) // For the file to be written.
+					h.Close()
+					h.endpoint.Close()
+					if time.Sleep(time.Duration(random.IntN(3)) * time.Second); random.IntN(4) == 0 {
+						reboot()
+						booted, skew = time.Now(), 0
+					}
+				}
+				if h.skew.Store(int64(skew)); restarts {
+					g.start(h)
+					g.awaitServing(h)
+					_, err := h.ConfirmRecent(g.within(time.Second)) // In doubt, it takes no write that was prepared before its first record.
+					g.must(err)
+				}
+				time.Sleep(time.Duration(random.IntN(1<<random.IntN(14))) * time.Millisecond)
+				at := g.records(h, g.write(h, fmt.Sprint(round))-1)[0].Time.UTC()
+				head, err := h.Confirm(g.within(time.Second))
+				g.must(err)
+
+				ahead, margin := time.Until(at), 20*time.Millisecond+time.Since(booted)/1000
+				fail := func(what string) {
+					g.Fatalf("seed %d, round %d: %s. The clock is %v ahead, the log's time %v, and the offset is %d", seed, round, what, skew, ahead, head.Offset)
+				}
+				isShort := skew > margin-maxStepBack && skew < maxStep-margin
+				switch vouches := !head.Offset.TooLarge(); {
+				case ahead > maxStep+margin:
+					fail("a long step was followed")
+				case vouches && -ahead > head.Offset.Behind()+margin:
+					fail("the time is further behind than is admitted")
+				case head.Offset.Behind() > max(-skew, 0)+margin:
+					fail("a step that was undone still counts")
+				case isShort && (time.Until(head.Now.UTC())-skew).Abs() > 20*time.Millisecond:
+					fail("the clock does not give the time")
+				case isShort && !vouches && ahead-skew < maxOffset-margin:
+					fail("the clock is doubted")
+				}
+			}
+		})
+	}
 }
 
 func TestALoneVoterKeepsNothingOfStepsAheadThatAreUndone(t *testing.T) {

@@ -10,7 +10,7 @@ const maxOffset = 5 * time.Second
 
 // Offset is how many microseconds the log's time is ahead of the voters' clocks. It is positive after they have gone
 // back, and negative while the log does not follow a step ahead. Nobody can tell which of the two is then right.
-// It is also slightly negative while a clock that may be the right one is ahead of the log's time.
+// It is also slightly negative while a clock, or an earlier setting of it, that may be the right one is ahead of the log's time.
 type Offset int64
 
 // Disputed is the offset while the voters' clocks disagree, and nothing shows which is right.
@@ -61,7 +61,7 @@ func (o Offset) Problem() string {
 		return "the voters' clocks disagree, and too few voters answer to show which is right. Correct the one that is wrong, or start another voter"
 	}
 	if o == SetBack {
-		return "the voter's clock has been set back by over 5 s. If it is wrong, correct it before the machine next restarts. If it is right, run `pemba accept-clock`"
+		return "the voter's clock has been set back by over 3.5 s. If it is wrong, correct it before the machine next restarts. If it is right, run `pemba accept-clock`"
 	}
 	if o < 0 {
 		return fmt.Sprintf("the voter's clock has jumped %s ahead of the log's time, which has not followed it. "+

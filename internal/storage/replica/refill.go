@@ -38,7 +38,7 @@ func (r *Replica) maintain(ctx context.Context) error {
 	for delay := time.Duration(0); ; {
 		routes := r.Routes()
 		// While the node replays the log, its placement is one of the past.
-		if !r.Fresh() || !r.log.Fresh(r.DiskRevision()) || routes != r.Routes() {
+		if !r.Fresh() || !r.log.HasWrites(r.DiskRevision()) || routes != r.Routes() {
 			wait := retryPause / 4
 			if r.store.NeedsMending() {
 				if err := r.mendWhileBehind(ctx); err != nil && ctx.Err() == nil {

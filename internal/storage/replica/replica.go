@@ -42,6 +42,7 @@ type Log interface {
 	Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error)
 	Probe(ctx context.Context) (tuple.Revision, error)
 	Fresh(applied tuple.Revision) bool
+	HasWrites(applied tuple.Revision) bool
 	VoterRegions() []string
 	SetRelays(self string, region map[string]string)
 }

@@ -67,7 +67,12 @@ func (r *Replica) Head() *Snapshot { return r.head.Load() }
 func (r *Replica) Fresh() bool { return r.IsFresh(r.Head()) }
 
 // IsFresh reports whether a snapshot is proved recent enough to answer from.
-func (r *Replica) IsFresh(s *Snapshot) bool { return s.Revision != 0 && r.log.Fresh(s.Revision) }
+func (r *Replica) IsFresh(s *Snapshot) bool {
+	if s.Schema != nil && s.Schema.Expires {
+		return r.log.Fresh(s.Revision)
+	}
+	return s.Revision != 0 && r.log.HasWrites(s.Revision)
+}
 
 // Await returns the head once it has reached the revision. It gives up after a few seconds.
 func (r *Replica) Await(ctx context.Context, revision tuple.Revision) (*Snapshot, error) {

@@ -162,3 +162,32 @@ func TestNoCheckIsJudgedAtTheOldTimeAroundAStepThatIsAccepted(t *testing.T) {
 		}
 	})
 }
+
+// The voter stops just before its clock reaches the expiry, so the node's last proof lasts as long after that as it can.
+func TestAShortStepBackDelaysNoExpiryPastThePromise(t *testing.T) {
+	withBan(t, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		const step = 3400 * time.Millisecond
+		expiry, key := time.Now().Add(time.Minute).Truncate(time.Second), tuple.MustParse(anasView)
+		for setClockAhead(cluster, -step); time.Since(expiry) < step-200*time.Millisecond; time.Sleep(30 * time.Millisecond) {
+			c.MustAllow(nil, anasView) // Either answer will do, and a refusal will not.
+		}
+		cluster.Voters[0].Crash()
+		time.Sleep(time.Until(expiry.Add(5 * time.Second)))
+		result, _, err := c.Check(t.Context(), nil, reference.Query{Resource: key.Resource, Permission: key.Relation, Subject: key.Subject})
+		if err == nil && result.Answer != reference.Yes {
+			t.Error("a check found a ban that had expired 5 s before")
+		}
+	})
+}
+
+func TestAShortStepBackShortensNoProofIfNothingCanExpire(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(_ *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema("definition user {}\ndefinition doc {\n relation viewer: user\n}")
+		setClockAhead(cluster, -3*time.Second)
+		time.Sleep(5 * time.Second)
+		cluster.Voters[0].Crash()
+		time.Sleep(3 * time.Second)
+		c.MustAllow(nil, "doc:a#viewer@user:ana")
+	})
+}

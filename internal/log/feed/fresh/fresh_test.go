@@ -73,12 +73,12 @@ func TestAProofCountsFromItsQuestionAndNeedsItsRevision(t *testing.T) {
 		expect(100, false)
 		asked := time.Now()
 		time.Sleep(6 * time.Second) // The process was paused before it read the answer.
-		ps.add(proof{asked, 10})
+		ps.add(proof{asked, 10, 0})
 		expect(100, false)
 
-		ps.add(proof{time.Now(), 20})
+		ps.add(proof{time.Now(), 20, 0})
 		time.Sleep(3 * time.Second)
-		ps.add(proof{time.Now(), 30})
+		ps.add(proof{time.Now(), 30, 0})
 		expect(19, false)
 		expect(20, true)
 		time.Sleep(2 * time.Second)

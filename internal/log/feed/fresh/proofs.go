@@ -20,11 +20,12 @@ const lease = 4700 * time.Millisecond
 const freeLag = 200 * time.Millisecond
 
 // proof says that every write acknowledged before a moment on this node's clock is at or below a revision,
-// and that the revision's time, by which expiry is judged, was then at most freeLag old.
+// and that the revision's time, by which expiry is judged, was then at most freeLag and behind old.
 // The moment is noted before the probe is sent, so no delay or pause anywhere can make it too late.
 type proof struct {
 	asked    time.Time
 	revision tuple.Revision
+	behind   time.Duration
 }
 
 // lapsed consults both of the machine's clocks, because the monotonic one stops while the machine is
@@ -64,7 +65,7 @@ func (ps *Proofs) noteOffset(timing voter.Timing) {
 }
 
 // Accept takes a probe's answer. Its proof is dated back by the log's lag, so heartbeats alone prove nothing: the log
-// must be committing. Proofs are also dated back by what the log's clock may lack, and by what this node's has lost, or is likely to.
+// must be committing. Proofs are also dated back by what this node's clock has lost, or is likely to.
 func (ps *Proofs) Accept(asked time.Time, revision tuple.Revision, timing voter.Timing) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -82,7 +83,7 @@ func (ps *Proofs) Accept(asked time.Time, revision tuple.Revision, timing voter.
 		}
 		ps.live.Store(&older)
 	}
-	ps.add(proof{asked.Add(-max(timing.Lag+timing.Offset.Behind()-freeLag, 0) - ps.drift.lossIn(lease)), revision})
+	ps.add(proof{asked.Add(-max(timing.Lag-freeLag, 0) - ps.drift.lossIn(lease)), revision, timing.Offset.Behind()})
 }
 
 func (ps *Proofs) add(p proof) {
@@ -124,6 +125,12 @@ func (ps *Proofs) Offset(snapshotTime tuple.Time) voter.Offset {
 // Fresh reports whether a snapshot at the applied revision holds every write acknowledged more than
 // 5 s before this call, and bears a time no older than that. It takes no lock.
 func (ps *Proofs) Fresh(applied tuple.Revision) bool {
+	p, ok := ps.best(applied)
+	return ok && !p.lapsed(time.Now().Add(p.behind))
+}
+
+// HasWrites is Fresh for a snapshot in which nothing can expire, so it allows nothing for the voters' clocks.
+func (ps *Proofs) HasWrites(applied tuple.Revision) bool {
 	p, ok := ps.best(applied)
 	return ok && !p.lapsed(time.Now())
 }
