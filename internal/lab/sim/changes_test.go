@@ -2,16 +2,13 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,7 +19,6 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/changing"
-	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -122,20 +118,13 @@ func (w *world) writeAndUndo(random *rand.Rand, client *testcluster.Client, rece
 	op, client := &undo{of: first}, pick(random, w.clients...)
 	w.timed(&op.call, client, callTimeout, func(ctx context.Context) (token *v1.ZedToken, _ error) {
 		request := trail.Request{First: first.token.GetToken(), Last: first.token.GetToken(), Apply: true, AllowSkips: true}
-		stream, err := client.Conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, trail.UndoMethod)
-		if err == nil {
-			_ = stream.SendMsg(must.Get(loading.Encode(request))) // A failure shows in the reply.
-		}
-		for err == nil {
-			var entry trail.Entry
-			if entry, err = loading.Receive[trail.Entry](stream.RecvMsg); entry.Token != "" {
+		entries, err := callTrail(ctx, client, trail.UndoMethod, request)
+		for _, entry := range entries {
+			if entry.Token != "" && err == nil {
 				token = &v1.ZedToken{Token: entry.Token}
 			}
 		}
-		if errors.Is(err, io.EOF) {
-			return token, nil
-		}
-		return nil, err
+		return token, err
 	})
 	w.record.mu.Lock()
 	defer w.record.mu.Unlock()

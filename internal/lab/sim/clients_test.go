@@ -96,6 +96,7 @@ type clientRecord struct {
 	listings []*listing
 	readings []*read
 	undos    []*undo
+	audits   []*audit
 	repeated []*repeated
 	tokens   []*v1.ZedToken
 }
@@ -130,6 +131,9 @@ func (w *world) startClients(ctx context.Context, running *sync.WaitGroup) {
 	}
 	if w.clocks != nil {
 		w.startOtherClients(ctx, running)
+	}
+	if w.takesEveryWay {
+		w.startClientsOfEveryWay(ctx, running)
 	}
 	if w.mesh != nil {
 		w.startMeshClients(ctx, running)

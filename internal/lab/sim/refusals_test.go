@@ -101,6 +101,9 @@ func (w *world) verifyRefusals() {
 	for _, op := range w.record.readings {
 		judge(op.what, &op.call, true)
 	}
+	for _, op := range w.record.audits {
+		judge("a listing of the trail", &op.call, true)
+	}
 	for _, op := range w.record.undos {
 		judge("an undo", &op.call, true)
 	}

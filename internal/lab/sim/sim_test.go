@@ -78,6 +78,8 @@ type world struct {
 	shape *testcluster.Options
 	// clocks is nil unless some of the voters' clocks are wrong throughout. The clients then make every kind of call.
 	clocks *clocks
+	// takesEveryWay adds clients of HTTP, AuthZEN, the Go client and the audit trail.
+	takesEveryWay bool
 	// judgesRefusals is set if all of the run's faults are among its disturbances.
 	judgesRefusals bool
 	disturbances   []*disturbance

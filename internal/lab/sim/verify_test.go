@@ -53,6 +53,7 @@ func (w *world) verify() {
 	acknowledged, answers := t.verifyWrites(), t.verifyChecks()
 	t.verifyRepeats()
 	t.verifyReadings()
+	t.verifyAudits()
 	for _, op := range w.record.listings {
 		if !refusal(op.err) {
 			t.verifyListing(op)

@@ -1,26 +1,19 @@
 package witness
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"slices"
-	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/structpb"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/overhttp"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/listing"
@@ -125,6 +118,7 @@ func (r *reading) askFurther(ctx context.Context, f *Further, node *target.Node,
 		}
 		return keys
 	}
+	overHTTP := overhttp.Conn{Addr: node.Addr, Key: f.AssumingKey}
 	switch r.question.kind {
 	case coverCall:
 		var last *listing.CoverResponse
@@ -149,56 +143,21 @@ func (r *reading) askFurther(ctx context.Context, f *Further, node *target.Node,
 		for page := range pages {
 			request.Ids = append(request.Ids, readKey(page, 0).Resource.ID)
 		}
-		var reply listing.FilterResponse
-		err := f.post(ctx, node, "/v1/permissions/filter", request, &reply, k.Resource.String()+"#banned@team:assumed#member", "team:assumed#member@"+k.Subject.String())
+		assumed := k.Resource.String() + "#banned@team:assumed#member, team:assumed#member@" + k.Subject.String()
+		reply, err := listing.NewListServiceClient(overHTTP).Filter(metadata.AppendToOutgoingContext(ctx, wire.AssumeHeader, assumed), request)
 		r.got = reads(reply.GetIds()...)
 		return reply.GetCheckedAt(), err
-	case httpCall:
-		var reply v1.CheckPermissionResponse
-		err := f.post(ctx, node, "/v1/permissions/check", checkRequest(k, c), &reply)
+	default:
+		var conn grpc.ClientConnInterface = overHTTP
+		if r.question.kind == authzenCall { // It has no other modes than these two.
+			if conn, r.mode, c = (overhttp.AuthZEN{Conn: overHTTP}), noToken, nil; r.token.Revision != 0 {
+				r.mode, c = atLeast, wire.AtLeast(&v1.ZedToken{Token: r.token.Token})
+			}
+		}
+		reply, err := v1.NewPermissionsServiceClient(conn).CheckPermission(ctx, checkRequest(k, c))
 		if reply.GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
 			r.got = reads(k.Resource.ID)
 		}
 		return reply.GetCheckedAt(), err
-	default:
-		type object = map[string]any
-		request := object{
-			"subject": object{"type": k.Subject.Type, "id": k.Subject.ID}, "action": object{"name": k.Relation},
-			"resource": object{"type": k.Resource.Type, "id": k.Resource.ID},
-		}
-		if r.mode = noToken; r.token.Revision != 0 { // AuthZEN has no other modes.
-			r.mode, request["context"] = atLeast, object{"pemba_token": r.token.Token}
-		}
-		var reply structpb.Struct
-		err := f.post(ctx, node, "/access/v1/evaluation", must.Get(structpb.NewStruct(request)), &reply)
-		if reply.GetFields()["decision"].GetBoolValue() {
-			r.got = reads(k.Resource.ID)
-		}
-		return &v1.ZedToken{Token: reply.GetFields()["context"].GetStructValue().GetFields()["pemba_token"].GetStringValue()}, err
 	}
-}
-
-// post makes a call over HTTP. Its errors are those that gRPC would give.
-func (f *Further) post(ctx context.Context, node *target.Node, path string, message, reply proto.Message, assumed ...string) error {
-	request := must.Get(http.NewRequestWithContext(ctx, http.MethodPost, "http://"+node.Addr+path, bytes.NewReader(must.Get(protojson.Marshal(message)))))
-	request.Header.Set("Authorization", "Bearer "+f.AssumingKey)
-	request.Close = true // A node may close an idle connection just as it is used again.
-	if len(assumed) > 0 {
-		request.Header.Set(wire.AssumeHeader, strings.Join(assumed, ", "))
-	}
-	response, err := new(http.Transport).RoundTrip(request)
-	var body []byte
-	if err == nil {
-		defer response.Body.Close()
-		body, err = io.ReadAll(response.Body)
-	}
-	if err != nil {
-		return status.Error(codes.Unavailable, err.Error())
-	}
-	if response.StatusCode != http.StatusOK {
-		var failure struct{ Code codes.Code }
-		_ = json.Unmarshal(body, &failure) // Anything else is unknown.
-		return status.Error(max(failure.Code, codes.Unknown), string(body))
-	}
-	return protojson.Unmarshal(body, reply)
 }
