@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,17 +95,26 @@ func TestAClientFollowsItsEndpointWhole(t *testing.T) {
 		b, c := behind(t, first)
 		watch := must.Get(v1.NewWatchServiceClient(c).Watch(t.Context(), &v1.WatchRequest{}))
 		b.point(second, 0)
-		for began, allowed := time.Now(), true; allowed; time.Sleep(10 * time.Second) {
+		writeAndCheck := func() (client.Result, error) {
 			check := view(0)
-			check.Token = must.Get(c.Write(t.Context(), sharing(t)))
+			var err error
+			if check.Token, err = c.Write(t.Context(), sharing(t)); err != nil {
+				return client.Result{}, err
+			}
 			result, err := c.Check(t.Context(), check)
 			if err != nil {
 				t.Fatalf("a check did not go where the last write went: %v", err)
 			}
-			allowed = result.Allowed
-			if time.Since(began) > 6*time.Minute { // Longer than a connection lasts.
-				t.Fatal("the client has stayed with the first cluster")
+			return result, nil
+		}
+		for began := time.Now(); time.Since(began) < 6*time.Minute; time.Sleep(10 * time.Second) { // Longer than a connection lasts.
+			if result, err := writeAndCheck(); !result.Allowed && !strings.Contains(status.Convert(err).Message(), "stop the one in use") {
+				t.Fatalf("while the first cluster runs: %+v, %v", result, err)
 			}
+		}
+		first.Nodes[0].Stop()
+		if result, err := writeAndCheck(); result.Allowed || err != nil {
+			t.Fatalf("the client has stayed with the first cluster: %v", err)
 		}
 		var err error
 		for err == nil {

@@ -163,3 +163,14 @@ These changed with the fix of [a lone voter's short step back](bugs/lone-small-s
 |---|---|
 | `TestALoneVotersTimeRunsOnThroughAShortStepBack` | It was an expected failure that asked for the design which was taken out. `TestALoneVoterAdmitsAShortStepBack` takes its step and two more, and `TestAShortStepBackDelaysNoExpiryPastThePromise` judges P4 by the true time |
 | `TestARestartRevivesNoStepThatALoneVoterHadForgiven` | Its steps are 3 s back and 7 s ahead, in place of 4 and 8, since 4 s back is no longer believed. It still fails in both directions without its fix |
+
+## Following a restore
+
+These required a client to leave a cluster that still answered, which is [a fault](bugs/stray-taken-for-successor.md).
+
+| Test | Change |
+|---|---|
+| `TestAClientFollowsItsEndpointWhole` | For six minutes the client must stay or refuse. The first cluster is then stopped, and the very next write and check must go to the second |
+| `TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster`, `TestAGroupGoesBackFromACopyOnlyOnceThatHasStopped` | They stop the first cluster's node before they expect the move |
+
+A stop ends a watch by itself, so `TestAMoveEndsTheStreamsOfAClusterThatHasFallenSilent` now shows that a move does.

@@ -1,6 +1,6 @@
 # Behind a balancer, one new connection could move a client or a whole proxy to an abandoned cluster
 
-State: fixed for an abandoned cluster and for an unrelated one. For a restore or a copy of the live one, see "What remains".
+State: fixed for an abandoned cluster and for an unrelated one. A restore or a copy of the live one is [stray-taken-for-successor](stray-taken-for-successor.md).
 
 **Found by** an independent tester (a model), working on the proxy, as a lead. A test then showed it.
 
@@ -9,7 +9,7 @@ The Go client did the same when it connected again.
 
 **Cause.** The client follows an endpoint to another cluster unless a rival still answers for its own, and a connection to the same address was no rival. That is how it follows a balancer to a restored cluster. Nothing said which of two clusters came first.
 
-**Fix.** A node's greeting names the clusters that its own was restored from, and the client never moves to one of those. It also remembers what it has left, and goes back there only when it has no connection to the present cluster, at any address.
+**Fix.** A node's greeting names the clusters that its own was restored from, and the client never moves to one of those. It goes back from a copy only when it has no connection to the present cluster, at any address.
 
 Counting connections alone would not do. A Go client behind a balancer has one, and whenever that ends, the next may reach the old machine.
 
@@ -32,10 +32,7 @@ We weighed two narrower rules. Staying only while the own cluster is heard fails
 
 So that a client could follow a wiped `pemba serve`, we made an exception for a cluster that has every address of the old one. It [was not safe](stray-behind-sidecar.md), and is gone.
 
-**What remains.** A restore or a copy of the live cluster that strays behind its balancer, as from a drill, sends the very greeting that its true successor would. To stay in both cases would not be safe either:
-after a real restore, a client that stayed would go on sending revocations to the abandoned cluster's nodes, which it reaches directly. `TestAGroupDoesNotFollowAStrayRestoreOfItsOwnCluster` is expected to fail.
-A second reader (a model) saw a choice that is safe in both: once it has met a descendant, the client fails every call until it is restarted. That has not been built. No client would then follow a restore by itself, which the manual promises.
-A client that has just started has no cluster to compare with, and takes the first that answers. It knows of a restore only once it has greeted the restored cluster, up to a second after the restore ends.
+**What remains.** A client that has just started has no cluster to compare with, and takes the first that answers. It knows of a restore only once it has greeted the restored cluster, up to a second after the restore ends.
 
 **Cost.** To move to any other cluster, or back to the original, applications and proxies must be restarted. Until then they use the old cluster if they can reach it, and otherwise fail.
 

@@ -120,9 +120,13 @@ func (l *link) ties(now time.Time) (namesAndValues []string) {
 }
 
 // failure returns the error of a standard call as its caller should see it, who has CANCELLED only by its own doing.
-// It ends a link that the node has found out of date.
+// It ends a link that the node has found out of date. But a node of another history cannot speak for the stream's.
 func (l *link) failure(ctx context.Context, err error) error {
-	if checkstream.Outdated(err) {
+	if checkstream.Is(err, checkstream.ErrOtherHistory) {
+		l.astray.Store(true)
+		pause.Wake(l.renew)
+		pause.Wake(l.queued)
+	} else if checkstream.Outdated(err) {
 		l.cancel(err)
 	}
 	if status.Code(err) == codes.Canceled && ctx.Err() == nil && l.node.router.ctx.Err() == nil {

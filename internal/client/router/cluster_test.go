@@ -37,6 +37,9 @@ func TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster(t *testing.T) {
 			routers = append(routers, group.Open("Bearer "+testcluster.Key))
 			t.Cleanup(routers[i].Close)
 			time.Sleep(time.Second)
+			if name == "second" {
+				first.Nodes[0].Stop()
+			}
 			for j, r := range routers {
 				reply, err := v1.NewSchemaServiceClient(r).ReadSchema(t.Context(), &v1.ReadSchemaRequest{})
 				if !strings.Contains(reply.GetSchemaText(), name) {

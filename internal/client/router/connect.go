@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"net"
 	"net/netip"
@@ -84,7 +85,7 @@ func (n *node) connect(ctx context.Context) (*link, error) {
 		l.sever(err)
 		return nil, context.Cause(l.life)
 	}
-	l.measure(time.Since(start))
+	l.measure(l.greeted.Sub(start))
 	r.outage.addLinks(1, l.greeted)
 	r.running.Go(func() { l.keepSending(stream) })
 	r.running.Go(func() { l.keepReceiving(stream) })
@@ -104,11 +105,14 @@ func (l *link) awaitGoAway() {
 }
 
 func (l *link) greet() (grpc.ClientStream, error) {
-	r := l.node.router
+	r, began := l.node.router, time.Now()
 	if err := l.node.challenge(l.askHealth); err != nil {
 		return nil, err
 	}
 	starting := time.Since(r.group.started) < startTime
+	if !starting {
+		l.liveAfter = began
+	}
 	stream, err := l.conn.NewStream(metadata.NewOutgoingContext(l.ctx, r.group.offer(!starting)), streamDesc, checkstream.Method, l.key)
 	if err != nil {
 		return nil, err
@@ -128,7 +132,11 @@ func (l *link) greet() (grpc.ClientStream, error) {
 	}
 	l.greeting = greetingOf(header, message.Directory.Cluster)
 	l.web = newWebConn(l.life, l.node, l.history)
-	return stream, r.learn(l, message.Directory)
+	if err = r.learn(l, message.Directory); errors.Is(err, errNoCensus) {
+		l.census = l.node.census(l.life, healthTimeout+time.Since(began))
+		err = r.learn(l, message.Directory)
+	}
+	return stream, err
 }
 
 // offer returns the headers with which a stream is opened.
@@ -161,19 +169,28 @@ func greetingOf(header metadata.MD, cluster string) greeting {
 
 func valueOf(header metadata.MD, name string) string { return strings.Join(header.Get(name), ",") }
 
-// askHealth returns the response headers of a health check. It is made as a stream, so that the caller's unary
-// interceptors see only the caller's own calls.
 func (l *link) askHealth(challenge string) (metadata.MD, error) {
-	ctx := metadata.AppendToOutgoingContext(l.ctx, checkstream.ChallengeHeader, challenge)
-	stream, err := l.conn.NewStream(ctx, &grpc.StreamDesc{}, healthpb.Health_Check_FullMethodName)
+	header, _, err := askHealth(l.ctx, l.conn, challenge)
+	return header, err
+}
+
+// anyChallenge makes a node tell its history.
+const anyChallenge = "history"
+
+// askHealth makes a health check. It is made as a stream, so that the caller's unary interceptors see only the caller's own calls.
+func askHealth(ctx context.Context, conn *grpc.ClientConn, challenge string) (header metadata.MD, serving bool, _ error) {
+	ctx = metadata.AppendToOutgoingContext(ctx, checkstream.ChallengeHeader, challenge)
+	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{}, healthpb.Health_Check_FullMethodName)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	_ = stream.SendMsg(&healthpb.HealthCheckRequest{}) // RecvMsg has the cause of a failure.
-	if err := stream.RecvMsg(&healthpb.HealthCheckResponse{}); err != nil {
-		return nil, err
+	var reply healthpb.HealthCheckResponse
+	if err := stream.RecvMsg(&reply); err != nil {
+		return nil, false, err
 	}
-	return stream.Header()
+	header, err = stream.Header()
+	return header, reply.GetStatus() == healthpb.HealthCheckResponse_SERVING, err
 }
 
 func (g *Group) isPlaintext(addr string) bool {

@@ -42,6 +42,12 @@ type link struct {
 	web       *webConn
 	webClocks webClocks
 	greeting
+	// liveAfter, unless it is zero, is a time after which the link's address led to its node, and that node's log was running.
+	liveAfter time.Time
+	// census is taken only if the group would otherwise move to the link's history.
+	census []sighting
+	// astray is set once a standard call has reached another history than the stream's.
+	astray atomic.Bool
 	// life is the connection's, and ctx the stream's, which is no longer.
 	life, ctx     context.Context
 	sever, cancel context.CancelCauseFunc
@@ -92,6 +98,9 @@ func newLink(n *node) *link {
 
 // hold keeps the connection open until release, unless it is too late for that.
 func (l *link) hold() bool {
+	if l.astray.Load() {
+		return false
+	}
 	if l.node.mustProve() && l.conn.GetState() != connectivity.Ready { // gRPC would connect again, and linkKey refuse the call.
 		return false
 	}
@@ -111,6 +120,13 @@ func (l *link) release() {
 	if l.holders == 0 {
 		l.sever(errReplaced)
 	}
+}
+
+// heard is false if the link has ended, or its node has been silent for longer than a new one may be.
+func (l *link) heard() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.ctx.Err() == nil && l.silence <= greetTimeout
 }
 
 // measure notes a time that is no shorter than a round trip.

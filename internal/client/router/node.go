@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -76,7 +75,7 @@ func (n *node) run(ctx context.Context) {
 		if err != nil && ctx.Err() == nil {
 			n.router.outage.noteTrouble(n, err)
 		}
-		if errors.Is(err, errAbandoned) || errors.Is(err, errUnrelated) || errors.Is(err, errOtherCluster) { // A balancer that deals in turn must not always pick that node.
+		if wrongCluster(err) { // A balancer that deals in turn must not always pick that node.
 			pause.For(ctx, rand.N(wait))
 			continue
 		}

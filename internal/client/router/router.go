@@ -54,8 +54,8 @@ type Group struct {
 	links map[*link]struct{}
 	// admitted has each address that has greeted as one of the group's cluster, with its region if that is known.
 	admitted map[string]string
-	// left has the histories that the group has moved away from.
-	left map[string]bool
+	// heirs is keyed by heirName.
+	heirs map[string]*heir
 }
 
 // Counts are a group's totals since it was made.
@@ -80,7 +80,7 @@ func NewGroup(config Config) (*Group, error) {
 	}
 	g := &Group{
 		config: config, started: time.Now(), hints: newHints(), web: newWebTransport(config),
-		routers: map[*Router]struct{}{}, directory: newDirectory(), links: map[*link]struct{}{}, admitted: map[string]string{}, left: map[string]bool{},
+		routers: map[*Router]struct{}{}, directory: newDirectory(), links: map[*link]struct{}{}, admitted: map[string]string{}, heirs: map[string]*heir{},
 	}
 	g.config.Endpoints, g.config.RoutingKey = nil, strings.TrimSpace(config.RoutingKey)
 	if strings.ContainsFunc(g.config.RoutingKey, func(c rune) bool { return c <= ' ' || c > '~' }) {

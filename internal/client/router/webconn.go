@@ -157,7 +157,7 @@ func (w *webConn) vet(ctx context.Context, conn *http.ClientConn) error {
 	if w.node.mustProve() || w.history == "" {
 		return w.node.challenge(ask)
 	}
-	_, err := ask("history") // A node tells its history to any challenge.
+	_, err := ask(anyChallenge)
 	return err
 }
 

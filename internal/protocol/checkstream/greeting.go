@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -54,6 +55,12 @@ func History(cluster string, latest token.EpochID) string {
 	return fmt.Sprintf("%x-%x", cluster, latest)
 }
 
+// ClusterIn returns the part of a History that names its cluster.
+func ClusterIn(history string) string {
+	cluster, _, _ := strings.Cut(history, "-")
+	return cluster
+}
+
 // Proof shows that whoever answers a challenge knows a secret, and is meant to be at an address.
 func Proof(secret, challenge, history, addr string) string {
 	mac := hmac.New(sha256.New, []byte(secret))
@@ -75,7 +82,11 @@ var (
 
 // Outdated reports whether a call got one of those. Such a call has changed nothing.
 func Outdated(err error) bool {
+	return slices.ContainsFunc([]error{ErrOtherHistory, ErrClockStopped, ErrUnproved, ErrLate}, func(refusal error) bool { return Is(err, refusal) })
+}
+
+// Is reports whether a call got a given one of them.
+func Is(err, refusal error) bool {
 	failure := status.Convert(err)
-	return failure.Code() == codes.Unavailable && slices.ContainsFunc([]error{ErrOtherHistory, ErrClockStopped, ErrUnproved, ErrLate},
-		func(refusal error) bool { return status.Convert(refusal).Message() == failure.Message() })
+	return failure.Code() == codes.Unavailable && failure.Message() == status.Convert(refusal).Message()
 }

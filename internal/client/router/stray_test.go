@@ -1,0 +1,172 @@
+package router_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+)
+
+func copyOf(t *testing.T, cluster *testcluster.Cluster) *testcluster.Cluster {
+	copied := testcluster.Start(t, testcluster.Options{})
+	coldStart(copied, func() {
+		copied.Voters[0].Disk, copied.Nodes[0].Disk = cluster.Voters[0].CopyDisk(), cluster.Nodes[0].CopyDisk()
+	})
+	return copied
+}
+
+func restoreOf(t *testing.T, cluster *testcluster.Cluster) *testcluster.Cluster {
+	restored := testcluster.Start(t, testcluster.Options{})
+	restored.RestoreFrom(cluster)
+	return restored
+}
+
+func coldStart(cluster *testcluster.Cluster, meanwhile func()) {
+	cluster.CrashAll()
+	meanwhile()
+	for _, p := range cluster.Processes() {
+		p.Start()
+	}
+	cluster.AwaitServing()
+}
+
+// drill has a router that uses the live cluster, and can reach only a balancer, which deals in turn.
+type drill struct {
+	*addresses
+	cluster, other *testcluster.Cluster
+	live, stray    *testcluster.Process
+	router         *router.Router
+	behind         atomic.Pointer[[]*testcluster.Process]
+	turn           atomic.Int32
+}
+
+func (d *drill) deal(to ...*testcluster.Process) {
+	d.behind.Store(&to)
+	d.turn.Store(-1)
+}
+
+func newDrill(t *testing.T, cluster *testcluster.Cluster, derive func(*testing.T, *testcluster.Cluster) *testcluster.Cluster) *drill {
+	d := &drill{addresses: &addresses{T: t}, cluster: cluster, live: named(cluster, "live")}
+	d.other = derive(t, cluster)
+	d.stray = named(d.other, "drill")
+	d.deal(d.live)
+	d.group = must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr != "balancer:1" {
+			return nil, errors.New("no route to host")
+		}
+		behind := *d.behind.Load()
+		return behind[int(d.turn.Add(1))%len(behind)].Dial(ctx, addr)
+	}}))
+	d.router = d.open()
+	d.expect(d.router, "definition live")
+	time.Sleep(3 * time.Second)
+	return d
+}
+
+func eachDrill(t *testing.T, test func(*drill)) {
+	for name, derive := range map[string]func(*testing.T, *testcluster.Cluster) *testcluster.Cluster{"a restore": restoreOf, "a copy": copyOf} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) { test(newDrill(t, cluster, derive)) })
+		})
+	}
+}
+
+// The stray gets every new connection, as from a balancer that prefers the machine with the fewest.
+func TestAGroupDoesNotFollowAStrayRestoreOfItsOwnCluster(t *testing.T) {
+	eachDrill(t, func(d *drill) {
+		d.deal(d.stray)
+		second := d.open()
+		time.Sleep(time.Second)
+		d.expect(d.router, "definition live")
+		time.Sleep(6 * time.Minute) // The node now takes no new call on the first connection.
+		d.expect(d.router, "stop the one in use")
+		d.expect(second, "stop the one in use")
+		d.deal(d.live)
+		d.expect(d.router, "definition live")
+		d.expect(second, "definition live")
+	})
+}
+
+func TestAGroupWithNoLinkFindsItsClusterBesideAStray(t *testing.T) {
+	eachDrill(t, func(d *drill) {
+		d.live.Crash()
+		d.router.Close()
+		d.live.Start()
+		d.cluster.AwaitServing()
+		d.deal(d.stray, d.stray, d.stray, d.live)
+		d.expect(d.open(), "definition live")
+	})
+}
+
+func TestAStrayThatHasSharedAnEndpointIsNotFollowedInAnOutage(t *testing.T) {
+	eachDrill(t, func(d *drill) {
+		d.deal(d.stray, d.live)
+		d.expect(d.open(), "definition live")
+		d.deal(d.stray)
+		coldStart(d.cluster, func() { d.expect(d.router, "has shared an endpoint") })
+		d.deal(d.stray, d.live)
+		d.expect(d.router, "definition live")
+	})
+}
+
+func TestAStrayRestoreIsStillKnownAfterItHasRestarted(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		d := newDrill(t, cluster, restoreOf)
+		d.deal(d.stray, d.live)
+		d.expect(d.open(), "definition live")
+		d.deal(d.stray)
+		coldStart(d.other, cluster.CrashAll)
+		d.expect(d.router, "has shared an endpoint")
+	})
+}
+
+func TestAColdStartBesideAStrayNeverLeadsToTheStray(t *testing.T) {
+	eachDrill(t, func(d *drill) {
+		d.router.Close()
+		coldStart(d.cluster, func() {})
+		d.deal(d.stray, d.live)
+		r := d.open()
+		time.Sleep(10 * time.Second)
+		d.deal(d.live)
+		d.expect(r, "definition live")
+	})
+}
+
+func TestAMoveEndsTheStreamsOfAClusterThatHasFallenSilent(t *testing.T) {
+	eachDrill(t, func(d *drill) {
+		watch := must.Get(v1.NewWatchServiceClient(d.router).Watch(d.Context(), &v1.WatchRequest{}))
+		d.deal(d.stray)
+		d.cluster.Network.Cut(testcluster.ClientHost, d.live.Name)
+		defer d.cluster.Network.Heal(testcluster.ClientHost, d.live.Name)
+		began := time.Now()
+		d.expect(d.open(), "definition drill")
+		if _, err := watch.Recv(); status.Code(err) != codes.Unavailable || time.Since(began) > 7*time.Second {
+			d.Errorf("after %v, the watch of the first cluster gave %v", time.Since(began), err)
+		}
+	})
+}
+
+// Until the live cluster is back, the router has seen just what it sees in a real restore.
+func TestAStrayThatIsFirstMetInAnOutageIsNotFollowed(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "stray-taken-for-successor", "definition drill", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+			d := newDrill(t, cluster, restoreOf)
+			d.deal(d.stray)
+			coldStart(cluster, func() { time.Sleep(time.Second) })
+			d.deal(d.stray, d.live)
+			d.expect(d.router, "definition live")
+		})
+	})
+}
