@@ -10,6 +10,8 @@ State: fixed. It came with [another fix](frozen-node-behind-balancer.md), so no 
 
 **Fix.** A probe begins only if it can be sent at once.
 
-**Cost.** If a frozen node's connection fills within 250 ms, its reads wait for the 20 s of HTTP/2's pings. Later ones go to a new connection.
+**What the fix first missed.** A connection that filled was never probed, so a frozen node's reads waited for the 20 s of HTTP/2's pings, or for their deadlines if the balancer answered those itself. Requests now leave each connection's last stream to the probe.
 
-**Test.** `TestAFullConnectionIsNotTakenForAFrozenNode` fails without the fix.
+**Cost.** A connection to an endpoint carries one request fewer. One that allows only a single request still cannot be probed.
+
+**Test.** `TestAFullConnectionIsNotTakenForAFrozenNode` fails without the first fix, and `TestReadsThatWouldFillAConnectionStillLeaveAFrozenNode` without the second.

@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,41 +85,81 @@ func TestHTTPThatReachesAnotherNodeThanTheStreamIsGuardedToo(t *testing.T) {
 	})
 }
 
-// The balancer ends HTTP/2, and allows one request on a connection. So no probe can be sent beside a slow one.
+// behindNarrowBalancer returns a router whose HTTP passes a balancer that ends HTTP/2, and allows so many requests on a connection.
+// The balancer calls hold before it passes each on. It numbers those connections from 1.
+func behindNarrowBalancer(t *testing.T, cluster *testcluster.Cluster, streams int, hold func(connection int32, r *http.Request)) *router.Router {
+	type numberKey struct{}
+	node, protocols, dials, accepted := named(cluster, "live"), new(http.Protocols), new(atomic.Int32), new(atomic.Int32)
+	protocols.SetUnencryptedHTTP2(true)
+	onward := &http.Transport{Protocols: protocols, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return node.Dial(ctx, addr) }}
+	t.Cleanup(onward.CloseIdleConnections)
+	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "node"})
+	relay.Transport = onward
+	balancer := &http.Server{Protocols: protocols, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: streams}, ReadHeaderTimeout: time.Minute}
+	balancer.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, numberKey{}, accepted.Add(1))
+	}
+	balancer.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if hold(r.Context().Value(numberKey{}).(int32), r); isCall(r) && r.Context().Err() == nil {
+			relay.ServeHTTP(w, r)
+		}
+	})
+	listener := must.Get(cluster.Network.Host("balancer").Listen("balancer"))
+	go func() { _ = balancer.Serve(listener) }()
+	t.Cleanup(func() { _ = balancer.Close() })
+	r := must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		switch {
+		case addr != "balancer:1":
+			return nil, errors.New("no route to host")
+		case dials.Add(1) == 1:
+			return node.Dial(ctx, addr)
+		}
+		return cluster.Network.Host(testcluster.ClientHost).Dial(ctx, "balancer")
+	}})).Open("Bearer " + testcluster.Key)
+	t.Cleanup(r.Close)
+	return r
+}
+
+func isCall(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, "/v1/") }
+
+func expectSchemaOverHTTP(ctx context.Context, t *testing.T, r *router.Router) {
+	request := must.Get(http.NewRequestWithContext(ctx, http.MethodPost, "/v1/schema/read", strings.NewReader("{}")))
+	request.Header.Set("Authorization", "Bearer "+testcluster.Key)
+	if response, err := r.RoundTrip(request); err != nil || response.StatusCode != http.StatusOK || response.Body.Close() != nil {
+		t.Error(response, err)
+	}
+}
+
+// With one request on a connection, no probe can be sent beside a slow one.
 func TestAFullConnectionIsNotTakenForAFrozenNode(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
-		node, protocols, dials := named(cluster, "live"), new(http.Protocols), new(atomic.Int32)
-		protocols.SetUnencryptedHTTP2(true)
-		onward := &http.Transport{Protocols: protocols, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return node.Dial(ctx, addr) }}
-		defer onward.CloseIdleConnections()
-		relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "node"})
-		relay.Transport = onward
-		balancer := &http.Server{Protocols: protocols, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 1}, ReadHeaderTimeout: time.Minute}
-		balancer.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if strings.HasPrefix(r.URL.Path, "/v1/") {
+		expectSchemaOverHTTP(t.Context(), t, behindNarrowBalancer(t, cluster, 1, func(_ int32, r *http.Request) {
+			if isCall(r) {
 				time.Sleep(3 * time.Second)
-				relay.ServeHTTP(w, r)
+			}
+		}))
+		time.Sleep(3 * time.Second)
+	})
+}
+
+func TestReadsThatWouldFillAConnectionStillLeaveAFrozenNode(t *testing.T) {
+	const streams = 4
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		var frozen atomic.Bool
+		r := behindNarrowBalancer(t, cluster, streams, func(connection int32, r *http.Request) {
+			if connection == 1 && frozen.Load() {
+				<-r.Context().Done()
 			}
 		})
-		listener := must.Get(cluster.Network.Host("balancer").Listen("balancer"))
-		go func() { _ = balancer.Serve(listener) }()
-		defer balancer.Close()
-		r := must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
-			switch {
-			case addr != "balancer:1":
-				return nil, errors.New("no route to host")
-			case dials.Add(1) == 1:
-				return node.Dial(ctx, addr)
-			}
-			return cluster.Network.Host(testcluster.ClientHost).Dial(ctx, "balancer")
-		}})).Open("Bearer " + testcluster.Key)
-		defer r.Close()
-
-		request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/schema/read", strings.NewReader("{}")))
-		request.Header.Set("Authorization", "Bearer "+testcluster.Key)
-		response, err := r.RoundTrip(request)
-		if time.Sleep(3 * time.Second); err != nil || response.StatusCode != http.StatusOK || response.Body.Close() != nil {
-			t.Error(response, err)
+		expectSchemaOverHTTP(t.Context(), t, r)
+		time.Sleep(time.Second)
+		frozen.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		var reads sync.WaitGroup
+		for range streams {
+			reads.Go(func() { expectSchemaOverHTTP(ctx, t, r) })
 		}
+		reads.Wait()
 	})
 }

@@ -55,7 +55,7 @@ func (w *webConn) roundTrip(request *http.Request) (*http.Response, error) {
 		context.AfterFunc(request.Context(), end)
 		w = newWebConn(life, w.node, w.history)
 	}
-	line, err := w.line(request.Context(), func(line *webLine) bool { return line.Reserve() == nil })
+	line, err := w.line(request.Context(), w.reserve)
 	if err != nil {
 		return nil, fault.Unavailable("reach %s: %v", w.node.addr, err)
 	}
@@ -63,6 +63,12 @@ func (w *webConn) roundTrip(request *http.Request) (*http.Response, error) {
 		return w.watched(line, w.addressed(request))
 	}
 	return line.RoundTrip(w.addressed(request))
+}
+
+// reserve takes a stream for a request. At an endpoint it leaves the last of several for a probe.
+func (w *webConn) reserve(line *webLine) bool {
+	isProbes := w.node.endpoint && line.Available() == 1 && line.InFlight() > 0
+	return !isProbes && line.Reserve() == nil
 }
 
 // hasLargeHeaders reports whether a balancer may refuse a request by ending its whole connection.
