@@ -31,6 +31,8 @@ type core struct {
 	cadence cadence
 	// tickedAt is the uptime of the last tick, and wokeAt that of the last one to end a pause, or zero.
 	tickedAt, wokeAt time.Duration
+	// ticksAwake counts the ticks since then. Unlike the uptime, it does not grow while the loop is not running.
+	ticksAwake int
 
 	life life.Machine
 	// raft is nil until the others have vouched for this voter.
@@ -126,9 +128,9 @@ func (c *core) run() (err error) {
 
 func (c *core) tick() {
 	if c.uptime()-c.tickedAt > healthyTime {
-		c.wokeAt = c.uptime()
+		c.wokeAt, c.ticksAwake = c.uptime(), 0
 	}
-	c.ticks, c.tickedAt = c.ticks+1, c.uptime()
+	c.ticks, c.ticksAwake, c.tickedAt = c.ticks+1, c.ticksAwake+1, c.uptime()
 	c.tickClock()
 	c.tickPeers()
 	c.tickLimit()

@@ -3,6 +3,7 @@ package voter
 import (
 	"context"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,7 +29,8 @@ const (
 // ask gives package life an event, and does what that decides. It returns the refusal, if there is one.
 func (c *core) ask(e life.Event) (refusal error) {
 	view := life.View{
-		Now: c.uptime(), Term: max(c.term, c.log.HardState().GetTerm()), Leader: c.leader, Last: c.lastPosition(),
+		Now: c.uptime(), Listened: time.Duration(c.ticksAwake) * tickInterval,
+		Term: max(c.term, c.log.HardState().GetTerm()), Leader: c.leader, Last: c.lastPosition(),
 		History: historyOf(&c.machine.Checkpoint), AppliedIndex: c.appliedIndex, Members: c.members, Unapplied: c.unapplied,
 	}
 	for _, action := range c.life.Step(view, e) {

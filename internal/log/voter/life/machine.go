@@ -48,6 +48,8 @@ func (p Phase) InRaft() bool { return p == CatchingUp || p == Recovered || p == 
 type View struct {
 	// Now is the time since the voter started.
 	Now time.Duration
+	// Listened is for how long it has been taking calls, since it loaded its disk or last woke from a pause.
+	Listened time.Duration
 	// Term is the latest that the voter knows, and Leader is zero if it knows of none.
 	Term, Leader uint64
 	// Last covers every entry that this run has acknowledged.

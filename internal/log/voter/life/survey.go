@@ -7,8 +7,12 @@ import (
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 )
 
-// greetingTime is how long a voter in a cold start listens for others, which call many times a second.
-const greetingTime = time.Second
+const (
+	// greetingTime is how long a voter in a cold start listens for others, which call many times a second.
+	greetingTime = time.Second
+	// loneGreetingTime is for one that need hear from nobody else. A call takes four round trips, which may be long ones.
+	loneGreetingTime = 2500 * time.Millisecond
+)
 
 // findings are a survey, and the highest term and position in it.
 type findings struct {
@@ -177,5 +181,9 @@ func (m *Machine) awaited() (names []string) {
 
 // listening reports whether a cold start is still giving others the time to call.
 func (m *Machine) listening() bool {
-	return m.config.Reachable && m.view.Members.Index > 0 && m.view.Now < greetingTime && m.startsCold()
+	enough := greetingTime
+	if m.membership.OnlyVoter(m.id) {
+		enough = loneGreetingTime
+	}
+	return m.config.Reachable && m.view.Members.Index > 0 && m.view.Listened < enough && m.startsCold()
 }

@@ -212,7 +212,7 @@ func (w *world) checkCount(h *host) {
 }
 
 func (h *host) view() View {
-	v := View{Now: h.now, Term: h.term, Last: h.last(), AppliedIndex: uint64(h.commit), Members: h.members(), History: h.history()}
+	v := View{Now: h.now, Listened: h.now, Term: h.term, Last: h.last(), AppliedIndex: uint64(h.commit), Members: h.members(), History: h.history()}
 	if h.leads {
 		v.Leader = h.ID()
 	}
