@@ -1,13 +1,16 @@
-# The covers' cache keeps room that a lone large call needs
+# The covers' cache kept room that a lone large call needed
 
-State: open. No answer is wrong.
+State: fixed. No answer was wrong.
 
-**Found by** an independent tester (a model), as a lead from reading. A test of the budget then showed it. It has not been shown on a real node.
+**Found by** an independent tester (a model), as a lead from reading. A test of the budget then showed it.
 
-**How it shows.** The cache may take up to 64 MiB of the memory for requests, and keeps it for five days after its last use. Beside 50 MiB of it, the smallest node refuses a lone call that needs 150 MiB.
+**How it showed.** The cache may take up to 64 MiB of the memory for requests, and keeps it for five days after its last use. Beside 50 MiB of it, the smallest node refused a lone call that needs 150 MiB.
 
-**Cause.** The cache takes only what is spare, but nothing asks for that back.
+**Cause.** The cache took only what was spare, but nothing asked for that back. The walks that lookups park for a minute had the same fault, since they gave way only to other lookups.
 
-**Tried.** Nothing, for lack of time. The budget could have the cache emptied for a waiting call, as it has idle connections closed.
+**Fix.** Such a grant is marked with `Yield`. Where the budget used to close idle connections for a large call, it now drops those first. It does so only if that would let the call in, so a flood that has filled its own account empties no cache.
+The covers' cache then begins no sweep in the background for a minute, since a JSON call takes its memory in three steps, and a sweep could take the room between two of them.
 
-**Test.** `TestTheCacheGivesWayToALoneCallThatNeedsItsRoom` is expected to fail.
+**Cost.** The next wide cover sweeps for itself. A sweep that is already under way counts as a call in progress, and is not stopped. The stretches that watchers share are not marked, since they last half a second, and a call waits for two.
+
+**Tests.** `TestTheCacheGivesWayToALoneCallThatNeedsItsRoom` and `TestAParkedWalkGivesWayToALoneCallThatNeedsItsRoom` fail without the fix.

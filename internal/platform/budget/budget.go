@@ -51,6 +51,8 @@ type Budget struct {
 	peakBytes int
 	// closeIdle is what YieldConnections was given, or nil.
 	closeIdle func(enough func() bool)
+	// caches lists the open grants that Yield has marked.
+	caches []*Grant
 	// queued lists the accounts that have waiters.
 	queued   []*account
 	refusals [Kinds]uint64
@@ -189,10 +191,14 @@ func (b *Budget) fits(a *account, sizeBytes int, n need) bool {
 	return a.heldBytes+sizeBytes <= min(free, room)-sizeBytes
 }
 
+// overdraftRoom is what overdrafts may still take. The first hundred connections come out of what is kept, so they leave the largest call its room.
+func (b *Budget) overdraftRoom() int {
+	return b.roomLeft() - max(keptBytes-b.connectedBytes, overdraftsLeave)
+}
+
 // admit adds to a grant if the rules allow it.
 func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
-	// The first hundred connections come out of what is kept, so they leave the largest call its room.
-	a, hasRoom := g.account, sizeBytes <= b.roomLeft()-max(keptBytes-b.connectedBytes, overdraftsLeave)
+	a, hasRoom := g.account, sizeBytes <= b.overdraftRoom()
 	switch overdrawn := &b.overdrawn[a.kind]; {
 	case *overdrawn == g:
 		if !hasRoom {

@@ -24,6 +24,8 @@ type Grant struct {
 	standingBytes int
 	// repaidBytes is what it must come down to, if it has overdrawn, to be counted in its account again.
 	repaidBytes int
+	// drop is what Yield was given, or nil.
+	drop func()
 }
 
 // rank orders the waiters of an account.
@@ -43,7 +45,7 @@ type waiter struct {
 	rank      rank
 	// lobbyBytes is the part of sizeBytes which it holds already, in the lobby.
 	lobbyBytes int
-	// madeWayAt is when idle connections were last closed for it.
+	// madeWayAt is when idle memory was last freed for it.
 	madeWayAt time.Time
 	// settled is closed once err is final.
 	settled chan struct{}
@@ -215,6 +217,9 @@ func (g *Grant) Close() {
 	defer g.budget.mu.Unlock()
 	g.budget.standingBytes -= g.standingBytes
 	g.closed, g.standingBytes = true, 0
+	if g.drop != nil {
+		g.budget.caches = slices.DeleteFunc(g.budget.caches, func(other *Grant) bool { return other == g })
+	}
 	g.budget.release(g, g.heldBytes)
 }
 

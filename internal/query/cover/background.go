@@ -51,7 +51,7 @@ func (e *Engine) KeepWarm(ctx context.Context, node Node, file saved.File) {
 		}
 		maps.DeleteFunc(restsUntil, func(_ tuple.Filter, until time.Time) bool { return time.Now().After(until) })
 		for _, filter := range wanted {
-			if _, rests := restsUntil[filter]; !rests && node.Ready() && !e.cache.hasOrdered(filter) {
+			if _, rests := restsUntil[filter]; !rests && node.Ready() && !e.cache.hasOrdered(filter) && !e.cache.hasJustYielded() {
 				rest := e.warm(ctx, node.Head(), filter)
 				restsUntil[filter] = time.Now().Add(rest)
 			}

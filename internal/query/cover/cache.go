@@ -22,6 +22,8 @@ const (
 	maxCachedBytes     = 64 << 20
 	// cacheIdleTime outlasts a long weekend.
 	cacheIdleTime = 5 * 24 * time.Hour
+	// yieldTime outlasts a large call.
+	yieldTime = time.Minute
 	// maxEditBytes bounds one relation's edits, to about 8,000, since each cover goes through them all.
 	maxEditBytes, editBytes = 1 << 20, 96
 )
@@ -40,6 +42,7 @@ type Cache struct {
 	wantedAt  map[tuple.Filter]time.Time
 	applied   tuple.Revision
 	sizeBytes int
+	yieldedAt time.Time
 }
 
 type entry struct {
@@ -53,9 +56,27 @@ type entry struct {
 	sweeping              chan struct{}
 }
 
-// NewCache returns a cache that takes only memory that the grant can spare.
+// NewCache returns a cache that takes only memory that the grant can spare, and gives it up for a call that needs it.
 func NewCache(grant *budget.Grant) *Cache {
-	return &Cache{grant: grant, newlyWanted: make(chan struct{}, 1), entries: map[tuple.Filter]*entry{}, wantedAt: map[tuple.Filter]time.Time{}}
+	c := &Cache{grant: grant, newlyWanted: make(chan struct{}, 1), entries: map[tuple.Filter]*entry{}, wantedAt: map[tuple.Filter]time.Time{}}
+	grant.Yield(c.yield)
+	return c
+}
+
+func (c *Cache) yield() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.yieldedAt = time.Now()
+	for _, e := range c.entries {
+		c.empty(e)
+	}
+}
+
+// hasJustYielded reports whether a sweep in the background would take back what a call may still need.
+func (c *Cache) hasJustYielded() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.yieldedAt) < yieldTime
 }
 
 // entryOf returns a relation's entry. From now on the cache follows that relation.

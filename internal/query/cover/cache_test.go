@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/model/change"
@@ -195,15 +194,32 @@ func TestAnAssumedParentNeverEntersTheCache(t *testing.T) {
 }
 
 func TestTheCacheGivesWayToALoneCallThatNeedsItsRoom(t *testing.T) {
-	knownbug.Expect(t, "cover-cache-keeps-room", "this node is overloaded", func(t *testing.T) {
+	for name, need := range map[string]func(*budget.Grant, int) error{
+		"a call that can wait": func(g *budget.Grant, sizeBytes int) error { return g.Await(context.Background(), sizeBytes) },
+		"one that cannot":      (*budget.Grant).Take,
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			b := budget.New(0, budget.LeastRoomFor(0))
-			if !NewCache(b.Open("all covers", budget.Lookups)).take(50 << 20) {
-				t.Fatal("the cache had no room")
+			w, b := treeOf(2000), budget.New(0, budget.LeastRoomFor(0))
+			e, call := New(w, w, NewCache(b.Open("all covers", budget.Lookups))), b.Open("app", budget.Writes)
+			e.cache.Reset(w.snapshot)
+			e.cache.entryOf(folderParents)
+			e.cache.offer(folderParents, &swept{w.snapshot.Revision, 50 << 20, new(table)})
+			e.cache.want(folderParents)
+			go e.KeepWarm(t.Context(), w, saved.File{FS: vfs.NewMem(), Name: FileName})
+			must.Do(need(call, 100<<20))
+			if need(b.Open("app", budget.Reads), 100<<20) == nil || !e.cache.hasOrdered(folderParents) {
+				t.Errorf("%s: the cache was emptied for a call that it does not keep out", name)
 			}
-			if err := b.Open("app", budget.Writes).Await(t.Context(), 150<<20); err != nil {
-				t.Error(err)
+			if err := need(call, 50<<20); err != nil {
+				t.Errorf("%s: %v", name, err)
+			}
+			if time.Sleep(10 * time.Second); b.Usage().HeldBytes[budget.Lookups] > 0 {
+				t.Errorf("%s: the cache has room that the call may yet need", name)
+			}
+			call.Close()
+			if time.Sleep(time.Minute); !e.cache.hasOrdered(folderParents) {
+				t.Errorf("%s: the cache stayed empty", name)
 			}
 		})
-	})
+	}
 }

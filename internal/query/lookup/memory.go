@@ -21,7 +21,7 @@ const (
 )
 
 // parking keeps walks between the pages of an answer. Without them each page would replay the reads of
-// all pages before it. They save only time, so they give way to running lookups.
+// all pages before it. They save only time, so they give way to running lookups, and to large calls.
 type parking struct {
 	mu     sync.Mutex // guards parked
 	parked []*parked  // oldest first
@@ -90,11 +90,13 @@ func (c *call) park(ctx context.Context, key walkKey, a *ascent) {
 	if len(m.parked) == maxParked {
 		m.remove(m.parked[0])
 	}
-	p.expiry = time.AfterFunc(parkFor, func() {
+	drop := func() {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.remove(p)
-	})
+	}
+	p.expiry = time.AfterFunc(parkFor, drop)
+	p.grant.Yield(drop)
 	m.parked = append(m.parked, p)
 }
 

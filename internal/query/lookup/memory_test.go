@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -90,4 +91,17 @@ func TestAPanicInAReadFailsOnlyItsCallUnlessInvariantsAreChecked(t *testing.T) {
 		}
 	}()
 	(&call{Engine: New(panicking{}, nil, nil)}).scan(t.Context(), r)
+}
+
+func TestAParkedWalkGivesWayToALoneCallThatNeedsItsRoom(t *testing.T) {
+	w, b := chain(touch(nil, 0)), budget.New(0, budget.LeastRoomFor(0))
+	c := &call{Engine: w.engine(), snapshot: w.snapshot}
+	a := c.newAscent(ResourcesQuery{Type: "doc", Permission: "p_0", Subject: query("doc:any#p_0@user:ana").Subject})
+	a.steps, a.heldBytes = 100, 50<<20
+	if c.park(budget.NewContext(t.Context(), b.Open("app", budget.Lookups)), walkKey{}, a); len(c.parking.parked) != 1 {
+		t.Fatal("it was not parked")
+	}
+	if err := b.Open("app", budget.Writes).Take(150 << 20); err != nil || len(c.parking.parked) > 0 {
+		t.Errorf("beside %d walks, got %v", len(c.parking.parked), err)
+	}
 }
