@@ -4,7 +4,7 @@ State: fixed. No answer was wrong.
 
 **Found by** an independent tester (a model), as a lead from reading. A test of the budget then showed it.
 
-**How it showed.** The cache may take up to 64 MiB of the memory for requests, and keeps it for five days after its last use. Beside 50 MiB of it, the smallest node refused a lone call that needs 150 MiB.
+**How it showed.** The cache may take up to 64 MiB of the memory for requests, and keeps it for five days after its last use. Beside 50 MiB of it, the smallest node refused a lone call that needs 150 MiB. A real node in 460 MiB with 250,000 folders refused a write of 15 MiB after one small cover, and now saves it.
 
 **Cause.** The cache took only what was spare, but nothing asked for that back. The walks that lookups park for a minute had the same fault, since they gave way only to other lookups.
 

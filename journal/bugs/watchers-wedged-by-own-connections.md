@@ -1,6 +1,6 @@
 # Watchers' own connections left no room for any turn
 
-State: fixed for every write and deletion. Open for a change of over 18 MiB, on the smallest node with over 900 watchers.
+State: fixed.
 
 **Found by** an independent tester (a model), working on the fourth version's fixes to Watch.
 
@@ -15,8 +15,13 @@ The tester's 700 watchers are now through in 2 s with no refusal, and so are 800
 
 **A second fix.** A turn at a write of 16 MiB still took 64 MiB, which fits beside about 850 watchers, and the node admits 1,024. But the encoded record is let go before the events are made. Three such turns held 34, 34 and 39 MiB at most, and allocated 63 to 68. So a large record is charged twice its size and 8 MiB, and that turn fits beside all of them.
 
-**What remains.** A change may also delete 8 MiB, and a turn at that takes 56 MiB. Watchers past about 900 are then refused until others leave, and skip nothing. To fit them, a record would have to be decoded in pieces.
+**A third fix.** A change may also delete 8 MiB, and a turn at that took 56 MiB, or 74 with the largest contexts. So a record of over 4 MiB is no longer copied or decoded (`change.DecodePacked`).
+A watcher goes through its bytes, and copies the updates that it wants only if they fit one message. Otherwise it sends them straight from the record, in messages of 256 KiB. Its turn is the record and 8 MiB.
+On a real node in 460 MiB with 990 other watchers, 30 resumed before a change that wrote 15 MiB and deleted 99,000 rows. All 30 had been refused. Now all got what they had asked for, and the node peaked at 320 MiB. That was one run of each.
 
-**Cost.** A watcher encodes each update that it wants twice, once to measure it. By arithmetic, a turn at a large change that also deletes 100,000 rows may hold 8 MiB more than its charge.
+**The limit.** The smallest node has room for that turn beside 1,024 connections with a watch each. If those connections carry hundreds of further watches, some are still refused after 2 s, as [the manual](../../docs/limits.md#memory-for-requests) says, and skip nothing.
+Refusing such watches at the door would turn away clients that never meet a large change.
 
-**Tests.** `TestAWatcherDoesNotWaitForRoomThatNoRoundWillGiveBack`, `TestALargeWriteReachesAWatcherBesideManyConnections` and `TestTheLargestWriteReachesWatchersOnTheMostConnections` fail without the fixes. `TestTheLargestChangeReachesWatchersOnTheMostConnections` shows what remains, and is expected to fail. The tester's script passes.
+**Cost.** A watcher encodes each update that it wants twice, once to measure it. Each watcher goes through a large record itself, where those in step shared the decoding, and gets twelve times as many messages of it.
+
+**Tests.** `TestAWatcherDoesNotWaitForRoomThatNoRoundWillGiveBack`, `TestALargeWriteReachesAWatcherBesideManyConnections` and `TestTheLargestWriteReachesWatchersOnTheMostConnections` fail without the first two fixes, and `TestTheLargestChangeReachesWatchersOnTheMostConnections` without the third. That one was an expected failure that asked the budget for 56 MiB, and now watches a real record of 33 MiB. The tester's script passes.

@@ -55,7 +55,7 @@ func (c *Client) Replay(ctx context.Context, after, through tuple.Revision, deli
 			}
 			continue
 		}
-		records, err := c.decodeAfter(ctx, relay.Batch{After: after, Last: r.Revision, Records: r.Encoded}, after)
+		records, err := c.decodeAfter(ctx, relay.Batch{After: after, Last: r.Revision, Records: r.Encoded}.DecodeAfter, after)
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,9 @@ import (
 // readBytes of records take about two milliseconds to decode.
 const readBytes = 512 << 10
 
+// PackedBytes is the size of batch past which ReadEncoded leaves updates in change.Record.Packed. Only one large record makes such a batch.
+const PackedBytes = message.CatchUpBytes
+
 // Follow delivers every record after a revision, in order, until ctx ends or deliver fails. It outlasts
 // any failure of voters and relays, but returns change.ErrTrimmed if the log no longer has the next record.
 // Many may run at once, each at its own pace. The records and their lists of updates last only until deliver
@@ -50,7 +53,11 @@ func (c *Client) ReadEncoded(ctx context.Context, after tuple.Revision, mayRead 
 	if c.ctx.Err() != nil {
 		return 0, nil, errStopping()
 	}
-	return len(b.Records), func() ([]change.Record, error) { return c.decodeAfter(ctx, b, after) }, err
+	decodeBatch := b.DecodeAfter
+	if len(b.Records) > PackedBytes {
+		decodeBatch = b.PackedAfter
+	}
+	return len(b.Records), func() ([]change.Record, error) { return c.decodeAfter(ctx, decodeBatch, after) }, err
 }
 
 // untilClosed returns a context that also ends with the client.

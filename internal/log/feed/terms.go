@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"quillhouse.example/pemba/internal/log/feed/message"
-	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/token"
@@ -34,8 +33,8 @@ func (f *following) learnTerms(name message.ClusterName, latest token.Terms) {
 }
 
 // decodeAfter returns a batch's records after a revision, once the node has the terms that they begin.
-func (c *Client) decodeAfter(ctx context.Context, b relay.Batch, after tuple.Revision) ([]change.Record, error) {
-	records, err := b.DecodeAfter(after)
+func (c *Client) decodeAfter(ctx context.Context, decode func(tuple.Revision) ([]change.Record, error), after tuple.Revision) ([]change.Record, error) {
+	records, err := decode(after)
 	if err == nil {
 		err = c.learnTermsOf(ctx, records)
 	}

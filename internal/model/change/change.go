@@ -64,6 +64,8 @@ type Record struct {
 	// Terms is set in the Tick that begins a leader's term, and is for token.Terms.Then. At format.Level4 it lists them all.
 	Terms token.Terms
 	Body
+	// Packed takes the place of Updates in a record from DecodePacked. It holds them as tuple.AppendUpdate wrote them.
+	Packed string
 }
 
 // RequestID makes a proposal safe to send again: the log commits each id at most once.

@@ -63,11 +63,21 @@ func SkipRecords(b []byte, n int) []byte {
 // DecodeRecords reads a run of records. Their strings share one copy of b, so whoever keeps one for long
 // should clone it.
 func DecodeRecords(b []byte) ([]Record, error) {
+	return decodeAll(b, decoder{Decoder: tuple.NewDecoder(string(b))})
+}
+
+// DecodePacked is DecodeRecords in next to no memory. A write's updates are left in Packed, which is a part of b. So b must never change.
+func DecodePacked(b []byte) ([]Record, error) {
+	d := inPlace(b, nil)
+	d.leavesPacked = true
+	return decodeAll(b, d)
+}
+
+func decodeAll(b []byte, d decoder) ([]Record, error) {
 	count, _, err := countRecords(b, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
-	d := decoder{Decoder: tuple.NewDecoder(string(b))}
 	return d.records(make([]Record, count))
 }
 
@@ -119,6 +129,7 @@ func (d *decoder) records(records []Record) ([]Record, error) {
 		if err := d.body(&r.Body); err != nil {
 			return nil, fmt.Errorf("decode revision %d: %w", r.Revision, err)
 		}
+		r.Packed, d.packed = d.packed, ""
 	}
 	return records, d.Finish()
 }
@@ -323,6 +334,9 @@ type decoder struct {
 	tuple.Decoder
 	// spare is room for updates, shared so that small records do not allocate one by one.
 	spare []tuple.Update
+	// If leavesPacked is set, updates are only checked, and packed holds those of the last body.
+	leavesPacked bool
+	packed       string
 }
 
 // inPlace returns a decoder whose strings are parts of b, and whose first updates go in the given room.
@@ -383,6 +397,14 @@ func (d *decoder) updates() []tuple.Update {
 	const typicalUpdateBytes, maxSpare = 64, 1024
 	count := d.Count()
 	if count == 0 {
+		return nil
+	}
+	if d.leavesPacked {
+		start := d.Decoder
+		for range count {
+			d.Update()
+		}
+		d.packed = start.Fixed(uint64(start.Len() - d.Len()))
 		return nil
 	}
 	if count > len(d.spare) {

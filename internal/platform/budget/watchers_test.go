@@ -11,8 +11,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 func newWatcher(b *Budget, client string) *Part {
@@ -221,16 +219,5 @@ func TestAWatcherDoesNotWaitForRoomThatNoRoundWillGiveBack(t *testing.T) {
 		if err := parts[0].AwaitTurn(t.Context(), roundBytes); err != nil {
 			t.Errorf("behind a round that ends, got %v", err)
 		}
-	})
-}
-
-// A turn at a change that writes 16 MiB and deletes 8 MiB takes 56 MiB.
-func TestTheLargestChangeReachesWatchersOnTheMostConnections(t *testing.T) {
-	knownbug.Expect(t, "watchers-wedged-by-own-connections", "this node is overloaded", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			if err := connectWatchers(t, New(1, LeastRoomFor(1)), 1000)[0].AwaitTurn(t.Context(), 56<<20); err != nil {
-				t.Error(err)
-			}
-		})
 	})
 }

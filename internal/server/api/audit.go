@@ -315,14 +315,14 @@ func (c *auditCall) sendUndoing(entry trail.Entry, u audit.Undoing) error {
 func (c *auditCall) send(head trail.Entry, updates []tuple.Update, skipped []audit.Skip) error {
 	for first := true; first || len(updates)+len(skipped) > 0; first = false {
 		entry, sizeBytes := head, 0
-		for ; len(updates) > 0 && sizeBytes < importMessageBytes; updates = updates[1:] {
+		for ; len(updates) > 0 && sizeBytes < shortMessageBytes; updates = updates[1:] {
 			if sizeBytes += replyBytes(updates[0].Tuple); updates[0].Delete {
 				entry.Deleted = append(entry.Deleted, updates[0].Key.String())
 			} else {
 				entry.Touched = append(entry.Touched, updates[0].Tuple.String())
 			}
 		}
-		for ; len(skipped) > 0 && sizeBytes < importMessageBytes; skipped = skipped[1:] {
+		for ; len(skipped) > 0 && sizeBytes < shortMessageBytes; skipped = skipped[1:] {
 			skip := trail.Skip{Relationship: skipped[0].String(), Reason: c.reasonFor(skipped[0])}
 			entry.Skipped, sizeBytes = append(entry.Skipped, skip), sizeBytes+len(skip.Relationship)+len(skip.Reason)
 		}

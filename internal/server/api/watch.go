@@ -24,8 +24,8 @@ import (
 // log, which has a record every second even when nothing is written.
 const watchSilence = 10 * time.Second
 
-// importMessageBytes is where an import's messages are cut. It would seldom fit one, so they are kept cheap to hold.
-const importMessageBytes = 256 << 10
+// shortMessageBytes is where the messages of an import or an unsifted event are cut. It would seldom fit one, so they are kept cheap to hold.
+const shortMessageBytes = 256 << 10
 
 // turnBytes is what a watcher holds while it reads something of unknown size: a batch from a voter, or an import's page.
 // A batch is up to 4 MiB, as it arrives and once more, unless it is one larger record.

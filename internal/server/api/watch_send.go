@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"iter"
+	"slices"
 	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -24,26 +27,30 @@ const (
 	updatesPerStep = 256
 	// eventBytes is an event without its updates and metadata.
 	eventBytes = 128
-	// mostUpdatesBytes is the decoded updates of the largest deletion, without their text.
-	mostUpdatesBytes = 16 << 20
+	// besidePackedBytes is what a watcher needs beside a packed record: for what it copies out, or for one of the record's messages.
+	besidePackedBytes = 8 << 20
 )
 
-// event is what a watcher wants of one record. It is compact, and keeps none of the record in memory, since a client may stall.
+// event is what a watcher wants of one record. It is compact, and keeps none of the record in memory unless a copy would be large too,
+// since a client may stall.
 type event struct {
 	kind     change.Kind
 	revision tuple.Revision
 	metadata []byte
 	// updates holds those of a write, as tuple.AppendUpdate wrote them.
 	updates string
+	// unsifted is set if they are a packed record's own, with those that the watcher does not want.
+	unsifted bool
 }
 
-// siftBytes is what deliver needs for a batch: the batch, the decoder's copy, the events, and the decoded updates, whose number has a limit.
+// siftBytes is what deliver needs for a batch: the batch, the decoder's copy, the events, and the decoded updates.
 //
-// The batch is let go before the events are made, so a large record is charged for only two copies. The largest write then takes
-// 40 MiB, which the smallest node has room for beside all the watchers that it admits.
+// A packed one is held only once, so the smallest node has room for the largest change beside a watcher on each connection that it admits.
 func siftBytes(batchBytes int) int {
-	const largeBytes = 16 << 20
-	return min(budget.Copies*batchBytes, 3*batchBytes+mostUpdatesBytes, 2*max(batchBytes, largeBytes)+mostUpdatesBytes/2)
+	if batchBytes > feed.PackedBytes {
+		return batchBytes + besidePackedBytes
+	}
+	return budget.Copies * batchBytes
 }
 
 // deliver sends what the watcher wants of a stretch, or returns errNoRoom before it has sent any. It lets go of
@@ -64,8 +71,13 @@ func (w *watcher) deliver(ctx context.Context, held *budget.Part, s stretch) err
 	if err != nil {
 		return err
 	}
+	if sizeBytes > feed.PackedBytes && !slices.ContainsFunc(events, func(e event) bool { return e.unsifted }) {
+		sizeBytes = 0 // Nothing keeps the batch, and a whole message may need its room.
+	}
 	for _, e := range events {
-		sizeBytes += eventBytes + len(e.metadata) + len(e.updates)
+		if sizeBytes += eventBytes + len(e.metadata); !e.unsifted {
+			sizeBytes += len(e.updates)
+		}
 	}
 	if err := held.Resize(ctx, sizeBytes); err != nil {
 		return err
@@ -88,6 +100,8 @@ func (w *watcher) eventsOf(records []change.Record, step func()) (events []event
 			}
 		}
 		switch {
+		case r.Packed != "":
+			events = append(events, w.eventOfPacked(r, step))
 		case r.Kind == change.Write && len(wanted) > 0:
 			events = append(events, event{kind: r.Kind, revision: r.Revision, metadata: bytes.Clone(r.Metadata), updates: encodeUpdates(wanted)})
 		case r.Kind == change.Schema && w.schemas:
@@ -101,6 +115,35 @@ func (w *watcher) eventsOf(records []change.Record, step func()) (events []event
 		}
 	}
 	return events, nil
+}
+
+// eventOfPacked copies the updates that the watcher wants, unless they are too many for one message.
+func (w *watcher) eventOfPacked(r *change.Record, step func()) event {
+	e := event{kind: r.Kind, revision: r.Revision, metadata: bytes.Clone(r.Metadata)}
+	var wanted []byte
+	for u := range w.wantedOf(r.Packed, step) {
+		if len(wanted) >= maxReplyBytes {
+			e.updates, e.unsifted = r.Packed, true
+			return e
+		}
+		wanted = tuple.AppendUpdate(wanted, u)
+	}
+	e.updates = string(wanted)
+	return e
+}
+
+func (w *watcher) wantedOf(encoded string, step func()) iter.Seq[tuple.Update] {
+	return func(yield func(tuple.Update) bool) {
+		updates := tuple.NewDecoder(encoded)
+		for examined := 1; updates.Len() > 0; examined++ {
+			if examined%updatesPerStep == 0 {
+				step()
+			}
+			if u := updates.Update(); w.wants(&u.Key) && !yield(u) {
+				return
+			}
+		}
+	}
 }
 
 // encodeUpdates measures first, so that it allocates nothing large but its result.
@@ -130,7 +173,7 @@ func (w *watcher) sendEvents(ctx context.Context, events []event, last tuple.Rev
 		var err error
 		switch e.kind {
 		case change.Write:
-			err = w.sendWrite(ctx, e)
+			err = w.sendWrite(ctx, e, step)
 		case change.Import:
 			err = w.sendImport(ctx, e)
 		default:
@@ -223,10 +266,13 @@ func (c *commit) dropPage(ctx context.Context) error {
 	return nil
 }
 
-func (w *watcher) sendWrite(ctx context.Context, e event) error {
+func (w *watcher) sendWrite(ctx context.Context, e event, step func()) error {
 	c := commit{watcher: w, event: e, maxBytes: maxReplyBytes}
-	for updates := tuple.NewDecoder(e.updates); updates.Len() > 0; {
-		if err := c.add(ctx, updates.Update()); err != nil {
+	if e.unsifted {
+		c.maxBytes = shortMessageBytes
+	}
+	for u := range w.wantedOf(e.updates, step) {
+		if err := c.add(ctx, u); err != nil {
 			return err
 		}
 	}
@@ -235,7 +281,7 @@ func (w *watcher) sendWrite(ctx context.Context, e event) error {
 
 // sendImport reads an import's rows from the nodes that hold them, since the log has none.
 func (w *watcher) sendImport(ctx context.Context, e event) error {
-	c := commit{watcher: w, event: e, maxBytes: importMessageBytes}
+	c := commit{watcher: w, event: e, maxBytes: shortMessageBytes}
 	held := budget.Part{Grant: budget.FromContext(ctx)}
 	defer held.Release()
 	// A turn is for one page, since the whole import may take a steady reader hours.

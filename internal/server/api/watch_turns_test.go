@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,9 +14,11 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // otherWatches takes the overdraft, and returns a grant in the account of the test's watches.
@@ -182,10 +185,30 @@ func TestALargeWriteReachesAWatcherBesideManyConnections(t *testing.T) {
 }
 
 func TestTheLargestWriteReachesWatchersOnTheMostConnections(t *testing.T) {
+	expectBesideTheMostWatchers(t, testcluster.Delete(numbered("doc:"+strings.Repeat("a", 1000)+"%d#viewer@user:bob", 16_200)...), "")
+}
+
+func TestTheLargestChangeReachesWatchersOnTheMostConnections(t *testing.T) {
+	long := strings.Repeat("a", 1000)
+	dense := must.Get(wire.TupleOf(manyValues(1).Relationships[0])).Payload
+	large := tuple.MustParse(`doc:a#viewer@user:ana[any_set:{"note":"` + strings.Repeat("n", tuple.MaxContextBytes-20) + `"}]`).Payload
+	written := testcluster.Touch(numbered("doc:new%d"+long+"#viewer@user:"+long, 1000)...)
+	for i := range written {
+		if written[i].Payload = large; i < 50 {
+			written[i].Payload = dense
+		}
+	}
+	deleted := testcluster.Delete(numbered("doc:old%d"+long+"#viewer@user:bob", 8000)...)
+	expectBesideTheMostWatchers(t, append(written, deleted...), "", "old", "old1")
+}
+
+// expectBesideTheMostWatchers commits the updates as one record, and watches those under each prefix of ids.
+func expectBesideTheMostWatchers(t *testing.T, updates []tuple.Update, prefixes ...string) {
 	simulate(t, testcluster.Options{RequestBytes: budget.LeastRoomFor(0)}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
-		n, before := cluster.Nodes[0].Node, c.MustWrite(nil)
-		updates := testcluster.Delete(numbered("doc:"+strings.Repeat("a", 1000)+"%d#viewer@user:bob", 16_200)...)
-		must.Get(write.New(n.Replica, n.Feed).Write(t.Context(), write.Request{Updates: updates}))
+		n := cluster.Nodes[0].Node
+		before := c.MustWriteSchema(`caveat any_set(flags list<bool>, note string) { true in flags || note == "" }
+			definition user {} definition doc { relation viewer: user | user with any_set }`)
+		written := must.Get(write.New(n.Replica, n.Feed).Write(t.Context(), write.Request{Updates: updates}))
 		const connectionBytes = 96 << 10
 		others, count := n.Budget.Open("others", budget.Watches), 0
 		defer others.Close()
@@ -194,13 +217,27 @@ func TestTheLargestWriteReachesWatchersOnTheMostConnections(t *testing.T) {
 		}
 		defer n.Budget.Disconnect(count * connectionBytes)
 		others.TakeTurns()
-		watch := must.Get(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: before}))
-		for left := len(updates); left > 0; {
-			reply, err := watch.Recv()
-			if err != nil || count < 1000 {
-				t.Fatalf("beside %d watchers, got %v", count, err)
+		for _, prefix := range prefixes {
+			want := slices.DeleteFunc(slices.Clone(updates), func(u tuple.Update) bool { return !strings.HasPrefix(u.Resource.ID, prefix) })
+			fitsOne := len(want) < 2000
+			watch := must.Get(c.Watch(t.Context(), &v1.WatchRequest{
+				OptionalStartCursor: before, OptionalRelationshipFilters: []*v1.RelationshipFilter{{ResourceType: "doc", OptionalResourceIdPrefix: prefix}},
+			}))
+			for len(want) > 0 {
+				reply, err := watch.Recv()
+				if err != nil || count < 1000 {
+					t.Fatalf("beside %d watchers, got %v", count, err)
+				}
+				for _, u := range reply.Updates {
+					if got := (tuple.Update{Tuple: must.Get(wire.TupleOf(u.Relationship)), Delete: u.Operation == v1.RelationshipUpdate_OPERATION_DELETE}); got != want[0] {
+						t.Fatalf("under %q, got %.20v; want %.20v", prefix, got.Key, want[0].Key)
+					}
+					want = want[1:]
+				}
+				if isLast := testcluster.Revision(reply.ChangesThrough) == written; isLast != (len(want) == 0) || (fitsOne && !isLast) {
+					t.Fatalf("under %q, %d updates are left, and the message names their revision: %v", prefix, len(want), isLast)
+				}
 			}
-			left -= len(reply.GetUpdates())
 		}
 	})
 }

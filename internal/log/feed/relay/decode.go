@@ -10,7 +10,16 @@ import (
 
 // DecodeAfter returns the records after a revision that is in the batch, or just before it.
 func (b Batch) DecodeAfter(after tuple.Revision) ([]change.Record, error) {
-	records, err := change.DecodeRecords(b.Records)
+	return b.recordsAfter(after, change.DecodeRecords)
+}
+
+// PackedAfter is DecodeAfter by change.DecodePacked.
+func (b Batch) PackedAfter(after tuple.Revision) ([]change.Record, error) {
+	return b.recordsAfter(after, change.DecodePacked)
+}
+
+func (b Batch) recordsAfter(after tuple.Revision, decode func([]byte) ([]change.Record, error)) ([]change.Record, error) {
+	records, err := decode(b.Records)
 	if err != nil {
 		return nil, fmt.Errorf("decode the log after revision %d: %w", b.After, err)
 	}
