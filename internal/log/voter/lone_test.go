@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
@@ -17,6 +18,7 @@ func (g *group) onOneBoot(h *host) (reboot func()) {
 	}
 	reboot()
 	g.restartAfter(h, 0)
+	synctest.Wait() // Until its first record, a lone voter takes any step for its clock's setting at the boot.
 	return reboot
 }
 
