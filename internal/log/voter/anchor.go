@@ -10,7 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/disk"
 )
 
-// anchorFile is in the voter's folder. It is not synced, since its time is of no use once the machine has restarted.
+// anchorFile is in the voter's folder. Once the machine has restarted, it says only whether that has ever had a time service.
 const anchorFile = "clock"
 
 // Boot is a reading of a clock that nobody can set, and that outlasts a process.
@@ -35,6 +35,8 @@ type anchoring struct {
 	// anchoredAt is the logAtStart of the last anchor that was given to anchors.
 	anchoredAt tuple.Time
 	anchors    chan anchor
+	// hadService is set if an earlier run saw the clock Synchronized.
+	hadService bool
 }
 
 // rememberedTime returns the log's time by the inherited anchor, or zero.
@@ -55,6 +57,7 @@ func (c *core) renewAnchor() {
 	default:
 	}
 	if boot := c.config.Boot(); boot.ID != "" {
+		boot.Synchronized = boot.Synchronized || c.hadService
 		c.anchors <- anchor{boot, c.logAtStart + micros(c.uptime()), c.lone.stepped}
 	}
 }
@@ -71,21 +74,22 @@ func (c *core) recallAnchor() {
 		elapsed := now.Age - a.Age - c.uptime()
 		a.Time, a.Stepped = a.Time+micros(elapsed), faded(a.Stepped, elapsed)
 		c.inherited = &a
-	} else if a.Synchronized && len(c.config.Members) == 1 {
-		c.config.awaitTimeService()
 	}
+	c.hadService = a.Synchronized
 }
 
 func (v *Voter) saveAnchors(anchors <-chan anchor) {
 	var a anchor
 	for {
 		select {
-		case a = <-anchors:
+		case next := <-anchors:
+			next.Synchronized = next.Synchronized || a.Synchronized
+			a = next
 		case <-time.After(serviceLookInterval):
-			if a.ID == "" || a.Synchronized == v.config.Boot().Synchronized {
+			if a.ID == "" || a.Synchronized || !v.config.Boot().Synchronized {
 				continue
 			}
-			a.Synchronized = !a.Synchronized
+			a.Synchronized = true
 		case <-v.running.Done():
 			return
 		}
@@ -100,8 +104,11 @@ func saveAnchor(fs vfs.FS, path string, a anchor) error {
 	if err != nil {
 		return err
 	}
-	if err := file.Close(); err != nil {
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, fs.Remove(path+".new"))
 	}
-	return fs.Rename(path+".new", path)
+	if err := fs.Rename(path+".new", path); err != nil {
+		return err
+	}
+	return disk.SyncDir(fs, fs.PathDir(path))
 }

@@ -99,6 +99,7 @@ func (v *Voter) load(self Member) (c *core, err error) {
 		v.log.Close()
 		return nil, err
 	}
+	c.awaitTimeService()
 	return c, nil
 }
 
