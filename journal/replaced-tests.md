@@ -174,3 +174,6 @@ These required a client to leave a cluster that still answered, which is [a faul
 | `TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster`, `TestAGroupGoesBackFromACopyOnlyOnceThatHasStopped` | They stop the first cluster's node before they expect the move |
 
 A stop ends a watch by itself, so `TestAMoveEndsTheStreamsOfAClusterThatHasFallenSilent` now shows that a move does.
+
+Two strangers now [pledge before they join](bugs/two-rebooted-voters-wait.md), so the script of `TestTwoStrangersGoOnOnlyIfNoPredecessorCanRejoinThem` has two more pings. A peer's false word no longer loses a write with one lost disk, so that half of the test begins after a power cut, with two.
+The search without the flaw runs from both beginnings. No second reader has seen that yet.

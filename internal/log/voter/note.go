@@ -12,8 +12,8 @@ import (
 type noting struct {
 	// noted is the last note given to the disk.
 	noted []byte
-	// synced are claims that are known to be on the disk.
-	synced life.Claims
+	// synced is a note that is known to have reached the disk.
+	synced life.Note
 	// declared is the last declaration that was seen to be on the disk.
 	declared life.Declaration
 }
@@ -42,14 +42,14 @@ func (c *core) writeNote() {
 	c.write(raftlog.Write{Note: c.noted, Sync: true})
 }
 
-// claimIsSynced reports whether this voter would still know of the latest claim to a name after a crash.
+// claimIsSynced reports whether this voter would still know of the latest claim to a name, and of its own pledge, after a crash.
 func (c *core) claimIsSynced(voter uint64) bool {
 	n := c.life.Note()
 	if bytes.Equal(c.log.Note(), c.noted) {
-		c.synced = n.Claims
+		c.synced = n
 		return true
 	}
-	return len(n.Hearsay) == 0 && c.synced.Of(voter) == n.Claims.Of(voter)
+	return len(n.Hearsay) == 0 && c.synced.Pledge == n.Pledge && c.synced.Claims.Of(voter) == n.Claims.Of(voter)
 }
 
 // syncedDeclaration returns a declaration that this voter would still know of after a crash.

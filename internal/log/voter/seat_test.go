@@ -128,6 +128,45 @@ func TestAnEvenNumberResumesByItselfAfterAPowerCut(t *testing.T) {
 	})
 }
 
+func TestTwoVotersResumeThoughOneCrashesAsTheyMeetAfterAPowerCut(t *testing.T) {
+	const syncTime = 300 * time.Millisecond
+	withFrailGroup(t, 2, func(g frailGroup) {
+		crashing := g.hosts[1]
+		revision := g.write(g.hosts[0], "kept")
+		for after := time.Duration(0); after < 2*time.Second; after += syncTime / 2 {
+			g.reboot(g.hosts...)
+			g.disks[crashing].syncTime.Store(int64(syncTime))
+			time.Sleep(after)
+			g.kill(crashing)
+			g.disks[crashing].syncTime.Store(0)
+			g.start(crashing)
+			g.mustHold(crashing, revision, "kept")
+		}
+	})
+}
+
+func TestAStrangerTellsOfNoPledgeThatIsNotOnItsDisk(t *testing.T) {
+	withFrailGroup(t, 2, func(g frailGroup) {
+		hanging, other := g.hosts[0], g.hosts[1]
+		g.reboot(g.hosts...)
+		g.disks[other].syncTime.Store(int64(time.Second)) // So that it answers last.
+		g.eventually("the first has answered", func() (answered bool) {
+			g.inCore(other, func(c *core) { answered = c.healthy(c.peers[hanging.member.ID()]) })
+			return answered
+		})
+		g.disks[hanging].hang()
+		time.Sleep(10 * time.Second)
+		g.inCore(other, func(c *core) {
+			if c.raft != nil {
+				g.Error("a voter has joined one that could still pledge itself to a clone")
+			}
+		})
+		g.disks[hanging].syncTime.Store(0)
+		g.disks[other].syncTime.Store(0)
+		g.awaitServing(g.hosts...)
+	})
+}
+
 func TestOneOfTwoThatHasBeenRebootedWaitsThoughTheOtherRestarts(t *testing.T) {
 	withGroup(t, 2, func(g *group) {
 		g.kill(g.hosts[1])

@@ -39,3 +39,22 @@ func TestNoElectionWaitsForASlowDiskOnceASoundVoterIsBack(t *testing.T) {
 		})
 	}
 }
+
+func TestAVoteIsNotCastBeforeItIsOnTheDisk(t *testing.T) {
+	withFrailGroup(t, 3, func(g frailGroup) {
+		leader, others := g.split()
+		hung, sound := others[0], others[1]
+		g.kill(leader)
+		time.Sleep(100 * time.Millisecond) // Its last entries are synced, so the vote waits for nothing else.
+		g.disks[hung].hang()
+		term := sound.term()
+		for range 400 {
+			if time.Sleep(tickInterval); sound.Status().Leader == sound.member.Name || sound.Status().Leader == hung.member.Name {
+				g.Fatal("a voter leads by a vote that a crash would forget")
+			}
+		}
+		if sound.term() == term {
+			g.Fatal("nobody asked for a vote")
+		}
+	})
+}

@@ -245,7 +245,7 @@ func (f *fingerprint) addHost(h *host) {
 			f.addRun(c.Run)
 		}
 		noted, matters := m.note.Seats.of(other.machine.id), f.hasTwin(other)
-		f.add(bit(noted.Contested), bit(noted.Seat == unsettledSeat), bit(noted.Seat != Seat{} && matters), bit(noted.Seat == other.seat && matters))
+		f.add(bit(noted.Contested), bit(m.hasPledged()), bit(m.hasPledged() && m.note.Pledge.Other == other.seat), bit(noted.Seat != Seat{} && matters), bit(noted.Seat == other.seat && matters))
 		p := m.peer(other.machine.id)
 		f.add(bit(p != nil), bit(m.lists(other.Name)), bit(m.listing(other.Name).Addr == other.Addr), max(h.match[i], h.commit)*bit(h.leads))
 		if p == nil {

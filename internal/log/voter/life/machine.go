@@ -97,8 +97,6 @@ type Machine struct {
 	rival   string
 	rivalAt time.Duration
 
-	// fellow is the run beside which the voter has joined Raft, if both were strangers.
-	fellow Incarnation
 	// laterMembers is the highest index in any LaterMembers, and overruledNodes is set once the operator has overridden that.
 	laterMembers   uint64
 	overruledNodes bool

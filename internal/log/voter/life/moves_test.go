@@ -183,9 +183,9 @@ func (w *world) attempt(m move) bool {
 	panic("no such move: " + m.verb)
 }
 
-func (h *host) progress() [8]any {
+func (h *host) progress() [9]any {
 	m := &h.machine
-	return [...]any{m.phase, m.floor, m.membership.Index, h.commit, m.Claim(), m.note.Lossy, m.displaced(), len(m.awaited())}
+	return [...]any{m.phase, m.floor, m.membership.Index, h.commit, m.Claim(), m.note.Lossy, m.displaced(), len(m.awaited()), m.note.Pledge}
 }
 
 func (w *world) tend(m move) bool {

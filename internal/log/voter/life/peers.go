@@ -35,8 +35,8 @@ type Testimony struct {
 	Copied bool `cbor:",omitempty"`
 	// Stranger is set if another process under the asker's name may live on. See Seat.
 	Stranger bool `cbor:",omitempty"`
-	// BothStrangers is set if that holds of the voter itself too, or did until it joined the asker. InRaft tells which.
-	BothStrangers, InRaft bool `cbor:",omitempty"`
+	// BothStrangers is set if that holds of the voter itself too, and Bound if it will join no other run of the asker's name.
+	BothStrangers, Bound bool `cbor:",omitempty"`
 	// Saw is how far the asker's log reached when it was last seen to be sound.
 	Saw recovery.Position
 	// Epochs are those of its history. A release before format.Level5 does not say.
@@ -225,7 +225,7 @@ func (m *Machine) runsWithout(voter uint64) []Incarnation {
 	return slices.DeleteFunc(slices.Clone(m.runs), func(i Incarnation) bool { return i.Voter == voter })
 }
 
-// Testify answers the ping of a peer that has applied a record. It may be sent only once the peer's claim is on disk.
+// Testify answers the ping of a peer that has applied a record. It may be sent only once the peer's claim and any pledge are on disk.
 func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level) Testimony {
 	told := m.note.Binding.usable(m.config.Self, m.membership)
 	if told.Index == m.view.Members.Index {
@@ -234,7 +234,7 @@ func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level)
 	return Testimony{
 		Report: m.ownReport(), Displaced: m.displaced(), Saw: m.peer(asker).soundAt, Format: reads, Epochs: []byte(m.view.History.Epochs),
 		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Membership: told, Unapplied: slices.Clone(m.view.Unapplied),
-		Stranger: m.doubts(m.peer(asker)), BothStrangers: m.bothStrangers(m.peer(asker)), InRaft: m.phase.InRaft(), Copied: m.Copied() && !m.phase.InRaft(),
+		Stranger: m.doubts(m.peer(asker)), BothStrangers: m.bothStrangers(m.peer(asker)), Bound: m.boundTo(m.peer(asker)), Copied: m.Copied() && !m.phase.InRaft(),
 		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
 	}
 }

@@ -11,7 +11,8 @@ type Note struct {
 	Claims  Claims
 	Hearsay hearsay `cbor:",omitempty"`
 	Binding binding
-	Seats   seats `cbor:",omitempty"`
+	Seats   seats  `cbor:",omitempty"`
+	Pledge  pledge `cbor:",omitzero"`
 	Declaration
 }
 
@@ -53,6 +54,7 @@ func (e Tick) happen(m *Machine) {
 	case Surveying:
 		if !e.DiskBusy {
 			m.rejoinIfVouched()
+			m.pledgeToStranger()
 		}
 	case CatchingUp:
 		// The entry at the floor may never have been committed, and may be gone with its only holder.
@@ -86,11 +88,8 @@ func (m *Machine) rejoinIfVouched() {
 	if s.Witnesses(recovery.Sound) < s.Needed() && m.countWitnesses(func(t *Testimony) bool { return !t.NotLeading }) > 0 {
 		s.term++
 	}
-	m.floor, m.fellow = s.floor, Incarnation{}
-	if fellow, found := m.fellowStranger(m.membership); found {
-		m.fellow = fellow
-		m.setSeat(seated{Voter: fellow.Voter, Seat: unsettledSeat})
-	}
+	m.floor = s.floor
+	m.keepPledge()
 	m.do(StartRaft{Term: s.term, Founding: s.IsVoter && !recovery.Founding.Before(s.floor) && m.view.AppliedIndex == 0})
 }
 

@@ -34,7 +34,7 @@ func (m *Machine) doubtfulRelocation() (_ relocation, found bool) {
 			continue
 		}
 		moved, found := m.relocationIn(r, possible)
-		if _, together := m.fellowStranger(r); !found && !together && m.stranger(r) && !m.gather(r).unfounded() {
+		if !found && m.fellowStranger(r) == nil && m.stranger(r) && !m.gather(r).unfounded() {
 			moved, found = relocation{Member: m.config.Self, expected: m.config.Self.Addr}, true
 		}
 		if found {

@@ -239,7 +239,7 @@ func TestTwoProcessesAtOneAddressNeverSplitAnEvenNumber(t *testing.T) {
 
 func TestTwoStrangersGoOnOnlyIfNoPredecessorCanRejoinThem(t *testing.T) {
 	w := newWorld(2, 0)
-	for line := range strings.SplitSeq("a reboots, b reboots, a hears b, b hears a, a wins b", ",") {
+	for line := range strings.SplitSeq("a reboots, b reboots, a hears b, b hears a, a hears b, b hears a, a wins b", ",") {
 		if !w.play(parseMove(line)) {
 			t.Fatalf("the move %q is not possible", line)
 		}
@@ -249,18 +249,23 @@ func TestTwoStrangersGoOnOnlyIfNoPredecessorCanRejoinThem(t *testing.T) {
 	}
 	credulous := func(_ *View, e Event) Event {
 		if answered, ok := e.(Answered); ok {
-			answered.Testimony.BothStrangers, answered.Testimony.InRaft = true, true
+			answered.Testimony.BothStrangers, answered.Testimony.Bound = true, true
 			return answered
 		}
 		return e
 	}
-	if rebooted.run(t, credulous) == "" {
+	cloned := rebooted
+	cloned.first, cloned.budget = "a reboots, b reboots, a hears b, a doubles 2 2", budget{Elections: 2, Losses: 2, Forgetful: 1}
+	if cloned.run(t, nil) != "" {
+		t.Error("those moves break a promise")
+	}
+	if cloned.run(t, credulous) == "" {
 		t.Error("the search finds no loss if one stranger is enough")
 	}
 }
 
 func TestAVoterThatHasJoinedAStrangerTrustsNoSeatOfItsUntilItIsTold(t *testing.T) {
-	for _, first := range []string{"b reboots, a restarts, a doubles 2 2", "a reboots, b reboots, a hears b, a doubles 2 2"} {
+	for _, first := range []string{"b reboots, a restarts, a doubles 2 2", "a reboots, b reboots, a hears b, a doubles 2 2", "a reboots, b reboots, b hears a, a hears b, a hears b, a doubles 2 2"} {
 		joined := rebooted
 		joined.first, joined.budget = first, budget{Elections: 2, Losses: 1, Forgetful: 1}
 		if joined.run(t, nil) != "" {
@@ -269,16 +274,36 @@ func TestAVoterThatHasJoinedAStrangerTrustsNoSeatOfItsUntilItIsTold(t *testing.T
 	}
 }
 
-func TestTwoStrangersGoOnThoughOneRestartsAsTheOtherJoinsIt(t *testing.T) {
+func TestTwoStrangersGoOnThoughOneKeepsNoSeats(t *testing.T) {
 	knownbug.Expect(t, "two-rebooted-voters-wait", "has been rebooted or moved", func(t *testing.T) {
 		w := newWorld(2, 0)
-		for line := range strings.SplitSeq("a reboots, b reboots, a hears b, b restarts, a hears b, b hears a, b hears a", ",") {
+		w.play(parseMove("a reboots"))
+		earlier := w.edit(1)
+		earlier.seat, earlier.note.Seats = Seat{}, nil
+		for line := range strings.SplitSeq("b restarts, a hears b, b hears a, a hears b, b hears a, a hears b", ",") {
 			w.play(parseMove(line))
 		}
-		if b := &w.hosts[1].machine; !b.phase.InRaft() {
-			t.Error(b.Problem())
+		if a := &w.hosts[0].machine; !a.phase.InRaft() {
+			t.Error(a.Problem())
 		}
 	})
+}
+
+func TestTwoStrangersGoOnThoughOneRestartsAsTheOtherJoinsIt(t *testing.T) {
+	meeting := slices.Repeat([]string{"a hears b", "b hears a"}, 2)
+	for at := range len(meeting) + 1 {
+		for _, restarts := range [][]string{{"a restarts"}, {"b restarts"}, {"a restarts", "b restarts"}} {
+			w, moves := newWorld(2, 0), slices.Concat([]string{"a reboots", "b reboots"}, meeting[:at], restarts, meeting)
+			for _, line := range moves {
+				w.play(parseMove(line))
+			}
+			for _, h := range w.hosts {
+				if !h.machine.phase.InRaft() {
+					t.Error(moves, h.machine.Problem())
+				}
+			}
+		}
+	}
 }
 
 func TestVotersThatArePutBackWithTheirMemoryGiveNoTokenTwice(t *testing.T) {

@@ -1,9 +1,6 @@
 package life
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
 
 // An address is not an identity: a host name may lead to a replacement from one side of a cut, and to the process that it
 // replaced from the other. So each run also says what it holds that no second process can. If it holds the same as the
@@ -20,10 +17,6 @@ type Seat struct {
 	// Folder stands for the folder that it has locked, and Socket for the one at which it listens.
 	Folder, Socket uint64
 }
-
-// unsettledSeat is followed by no run. It is noted for a stranger beside which this voter has joined Raft, until that one
-// says that it has joined too. It may have done so unheard, or it may join another run of this voter's name.
-var unsettledSeat = Seat{Folder: math.MaxUint64}
 
 // follows reports whether a run shows that an earlier one has ended. If either names no seat, their addresses must do.
 func (s Seat) follows(earlier Seat) bool {
@@ -93,22 +86,60 @@ func (m *Machine) stranger(r Membership) bool {
 // the other in a seat that has been left, so it takes every later run of that one for a stranger, and those wait.
 //
 // Either disk may be old, and call a run a stranger that the predecessor has known. So both must say so of both.
+// Each first pledges itself to the other's seat on its disk, and joins once the other has too. So either may restart in between.
 
-// bothStrangers reports whether this voter's disk says that of itself and a peer, or did when it joined that peer's present run.
+// pledge binds a stranger in one seat to a stranger in another, until it joins Raft.
+type pledge struct {
+	_          struct{} `cbor:",toarray"`
+	Own, Other Seat
+}
+
+// bothStrangers reports whether this voter's disk says that of itself and a peer.
 func (m *Machine) bothStrangers(p *peer) bool {
-	if m.phase.InRaft() {
-		return m.fellow == Incarnation{Voter: p.id, Run: m.note.Claims.Of(p.id).Run}
-	}
 	return m.strange(m.id, m.config.Seat) && m.strange(p.id, p.seat)
 }
 
-// fellowStranger returns the other of two voters, if both are strangers. One that is in Raft has made sure of that already.
-func (m *Machine) fellowStranger(r Membership) (_ Incarnation, found bool) {
-	others := m.witnesses(r)
-	if r.Voters() != 2 || len(others) != 1 {
-		return Incarnation{}, false
+func (m *Machine) hasPledged() bool {
+	return m.note.Pledge != pledge{} && m.config.Seat.follows(m.note.Pledge.Own)
+}
+
+func (m *Machine) pledgedTo(p *peer) bool {
+	return m.hasPledged() && p.seat != Seat{} && p.seat.follows(m.note.Pledge.Other)
+}
+
+// boundTo reports whether this voter is pledged to a peer, or has taken part in Raft beside it in their present seats.
+func (m *Machine) boundTo(p *peer) bool {
+	known := m.note.Seats.of(m.id).Seat != Seat{} && m.note.Seats.of(p.id).Seat != Seat{}
+	return m.pledgedTo(p) || (known && !m.strange(m.id, m.config.Seat) && !m.strange(p.id, p.seat))
+}
+
+// onlyOther returns the other of two voters, if it has answered, or else nil.
+func (m *Machine) onlyOther(r Membership) *peer {
+	if others := m.witnesses(r); r.Voters() == 2 && r.Votes(m.id) && len(others) == 1 && m.believes(others[0]) {
+		return others[0]
 	}
-	p := others[0]
-	agreed := p.said.BothStrangers && (p.said.InRaft || m.bothStrangers(p))
-	return Incarnation{Voter: p.id, Run: m.note.Claims.Of(p.id).Run}, agreed && m.believes(p)
+	return nil
+}
+
+func (m *Machine) pledgeToStranger() {
+	if p := m.onlyOther(m.membership); p != nil && p.said.BothStrangers && m.bothStrangers(p) && !m.hasPledged() {
+		m.note.Pledge, m.noteChanged = pledge{Own: m.config.Seat, Other: p.seat}, true
+	}
+}
+
+// fellowStranger returns the other of two voters if each is bound to the other, or else nil.
+func (m *Machine) fellowStranger(r Membership) *peer {
+	if p := m.onlyOther(r); p != nil && m.pledgedTo(p) && p.said.Bound {
+		return p
+	}
+	return nil
+}
+
+// keepPledge is called as the voter joins Raft.
+func (m *Machine) keepPledge() {
+	if p := m.fellowStranger(m.membership); p != nil {
+		m.setSeat(seated{Voter: p.id, Seat: p.seat})
+		m.setSeat(seated{Voter: m.id, Seat: m.config.Seat})
+	}
+	m.note.Pledge, m.noteChanged = pledge{}, true
 }
