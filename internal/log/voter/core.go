@@ -33,6 +33,8 @@ type core struct {
 	tickedAt, wokeAt time.Duration
 	// ticksAwake counts the ticks since then. Unlike the uptime, it does not grow while the loop is not running.
 	ticksAwake int
+	// appliedAtTick is a ring of the applied index at the last ticks.
+	appliedAtTick [momentTicks]uint64
 
 	life life.Machine
 	// raft is nil until the others have vouched for this voter.
@@ -131,6 +133,7 @@ func (c *core) tick() {
 		c.wokeAt, c.ticksAwake = c.uptime(), 0
 	}
 	c.ticks, c.ticksAwake, c.tickedAt = c.ticks+1, c.ticksAwake+1, c.uptime()
+	c.appliedAtTick[c.ticks%momentTicks] = c.appliedIndex
 	c.tickClock()
 	c.tickPeers()
 	c.tickLimit()

@@ -321,11 +321,15 @@ func (c *core) handOver() {
 // transferring reports whether Raft is passing on the lead, and so takes no entries.
 func (c *core) transferring() bool { return c.raft.BasicStatus().LeadTransferee != raft.None }
 
-// keepsUp reports whether a follower has all but the entries of the last moment.
+// momentTicks is how far a follower that keeps up may trail.
+const momentTicks = int(time.Second / 2 / tickInterval)
+
+// keepsUp reports whether a follower has all but the entries of the last moment. In haste those can be very many.
 func (c *core) keepsUp(id uint64) bool {
 	const slackEntries = uint64(time.Second / 2 / shortestCadence)
 	progress := c.progressOf(id)
-	return progress.State == tracker.StateReplicate && progress.Match+slackEntries >= c.appliedIndex
+	momentAgo := c.appliedAtTick[(c.ticks+1)%momentTicks]
+	return progress.State == tracker.StateReplicate && (progress.Match+slackEntries >= c.appliedIndex || progress.Match > momentAgo)
 }
 
 func (c *core) progressOf(id uint64) (found tracker.Progress) {

@@ -2,8 +2,10 @@ package voter
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // startNewcomer starts a voter in the next region.
@@ -141,5 +145,23 @@ func TestAWholeMembershipThatIsPutBackAndCutOffLeadsUntilItReachesTheLog(t *test
 				}
 			}
 		}
+	})
+}
+
+func TestADistantLearnerGetsItsVoteBesideAFastWriter(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		g.raiseFormat(format.Level4)
+		first, distant := g.hosts[0], g.startNewcomer()
+		g.network.Delay(first.machine(), distant.machine(), 100*time.Millisecond)
+		ctx, stop := context.WithCancel(g.within(5 * time.Second))
+		var writing sync.WaitGroup
+		defer writing.Wait()
+		defer stop()
+		writing.Go(func() {
+			for i := 0; pause.For(ctx, time.Millisecond); i++ {
+				g.write(first, fmt.Sprint("write", i))
+			}
+		})
+		g.must(g.admin().ChangeMembers(ctx, MemberChange{Add: &distant.member}))
 	})
 }
