@@ -94,7 +94,6 @@ func Connect(config Config) *Client {
 	c.subscriptions = newSubscriptions(c)
 	c.probes = fresh.NewMerger(c.ctx, c.probeNow)
 	c.endpoint.HandleStream(message.RecordsService, c.relay)
-	c.subscriptions.shelf.Serve(c.endpoint)
 	mesh.Handle(c.endpoint, message.ShunnedMethod, c.voters.serveShunned)
 	c.running.Go(c.subscriptions.run)
 	c.running.Go(c.heedRelay)

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/log/ahead"
 	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -33,7 +32,7 @@ func TestAFrameOfAnEarlierEpochIsNoReasonToRestart(t *testing.T) {
 				defer upstream.Close()
 				defer own.Close()
 				upstream.HandleStream(message.RecordsService, func(ctx context.Context, s *mesh.Stream) {
-					relay.Push(ctx, s, &c.nodeIn("us-east").window, new(ahead.Shelf), lineage, func(context.Context, string) {})
+					relay.Push(ctx, s, &c.nodeIn("us-east").window, lineage, func(context.Context, string) {})
 				})
 				var output strings.Builder
 				client := Connect(Config{Endpoint: own, Region: "us-east", Voters: []string{"us-east"}, Logger: slog.New(slog.NewTextHandler(&output, nil))})

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"quillhouse.example/pemba/internal/log/ahead"
 	"quillhouse.example/pemba/internal/log/feed/lag"
 	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/feed/relay"
@@ -36,7 +35,6 @@ const (
 // on it; once it has kept up for a while, the spares go.
 type subscriptions struct {
 	client   *Client
-	shelf    ahead.Shelf
 	relays   atomic.Pointer[[]string]
 	changed  chan struct{}       // the relays have changed, or a subscription has failed
 	expected chan tuple.Revision // what the voter has had since a moment ago
@@ -78,7 +76,7 @@ func (c *Client) SetRelays(self string, region map[string]string) {
 // relay feeds one child.
 func (c *Client) relay(ctx context.Context, s *mesh.Stream) {
 	defer context.AfterFunc(c.ctx, s.Close)()
-	relay.Push(ctx, s, &c.window, &c.subscriptions.shelf, c.clusterName, func(context.Context, string) {})
+	relay.Push(ctx, s, &c.window, c.clusterName, func(context.Context, string) {})
 }
 
 func (ss *subscriptions) expect(revision tuple.Revision) {
@@ -216,14 +214,8 @@ func (ss *subscriptions) receive(ctx context.Context, addr string, standIn bool,
 	if err := stream.Send([]byte(c.voters.region)); err != nil {
 		return err
 	}
-	inlet := &ahead.Inlet{Shelf: &ss.shelf, Endpoint: c.endpoint, Addr: addr, Stream: stream}
-	defer inlet.Close()
 	for {
-		frame, err := inlet.RecvInto(nil)
-		if err != nil {
-			return err
-		}
-		cluster, b, err := relay.ParseFrame(frame)
+		cluster, b, err := relay.ReceiveFrame(stream)
 		if err != nil {
 			return err
 		}

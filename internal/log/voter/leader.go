@@ -95,7 +95,6 @@ func (c *core) enqueue(r request) {
 		if q.bytes > 0 || c.inFlightBytes > 0 {
 			c.overlaps.add()
 		}
-		r.unspread = c.needsSendingAhead(r)
 		q.push(r, min(c.bytesIn(shortQueueTime), maxMessageBytes))
 	}
 }
@@ -103,7 +102,6 @@ func (c *core) enqueue(r request) {
 // appendRequests appends a batch if one is needed, or returns how soon it will.
 func (c *core) appendRequests() time.Duration {
 	c.grantCredit()
-	c.sendAhead()
 	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval || c.recordedAt.Before(c.jumpedAt), c.readyBytes()
 	needless := readyBytes == 0 && !idle
 	paused := c.transferee != raft.None || c.deaf || c.members.PausesWritesFor(c.proposed)

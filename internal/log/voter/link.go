@@ -3,11 +3,9 @@ package voter
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"quillhouse.example/pemba/internal/log/ahead"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -28,8 +26,6 @@ type link struct {
 	up          atomic.Bool
 	// filling is the envelope of the current round. Only the core uses it.
 	filling *envelope
-	// shelf is set if the link carries entries.
-	shelf *ahead.Shelf
 }
 
 // send queues an envelope, and reports whether it could.
@@ -87,13 +83,6 @@ func (v *Voter) dial(ctx context.Context, addr string, greeting life.Hello) (*me
 }
 
 func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
-	outlet := new(ahead.Outlet)
-	if l.shelf != nil {
-		var listening sync.WaitGroup
-		defer listening.Wait()
-		outlet = l.shelf.Outlet(stream)
-		listening.Go(outlet.Listen)
-	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
 	var packed mesh.Packed
@@ -112,7 +101,7 @@ func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
 			if err != nil {
 				return err
 			}
-			packed.Set(outlet.Elide(frame))
+			packed.Set(frame)
 			if _, err := stream.SendPacked(&packed); err != nil {
 				return err
 			}
@@ -152,13 +141,11 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 		return
 	}
 	stream.CountReceived(&in.peer.receivedBytes)
-	inlet := &ahead.Inlet{Shelf: &v.shelf, Endpoint: v.config.Endpoint, Addr: greeting.From.Addr, Stream: stream}
-	defer inlet.Close()
 	for frame := []byte(nil); ; {
 		if cap(frame) > 2*maxMessageBytes {
 			frame = nil
 		}
-		frame, err = inlet.RecvInto(frame) // Decoding copies all that it keeps.
+		frame, err = stream.RecvInto(frame) // Decoding copies all that it keeps.
 		if err != nil {
 			v.post(v.running, func(c *core) { c.doubt(in.peer) })
 			return

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"quillhouse.example/pemba/internal/log/ahead"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 )
@@ -125,13 +124,13 @@ func (c *core) openLinks(p *peer) {
 	p.disconnect()
 	ctx, cancel := context.WithCancel(c.running)
 	p.disconnect = cancel
-	p.control = c.openLink(ctx, nil, p.Member, func(c *core) { c.ping(p) })
-	p.bulk = c.openLink(ctx, &c.shelf, p.Member, func(c *core) { c.lostEntries(p) })
-	p.heavy = c.openLink(ctx, nil, p.Member, func(c *core) { c.lostRequests(p, p.heavy) })
+	p.control = c.openLink(ctx, p.Member, func(c *core) { c.ping(p) })
+	p.bulk = c.openLink(ctx, p.Member, func(c *core) { c.lostEntries(p) })
+	p.heavy = c.openLink(ctx, p.Member, func(c *core) { c.lostRequests(p, p.heavy) })
 }
 
-func (c *core) openLink(ctx context.Context, shelf *ahead.Shelf, to Member, opened func(*core)) *link {
-	l := &link{shelf: shelf, queue: make(chan *envelope, maxQueuedEnvelopes)}
+func (c *core) openLink(ctx context.Context, to Member, opened func(*core)) *link {
+	l := &link{queue: make(chan *envelope, maxQueuedEnvelopes)}
 	c.publishAwareness()
 	greeting := c.life.Hello(to.Name)
 	if c.config.Endpoint != nil && to.Addr != "" {

@@ -24,8 +24,6 @@ type queue struct {
 	backlog backlog
 	// creditBytes is what the nodes' limit lets it append now. A large request may overdraw it.
 	creditBytes int
-	// spreading is set while the next request's body is being sent ahead.
-	spreading bool
 }
 
 func (q *queue) push(r request, shortBytes int) {
@@ -75,7 +73,7 @@ func (q *queue) pop() request {
 // admits reports whether the next request may be appended, after so many bytes that the backlog does not count yet.
 func (q *queue) admits(lane Lane, moreBytes int) bool {
 	f := q.front()
-	return q.bytes > 0 && !f.requests[f.taken].unspread && moreBytes < q.creditBytes && lane.admits(q.backlog.bytes+moreBytes, f.requests[f.taken].footprint())
+	return q.bytes > 0 && moreBytes < q.creditBytes && lane.admits(q.backlog.bytes+moreBytes, f.requests[f.taken].footprint())
 }
 
 // fifo is a queue that reuses its memory. It is empty only if requests is.

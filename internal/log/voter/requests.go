@@ -38,8 +38,6 @@ type request struct {
 	weightBytes int
 	// prepared is set on the leader for a proposal that is not small, which would otherwise hold up the heartbeats.
 	prepared *sequence.Prepared
-	// unspread is set on the leader until its body has been sent ahead, if it must be.
-	unspread bool
 }
 
 // weigh decodes the proposal, and sets the fields that do not travel. It is called outside the core.

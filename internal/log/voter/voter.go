@@ -20,7 +20,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quillhouse.example/pemba/internal/log/ahead"
 	"quillhouse.example/pemba/internal/log/voter/keyindex"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
@@ -97,7 +96,6 @@ type Voter struct {
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 	closed  sync.Once
-	shelf   ahead.Shelf
 }
 
 var errStopped = fault.Unavailable("the log voter has stopped")
@@ -136,7 +134,6 @@ func Open(config Config) (*Voter, error) {
 	}
 	if config.Endpoint != nil {
 		config.Endpoint.HandleStream(raftService, v.receive)
-		v.shelf.Serve(config.Endpoint)
 		v.handleAdmin(config.Endpoint)
 	}
 	return v, nil

@@ -73,7 +73,7 @@ func Serve(endpoint *mesh.Endpoint, log *voter.Voter, countNodes func(placement 
 	endpoint.HandleStream(message.ProposalsService, s.TakeProposals)
 	endpoint.HandleStream(message.RecordsService, func(ctx context.Context, stream *mesh.Stream) {
 		defer context.AfterFunc(s.ctx, stream.Close)()
-		relay.Push(ctx, stream, &s.window, s.log.Shelf(), s.log.Lineage, s.audience.admit)
+		relay.Push(ctx, stream, &s.window, s.log.Lineage, s.audience.admit)
 	})
 	s.running.Go(s.pump)
 	s.running.Go(func() { // So that no proposal need wait for it later.

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"weak"
 
-	"quillhouse.example/pemba/internal/log/ahead"
 	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -55,7 +54,7 @@ func ReceiveFrame(s *mesh.Stream) (message.ClusterName, Batch, error) {
 
 // Push serves one subscriber from a window, a voter's or a relay's, until the stream ends.
 // It passes the subscriber's region to admit, but does not wait for it.
-func Push(ctx context.Context, s *mesh.Stream, from *Window, shelf *ahead.Shelf, cluster func() message.ClusterName, admit func(context.Context, string)) {
+func Push(ctx context.Context, s *mesh.Stream, from *Window, cluster func() message.ClusterName, admit func(context.Context, string)) {
 	frame, err := s.Recv()
 	standIn := string(frame) == StandInFrame
 	if standIn {
@@ -71,11 +70,9 @@ func Push(ctx context.Context, s *mesh.Stream, from *Window, shelf *ahead.Shelf,
 	var listening sync.WaitGroup
 	defer listening.Wait()
 	defer s.Close()
-	outlet := shelf.Outlet(s)
 	listening.Go(func() {
 		if region, err := s.Recv(); err == nil {
 			admit(ctx, string(region))
-			outlet.Listen()
 		}
 	})
 	// The first frame says where the stream starts. A subscriber with nothing starts from now.
@@ -87,8 +84,6 @@ func Push(ctx context.Context, s *mesh.Stream, from *Window, shelf *ahead.Shelf,
 	for b := (Batch{After: start, Last: start}); err == nil; b, err = from.next(ctx, b.Last) {
 		packed := &own
 		switch {
-		case b.large() && outlet.Primed():
-			own.Set(outlet.Elide(AppendFrame(nil, cluster(), b)))
 		case standIn && b.large():
 			return
 		case b.shared == nil:
