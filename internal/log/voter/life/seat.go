@@ -143,8 +143,3 @@ func (m *Machine) keepPledge() {
 	}
 	m.note.Pledge, m.noteChanged = pledge{}, true
 }
-
-// restartedInPlace reports whether this run has the seat and the very files of the last, which no witness has seen go further.
-func (m *Machine) restartedInPlace() bool {
-	return m.note.Seats.of(m.id).Seat != Seat{} && !m.stranger(m.membership) && !m.Copied() && !m.note.Lossy
-}

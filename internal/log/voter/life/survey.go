@@ -46,9 +46,6 @@ func (m *Machine) believes(p *peer) bool { return !p.said.Diverged && !m.disbeli
 func (m *Machine) gather(r Membership) findings {
 	s := recovery.Survey{Self: m.ownReport(), Voters: r.Voters(), IsVoter: r.Votes(m.id)}
 	_, s.OneDemoted = r.demoted()
-	if s.Self.Standing == recovery.Suspect && m.restartedInPlace() {
-		s.Self.Standing = recovery.Sound
-	}
 	for _, p := range ofOneHistory(slices.DeleteFunc(m.witnesses(r), func(p *peer) bool { return !m.believes(p) })) {
 		known := p.said.Membership
 		if m.disbelieves(known.Cluster) {
