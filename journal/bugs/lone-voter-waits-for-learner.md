@@ -21,4 +21,5 @@ A lone voter starts with a disk that names a learner, and the learner is silent.
 1. The learner died before it got its vote. The voter should resume.
 2. It got its vote, the first voter was then removed, and this disk is a copy from before. To resume is to run a second log.
 
-The disk is the same in both, and no message arrives. Dropping a learner that has long been silent would shorten the time in which this can happen, as demotion does for voters. It would also abandon a `pemba voter add` that the manual says goes on, so it was not built.
+The disk is the same in both, and no message arrives. We tried a voter that waits only 10 s for a learner that its config does not list. It resumed in the first history, and in the second it acknowledged a write that the log lacks.
+Dropping a learner that has long been silent would shorten the time in which this can happen, as demotion does for voters. It would also abandon a `pemba voter add` that the manual says goes on, so it was not built.

@@ -16,7 +16,10 @@ Nodes cannot settle it, since a write is acknowledged before any node that A can
 
 **Fix.** The leader takes the vote of C. The second run is then impossible, so A can vouch for B.
 
-**What could be done about the first 30 s.** A voter that stops cleanly could tell the others where its log ends, and be believed if it returns with just that. It is a new protocol, which helps no crash, and was not tried.
+**Tried for the first 30 s.** The commit "voter: believe the disk of a voter that has restarted in place" trusts a disk on all the evidence that there is: the machine has not rebooted, the folder and its files are the same ones, and no witness saw the log reach further.
+The log then resumes at once. But a filesystem's snapshot can be put back in just that way, and the search loses a write in five moves, which are those of the second run above. The commit "voter: doubt every restarted voter's disk again" took it out.
+
+**Considered.** A voter that stops cleanly could tell the others where its log ends, and be believed if it returns with just that. It is a new protocol, which helps no crash, and was not tried.
 
 **How to avoid it.** Restart a voter only when `pemba status --can-stop` allows it. Replace a lost voter soon, or remove it, and prefer five voters to three.
 
