@@ -40,7 +40,7 @@ func TestTheSealAddsNoSyncToTheWaitForANewJournal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := vfs.NewMem()
 		must.Do(memory.MkdirAll("db", 0o700))
-		fs := must.Get(disk.Seal(before(memory, func(op errorfs.Op) {
+		fs := must.Get(disk.NewGuard().Seal(before(memory, func(op errorfs.Op) {
 			if isSync(op) {
 				time.Sleep(time.Second)
 			}
@@ -70,7 +70,7 @@ func TestAJournalIsListedByTheTimeThatItIsSynced(t *testing.T) {
 		memory := vfs.NewCrashableMem()
 		must.Do(memory.MkdirAll("db", 0o700))
 		must.Do(disk.SyncDir(memory, "/"))
-		fs := must.Get(disk.Seal(before(memory, func(op errorfs.Op) {
+		fs := must.Get(disk.NewGuard().Seal(before(memory, func(op errorfs.Op) {
 			if isSync(op) && !strings.HasSuffix(op.Path, ".log") {
 				time.Sleep(time.Second)
 			}
@@ -81,7 +81,7 @@ func TestAJournalIsListedByTheTimeThatItIsSynced(t *testing.T) {
 		must.Do(journal.SyncData())
 		crashed := memory.CrashClone(vfs.CrashCloneCfg{})
 		must.Do(crashed.Remove("db/000001.log"))
-		if _, err := disk.Seal(crashed, "db", "seal"); !disk.IsCorrupt(err) {
+		if _, err := disk.NewGuard().Seal(crashed, "db", "seal"); !disk.IsCorrupt(err) {
 			t.Errorf("without the journal it gave %v", err)
 		}
 	})
@@ -141,5 +141,34 @@ func TestALossOfPowerAtAnyStepLosesNoCommitAndHidesNoLostJournal(t *testing.T) {
 			check(lost, c.committed, fmt.Sprintf("after crash %d and without %s", step, name), true)
 		}
 		check(c.disk, c.committed, fmt.Sprint("after crash ", step), false)
+	}
+}
+
+// As on Linux, the sync fails only once, and what it did not write can be read until the machine restarts.
+func TestAJournalWhoseSyncFailedOpensWithoutWhatThatLost(t *testing.T) {
+	var failing atomic.Bool
+	memory := vfs.NewMem()
+	db := must.Get(open(errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isSync(op) && strings.HasSuffix(op.Path, ".log") && failing.Swap(false) {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))))
+	must.Do(db.Set([]byte("saved"), nil, pebble.Sync))
+	path, synced := find(memory, ".log")
+	failing.Store(true)
+	must.Do(db.Set([]byte("lost"), nil, pebble.Sync))
+	_ = db.Close() // The disk has failed.
+	journal := must.Get(memory.Create(path, vfs.WriteCategoryUnspecified))
+	must.Get(journal.Write(synced))
+	must.Do(journal.Close())
+
+	db, err := open(memory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if _, closer, err := db.Get([]byte("saved")); err != nil || closer.Close() != nil {
+		t.Fatal(err)
 	}
 }

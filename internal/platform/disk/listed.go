@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -149,8 +150,9 @@ func (f *listedFile) noteSync(err error) error {
 	return err
 }
 
+// Close lists nothing on a disk that has failed. Linux reports a failed sync only once, and goes on showing what it could not write.
 func (f *listedFile) Close() error {
-	if err := f.File.Close(); err != nil {
+	if err := cmp.Or(f.File.Close(), f.fs.guard.Err()); err != nil {
 		return err
 	}
 	return f.fs.list(f.path, !f.synced)

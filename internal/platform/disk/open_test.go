@@ -21,13 +21,14 @@ import (
 func open(fs vfs.FS) (*pebble.DB, error) {
 	must.Do(fs.MkdirAll("db", 0o700))
 	must.Do(disk.SyncDir(fs, "/"))
-	sealing, err := disk.Seal(fs, "db", "db/seal")
+	guard := disk.NewGuard()
+	sealing, err := guard.Seal(fs, "db", "db/seal")
 	if err != nil {
 		return nil, err
 	}
 	options := &pebble.Options{FormatMajorVersion: pebble.FormatTableFormatV6}
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	disk.NewGuard().Watch(options, sealing, slog.New(slog.DiscardHandler))
+	guard.Watch(options, sealing, slog.New(slog.DiscardHandler))
 	return disk.Open("db", options)
 }
 

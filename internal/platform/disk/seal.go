@@ -17,8 +17,8 @@ import (
 )
 
 // Seal returns the file system on which to open the database in dir, or ErrCorrupt if its manifest is damaged, or one of
-// its tables or journals is not the one that was written. It keeps a small file at sealPath.
-func Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
+// its tables or journals is not the one that was written. It keeps a small file at sealPath, and leaves that alone once the guard has seen an error.
+func (g *Guard) Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
 	// This is Pebble's own lock. The files of a database that is open change, which would look like damage.
 	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
 	if errors.Is(err, os.ErrNotExist) {
@@ -27,7 +27,7 @@ func Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", dir, err)
 	}
-	sealing := &sealingFS{FS: fs, sealPath: sealPath, turn: make(chan struct{}, 1), listed: map[string]uint32{}}
+	sealing := &sealingFS{FS: fs, guard: g, sealPath: sealPath, turn: make(chan struct{}, 1), listed: map[string]uint32{}}
 	err = sealing.verify(dir)
 	if err == nil {
 		err = sealing.verifyListed(dir)
@@ -45,6 +45,7 @@ func Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
 // The seal also lists the tables and the journals (listed.go, journal.go).
 type sealingFS struct {
 	vfs.FS
+	guard    *Guard
 	sealPath string
 
 	// turn orders writes of the seal. It is a channel because it is held while the disk syncs.
@@ -105,6 +106,9 @@ func (f *sealedFile) Sync() error {
 func (fs *sealingFS) save(begun *journal) error {
 	fs.turn <- struct{}{}
 	defer func() { <-fs.turn }()
+	if err := fs.guard.Err(); err != nil {
+		return err
+	}
 	if begun != nil {
 		fs.note(begun.path, unfinished)
 	}

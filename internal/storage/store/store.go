@@ -178,7 +178,7 @@ func Open(config Config) (*Store, error) {
 	s.gate.idle = make(chan struct{})
 	s.layers.Store(new(Layers))
 	dir := s.fs.PathJoin(s.dir, "tuples")
-	sealing, err := disk.Seal(s.fs, dir, s.fs.PathJoin(s.dir, "seal"))
+	sealing, err := s.failure.Seal(s.fs, dir, s.fs.PathJoin(s.dir, "seal"))
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", s.dir, err)
 	}

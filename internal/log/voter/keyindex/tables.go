@@ -109,7 +109,7 @@ func (t *tables) open(config Config, guard *disk.Guard) error {
 			return err
 		}
 	}
-	sealed, err := disk.Seal(config.FS, config.Dir, config.FS.PathJoin(config.Dir, sealName))
+	sealed, err := guard.Seal(config.FS, config.Dir, config.FS.PathJoin(config.Dir, sealName))
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ func openRows(fs vfs.FS, dir string, bufferBytes int, logger *slog.Logger) (*row
 		// The log is written in order and cut from its start, so it must never wait for a compaction.
 		L0StopWritesThreshold: 1000,
 	}
-	fs, err := disk.Seal(fs, dir, fs.PathJoin(dir, "seal"))
+	fs, err := d.Seal(fs, dir, fs.PathJoin(dir, "seal"))
 	if err != nil {
 		return nil, d.Check(err)
 	}
