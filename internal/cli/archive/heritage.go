@@ -41,6 +41,8 @@ type heritage struct {
 	clients map[string]bool
 	// hasLoads is set if it has the names of any imports, and lacksLoads if the base may lack some.
 	hasLoads, lacksLoads bool
+	// lacksKeysBefore is zero, or the time before which keys are missing, from this backup or since an earlier restore.
+	lacksKeysBefore time.Time
 }
 
 func (m Manifest) hasKeys() bool { return m.SHA256[keysFile] != "" }
@@ -82,7 +84,16 @@ func (h *heritage) noteKey(c *trail.Change) {
 }
 
 func (h *heritage) noteLoad(c *trail.Change) {
-	h.hasLoads, h.lacksLoads = h.hasLoads || c.Load != loading.ID{}, h.lacksLoads || c.LacksLoads
+	earlier, isLack := c.Load.Lack()
+	h.hasLoads = h.hasLoads || (c.Load != loading.ID{} && !isLack)
+	h.lacksLoads = h.lacksLoads || c.LacksLoads || earlier.Loads
+	h.noteLackOfKeys(earlier.KeysBefore)
+}
+
+func (h *heritage) noteLackOfKeys(before time.Time) {
+	if before.After(h.lacksKeysBefore) {
+		h.lacksKeysBefore = before
+	}
 }
 
 // chooseKeys picks the newest keys, and warns of any others. The moment has every change since a time.
@@ -93,22 +104,26 @@ func (m *Moment) chooseKeys(limit int, followedSince time.Time) {
 		m.Warnings = append(m.Warnings, fmt.Sprintf(which, args...)+" The retry of such a request would be applied again, and could undo a revocation.")
 	}
 	if m.lacksLoads {
-		warn("The backup may lack the names of some imports, since the node that it was taken through did, or an earlier version took part.")
+		warn("The backup may lack the names of some imports, since the node that it was taken through did, or an earlier version took part in it or in a restore before it.")
 	}
 	for _, second := range slices.Backward(slices.Sorted(maps.Keys(m.keysAt))) {
 		if limit <= 0 {
 			m.keysSince = time.Unix(second+1, 0).UTC()
-			warn("The backup has more idempotency keys than a cluster can inherit, so those of requests before %s are left out.", m.keysSince.Format(time.RFC3339))
+			m.noteLackOfKeys(m.keysSince)
+			warn("The backup has more idempotency keys than a cluster can inherit, so those of requests before %s are left out.", m.lacksKeysBefore.Format(time.RFC3339))
 			return
 		}
 		limit -= m.keysAt[second]
 	}
+	onlyFollowed := !m.base.hasKeys() && m.base.Part.Index == 0
+	if onlyFollowed {
+		m.noteLackOfKeys(cmp.Or(followedSince, time.Now())) // A backup of an early release has no time.
+	}
 	switch {
-	case m.base.hasKeys(), m.base.Part.Index > 0:
-	case !followedSince.Before(m.Time):
+	case onlyFollowed && !followedSince.Before(m.Time):
 		warn("The backup lacks the idempotency keys of its requests.")
-	case followedSince.After(m.keysSince):
-		warn("The backup lacks the idempotency keys of requests before %s.", followedSince.Format(time.RFC3339Nano))
+	case m.base.Part.Index == 0 && m.lacksKeysBefore.After(m.keysSince):
+		warn("The backup lacks the idempotency keys of requests before %s.", m.lacksKeysBefore.Format(time.RFC3339Nano))
 	}
 }
 
@@ -120,7 +135,7 @@ func (h *heritage) keyOwners() change.Clients {
 	return change.ClientsOf(slices.Collect(maps.Keys(h.clients))...)
 }
 
-// sendHeritage gives it to a cluster that is being restored, but for the names of imports, which it returns.
+// sendHeritage gives it to a cluster that is being restored, but for the names of imports and its loading.Lack, which it returns.
 func (m *Moment) sendHeritage(ctx context.Context, nodes []grpc.ClientConnInterface) (loads []loading.ID, _ error) {
 	var chunk trail.Chunk
 	sizeBytes := 0
@@ -136,9 +151,10 @@ func (m *Moment) sendHeritage(ctx context.Context, nodes []grpc.ClientConnInterf
 		if c.Time.UTC().Before(m.keysSince) {
 			c.Key = nil
 		}
-		if c.Load != (loading.ID{}) {
-			loads, c.Load = append(loads, c.Load), loading.ID{}
+		if c.Load != (loading.ID{}) && !c.Load.IsLack() {
+			loads = append(loads, c.Load)
 		}
+		c.Load = loading.ID{}
 		if c.Kind == change.Tick && c.Key == nil {
 			return nil
 		}
@@ -157,6 +173,9 @@ func (m *Moment) sendHeritage(ctx context.Context, nodes []grpc.ClientConnInterf
 	}
 	if err := m.base.eachKey(add); err != nil {
 		return nil, err
+	}
+	if m.base.Part.Index == 0 {
+		loads = append(loads, loading.Lack{Loads: m.lacksLoads, KeysBefore: m.lacksKeysBefore}.ID())
 	}
 	return loads, flush()
 }

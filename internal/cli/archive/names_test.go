@@ -181,16 +181,37 @@ func TestARestoreSaysIfItsBackupLacksTheNames(t *testing.T) {
 	})
 }
 
+func wantLacking(t *testing.T, what, backup string, names, keys bool) {
+	t.Helper()
+	got := fmt.Sprint(must.Get(Open(backup, Until{})).Warnings)
+	if strings.Contains(got, "names of some imports") != names || strings.Contains(got, "lacks the idempotency keys") != keys {
+		t.Errorf("that %s lacks names is %v, and keys %v, but its warnings are %s", what, names, keys, got)
+	}
+}
+
 func TestASecondRestoreSaysWhatTheFirstLacked(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
-	knownbug.Expect(t, "second-restore-silent", "gives no warning", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
-			old := midUpgrade(t)
-			restored := start(t, "").mustRestore(old.backupThrough(fifthRelease{old.Nodes[0]}))
-			if len(must.Get(Open(restored.backup(), Until{})).Warnings) == 0 {
-				t.Error("the restored cluster's backup gives no warning")
-			}
-		})
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		old := midUpgrade(t)
+		lacking, whole := old.backupThrough(fifthRelease{old.Nodes[0]}), start(t, testSchema).backup()
+		for range 2 {
+			lacking, whole = start(t, "").mustRestore(lacking).backup(), start(t, "").mustRestore(whole).backup()
+			wantLacking(t, "the heir of an old backup", lacking, true, true)
+			wantLacking(t, "the heir of a whole one", whole, false, false)
+		}
+		later := must.Get(momentOf(base{dir: lacking}))
+		later.Time = later.Time.Add(keyLife + 2*time.Second)
+		if later.chooseKeys(maxInheritedKeys, later.Time); len(later.Warnings) != 1 || !strings.Contains(later.Warnings[0], "names") {
+			t.Errorf("once those keys would have expired, the warnings are %q", later.Warnings)
+		}
+	})
+}
+
+func TestABackupSaysThatARestoreBeforeTheUpgradeKeptNoNames(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, c *testcluster.Cluster) {
+		old := midUpgrade(t)
+		restored := through(t, c.Nodes[0], "").mustRestore(old.backupThrough(fifthRelease{old.Nodes[0]}))
+		wantLacking(t, "the restored cluster's backup", restored.backup(), true, true)
 	})
 }
 
@@ -339,5 +360,15 @@ func TestNoEarlierReleaseReadsABackupThatHasKeys(t *testing.T) {
 	const newestOfFifthRelease = 2
 	if m := must.Get(VerifyBackup(start(t, testSchema).backup())); !m.hasKeys() || m.Format <= newestOfFifthRelease {
 		t.Errorf("the backup is %+v", m)
+	}
+}
+
+func TestInheritedNamesAreNoTrail(t *testing.T) {
+	old := start(t, testSchema)
+	must.Get(old.runJob("monday", eve))
+	revoked := old.client.MustWrite(testcluster.Delete(eve))
+	restored := start(t, "").mustRestore(old.backup())
+	if listed, err := restored.trail(trail.ListMethod, trail.Request{Last: revoked.GetToken()}); status.Code(err) != codes.OutOfRange {
+		t.Errorf("the changes that the backup lacks were listed as %v, with %v", listed, err)
 	}
 }

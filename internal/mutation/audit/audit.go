@@ -124,7 +124,7 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 		switch {
 		case s.endsBefore(r):
 			return errDone
-		case !s.picks(r), r.Kind == change.Schema && filtered:
+		case !s.picks(r), isInherited(r), r.Kind == change.Schema && filtered:
 			return nil
 		case r.Kind == change.Schema, !filtered && (r.Kind == change.Write || r.Kind == change.Import):
 			return visit(Change{Record: *r})

@@ -41,6 +41,12 @@ func isInherited(r *change.Record) bool {
 	return r.Kind == change.Write && bytes.HasPrefix(r.Metadata, []byte{change.InheritedMark})
 }
 
+// isLack reports whether a record only says what a restore lacked.
+func isLack(r *change.Record) bool {
+	load, _ := store.LoadIn(r.Metadata)
+	return loading.ID(load).IsLack()
+}
+
 func errInherited() error {
 	return fault.New(codes.OutOfRange, "", "the selection begins before this cluster was restored, and a backup holds no snapshots to undo to; "+
 		"select later changes, or restore again with --until")
@@ -142,7 +148,7 @@ func (t *Trail) CheckNothingInherited(ctx context.Context, at *replica.Snapshot,
 	})
 }
 
-// listInherited visits the selected changes from before a restore. It returns the last record that bears any, or zero.
+// listInherited visits the selected changes from before a restore. If any were inherited, it returns the last inherited record.
 func (t *Trail) listInherited(ctx context.Context, after tuple.Revision, head *replica.Snapshot, s *Selection, visit func(Change) error) (last tuple.Revision, _ error) {
 	if head.Lineage == "" {
 		return 0, nil
@@ -151,8 +157,11 @@ func (t *Trail) listInherited(ctx context.Context, after tuple.Revision, head *r
 	err := t.replay(ctx, after, head.Revision, func(r *change.Record) error {
 		switch {
 		case isInherited(r):
-			last = r.Revision
-			return h.list(r)
+			err := h.list(r)
+			if h.begun {
+				last = r.Revision
+			}
+			return err
 		case r.Kind == change.Write, r.Kind == change.Import:
 			return errDone
 		}

@@ -68,7 +68,8 @@ func (t *Trail) exportLoads(ctx context.Context, through tuple.Revision, send fu
 		return err
 	}
 	all, err := t.Replica.Store().LoadsThrough(through)
-	if errors.Is(err, store.ErrLoadsUnknown) {
+	lostInRestore := err == nil && t.Replica.Head().Lineage != "" && !slices.ContainsFunc(all, loading.ID.IsLack)
+	if lostInRestore || errors.Is(err, store.ErrLoadsUnknown) {
 		err = send(&trail.Chunk{Changes: []trail.Change{{Kind: change.Tick, LacksLoads: true}}})
 	}
 	if err != nil {

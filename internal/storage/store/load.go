@@ -126,15 +126,17 @@ func (s *Store) lastLoad(prefix []byte) (revision tuple.Revision, _ error) {
 
 // HasOnlyLoads reports whether every load up to the applied revision is certainly one of these.
 func (s *Store) HasOnlyLoads(ids []loading.ID) bool {
-	known := map[string]bool{}
+	known := map[loading.ID]bool{}
 	for _, id := range ids {
-		known[string(id[:])] = true
+		known[id] = true
 	}
 	only := false
 	err := s.iterate(within(loads.key(0), loads.end()), func(it *pebble.Iterator) {
 		only = checkLoadsKnown(it) == nil
 		for valid := it.First(); valid && only; valid = it.Next() {
-			only = known[string(it.Value())]
+			var name loading.ID
+			copy(name[:], it.Value())
+			only = known[name] || name.IsLack()
 		}
 	})
 	return only && err == nil
