@@ -1,6 +1,6 @@
 # Writes did not resume after keyed writes had filled a voter's small disk
 
-State: open. One cause is fixed, but the fault has shown again.
+State: fixed. It had two causes.
 
 **Found by** an independent tester (a model), working on the log.
 
@@ -15,6 +15,16 @@ The cut ended inside a table of 4 MiB, and less than that was left above the flo
 
 **Test.** `TestAFullDiskGetsBackTheSpaceOfWhatIsCut` left 57 of 64 MiB in use before the fix.
 
-**What remains.** The tester's script passed on f8f49a8a, and failed its one run on 2b15102f. It is a race, so that need not be a regression.
-On a disk of 64 MiB, free space fell steadily from 5.7 to 3.7 MiB in eleven minutes, and none came back. Writes were refused throughout, and checks were answered. A few writes got `UNAVAILABLE` at about 6.5 and 8.5 minutes.
-The cause is not known, and no test in the project shows it yet. The next step is to see whether the keys ever left memory, since the log is not cut until they do.
+## The second cause
+
+**How it showed.** The tester's script still failed at times: free space fell for eleven minutes, and none came back. It failed all three runs in which the disk filled within 10 s of the voter's start, and passed all eleven in which that took longer.
+
+**Cause.** The log can be cut only at a mark, which is written every 10 s or 64 MiB. Keys leave memory once a tenth of the disk has been logged *since the key*. A failed voter's oldest key had revision 5081, and its marks had 1 and 5081.
+So a few keys from the flood's end had almost no log after them, and would stay for a day, but kept the whole flood, since a restart must read them again from the mark before.
+The guess that a flush lacked room was wrong, and the runs that passed had a few `UNAVAILABLE` writes too.
+
+**Fix.** A key is charged with the log since the mark before it. The count also no longer starts again while there are no keys, which would hide a flood without keys that one keyed write follows.
+
+**Cost.** Keys may go from memory to the index on disk up to 10 s of log sooner.
+
+**Test.** `TestAKeyCountsAllTheLogThatItKeeps` fails without the fix. The script then passed five runs of five, two of which filled the disk within 10 s.

@@ -53,8 +53,8 @@ type keys struct {
 	count, expired int
 	// fewerKeys and fewerLogBytes, if set, replace usualKeys and usualLogBytes.
 	fewerKeys, fewerLogBytes int
-	// logBytes is the size of the log since the machine began.
-	logBytes int
+	// logBytes is the size of the log since the machine began, and turnedBytes that when the window last turned.
+	logBytes, turnedBytes int
 }
 
 // entry is known by 80 bits, with its bucket's: in a full table a new key is taken for another once in 2^56,
@@ -67,7 +67,8 @@ type entry struct {
 }
 
 type cohort struct {
-	// first is the revision of its first key, and logBytes the table's at that time.
+	// first is the revision of its first key. The log is cut only where the window has turned, so the cohort keeps all of it
+	// since the turn before that key, and logBytes is the table's at that turn.
 	first           tuple.Revision
 	count, logBytes int
 	began, ended    time.Duration
@@ -88,7 +89,7 @@ func (k *keys) add(keyed Keyed, uptime time.Duration) {
 		k.seed, k.buckets = maphash.MakeSeed(), new([1 << 16][]entry)
 	}
 	if n := len(k.cohorts); n == k.live || uptime-k.cohorts[n-1].began >= cohortAge {
-		k.cohorts = append(k.cohorts, cohort{first: keyed.Revision, began: uptime, logBytes: k.logBytes})
+		k.cohorts = append(k.cohorts, cohort{first: keyed.Revision, began: uptime, logBytes: k.turnedBytes})
 	}
 	c := &k.cohorts[len(k.cohorts)-1]
 	c.count, c.ended, k.count = c.count+1, uptime, k.count+1
@@ -148,7 +149,7 @@ func (k *keys) expire(now *State) tuple.Revision {
 		k.count, k.expired, k.cohorts = k.count-k.cohorts[0].count, k.expired-k.cohorts[0].count, k.cohorts[1:]
 	}
 	if len(k.cohorts) == 0 {
-		*k = keys{fewerKeys: k.fewerKeys, fewerLogBytes: k.fewerLogBytes}
+		*k = keys{fewerKeys: k.fewerKeys, fewerLogBytes: k.fewerLogBytes, logBytes: k.logBytes, turnedBytes: k.turnedBytes}
 		return 0
 	}
 	if k.count < before {

@@ -228,3 +228,20 @@ func BenchmarkKeys(b *testing.B) {
 	b.ReportMetric(float64(mostKeys), "keys")
 	b.ReportMetric(float64(mostBytes)/1e6, "heap-MB")
 }
+
+// A voter cuts its log only where the window has turned, and a generation may be larger than a small disk.
+func TestAKeyCountsAllTheLogThatItKeeps(t *testing.T) {
+	const boundBytes = 1 << 20
+	for wait, kept := range map[time.Duration]bool{0: false, generationAge: true} {
+		l := newPipeline(t)
+		l.machine.FitLog(boundBytes)
+		l.raiseFormat()
+		l.propose(&change.Proposal{ID: change.RequestID{9}, ReadAt: l.machine.Revision, Body: change.Body{Kind: change.Write, Metadata: make([]byte, 2*boundBytes)}})
+		l.applyAllBut(0)
+		l.idle(wait, time.Second)
+		l.propose(l.keyed(1))
+		if l.idle(2*minKeyAge, time.Second); (l.machine.OldestKey != 0) != kept {
+			t.Errorf("with a key %v after a flood, the log is kept from revision %d", wait, l.machine.RebuiltFrom())
+		}
+	}
+}

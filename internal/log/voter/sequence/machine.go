@@ -119,6 +119,7 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 	m.keys.logBytes += batchBytes + recordBytes*len(b.IDs) + len(b.Records)
 	if turned = m.window.turn(&m.Checkpoint); turned {
 		m.keys.logBytes += len(m.SchemaText) + len(m.Placement) // The state is then stored.
+		m.keys.turnedBytes = m.keys.logBytes
 	}
 	return turned, nil
 }
