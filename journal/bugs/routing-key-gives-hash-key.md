@@ -1,6 +1,6 @@
 # A routing key reveals the cluster's hash key for life
 
-State: open. For new clusters, the crowding and the collisions have a possible fix, which is not built. Piling ids on one node has none, and nor has a key that has been given out.
+State: the crowding and the collisions are fixed for new clusters. Piling ids on one node has no fix, and nor has a cluster that exists.
 
 **Found by** a reading of the documents. [The design](../client-routing.md#knowing-every-owner) had accepted it.
 
@@ -8,13 +8,14 @@ State: open. For new clusters, the crowding and the collisions have a possible f
 
 **Cause.** A slot is the top 12 bits of the ID, and no lesser secret than the hash key gives those bits of SipHash.
 
-**Tried.** A prototype took the slot from a second hash, under a key of its own, so that the other 116 bits stay secret. That ends the crowding and the collisions.
-An ID then took 114 to 117 ns in place of 59 to 60 (three runs each, for a name of 45 bytes), and a check needs at least two.
-Nothing forces one key to make both parts, so that is a real fix for new clusters. Only the hash was written and timed. It was taken no further, for these reasons:
+**Fix.** A new cluster takes the slot from a second hash, under a key of its own, and gives out only that. The other 116 bits stay secret.
+Both are the same function, so a router uses the slot key just as it did the hash key. The fifth version's proxy and Go client therefore route without a change.
 
-- It changes every ID, so it helps only a cluster that is founded with it, or restored into. Every cluster that has given out its key is as before.
-- The first record of the log would need a new form. That is written before the cluster's format is agreed, and a node of an earlier release could not read it.
-- It leaves the easiest abuse, which is filling one node.
+The key is in the log's first record, which is written before a format is agreed. The founder leaves it out if it knows of an older voter. Any other old process must fail, since one that overlooked the key would give objects the wrong IDs.
+So the record, the checkpoint and the store each take a form that the fifth version cannot read. That version was started as a node and as a voter of a new cluster, each with its disk and with an empty one. Three stopped, and the empty node refused every check.
+
+**Cost.** In a new cluster an ID takes 104 to 123 ns in place of 60 (three runs each of `BenchmarkOf`, for a name of 45 bytes). A check needs at least two, and so does each imported row. The effect on whole checks and imports was not measured.
+A cluster can no longer be founded by a mix of versions.
 
 Refusing every routing key would close the rest for clusters that have not yet used one. An administrator gets the same by giving no key `route`, which neither `read-only` nor `read-write` includes. It puts a round into about a quarter of checks.
 
@@ -27,4 +28,4 @@ Even with no routing key, the answer to a check names its resource's slot.
 
 A secret that has been sent cannot be taken back. It stops mattering only when the IDs change, which rewrites and moves every row. A [restore into a new cluster](../../docs/backup.md) does that.
 
-**Test.** `TestARoutingKeyDoesNotGiveWholeIDs` is expected to fail.
+**Tests.** `TestARoutingKeyDoesNotGiveWholeIDs` fails without the fix. `TestARoutingKeyDoesNotGiveTheWholeIDsOfAnOlderCluster` is expected to fail.

@@ -49,7 +49,7 @@ type greeting struct {
 	stopping, level2         bool
 	// ancestors is empty from a node of an earlier version.
 	ancestors []string
-	// hasher has only the cluster's hash key set. If it is nil, routingRefusal may say why.
+	// hasher gives IDs whose slots are the cluster's. If it is nil, routingRefusal may say why.
 	hasher         *ident.Cluster
 	routingRefusal string
 	// clock is what the node's own showed before the time greeted.

@@ -150,7 +150,7 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, off Offset, needsRecor
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
 	c.batchedAt, c.batched = began, 0
 	if before == 0 {
-		s.Genesis(newCluster())
+		s.Genesis(c.newCluster())
 	}
 	if c.life.OwesBreak() && c.recordedAt.IsZero() {
 		s.Break()
@@ -208,9 +208,12 @@ func (c *core) resolve(r *request) {
 	}
 }
 
-func newCluster() (cluster ident.Cluster) {
+func (c *core) newCluster() (cluster ident.Cluster) {
 	for _, field := range [][]byte{cluster.Name[:], cluster.HashKey[:], cluster.TokenKey[:]} {
 		rand.Read(field)
+	}
+	if c.olderThan(format.Level5, false) == "" {
+		rand.Read(cluster.SlotKey[:])
 	}
 	return cluster
 }

@@ -17,6 +17,7 @@ import (
 // A proposal of a placement above format.Level1 has gatedVersion, so that no voter which would not check it takes it.
 // A record with an Author has authoredVersion, and a proposal with any field of format.Level2 has fullVersion.
 // One that sends Expiries has expiringVersion. A record with Terms, which has no Author, has termsVersion.
+// A Genesis with a slot key has slotKeyVersion and that key before its other version.
 const (
 	version         = 1
 	keyedVersion    = 2
@@ -25,6 +26,7 @@ const (
 	expiringVersion = 5
 	authoredVersion = 2
 	termsVersion    = 3
+	slotKeyVersion  = 4
 )
 
 // MaxProposalBytes is the size of the largest encoded proposal that the log takes.
@@ -37,6 +39,9 @@ const lengthBytes = 4
 func AppendRecord(b []byte, r *Record) []byte {
 	start := len(b)
 	b = append(b, 0, 0, 0, 0)
+	if r.Kind == Genesis && r.Cluster.HasSlotKey() {
+		b = append(append(b, slotKeyVersion), r.Cluster.SlotKey[:]...)
+	}
 	switch {
 	case len(r.Terms) > 0:
 		b = token.AppendTerms(append(b, termsVersion), r.Terms)
@@ -114,7 +119,12 @@ func countRecords(b []byte, most int) (count int, rest []byte, _ error) {
 func (d *decoder) records(records []Record) ([]Record, error) {
 	for i := range records {
 		d.Fixed(lengthBytes)
-		v, err := d.version(termsVersion)
+		v, err := d.version(slotKeyVersion)
+		var slotKey string
+		if v == slotKeyVersion {
+			slotKey = d.Fixed(uint64(len(ident.Cluster{}.SlotKey)))
+			v, err = d.version(termsVersion)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -130,6 +140,9 @@ func (d *decoder) records(records []Record) ([]Record, error) {
 			return nil, fmt.Errorf("decode revision %d: %w", r.Revision, err)
 		}
 		r.Packed, d.packed = d.packed, ""
+		if r.Kind == Genesis {
+			copy(r.Cluster.SlotKey[:], slotKey)
+		}
 	}
 	return records, d.Finish()
 }

@@ -40,7 +40,8 @@ func run() (records []Record, encoded []byte) {
 		encoded = AppendRecord(encoded, &records[i])
 	}
 	first := Record{Revision: 400, Terms: token.Terms{{First: 3, Number: 90, Merged: true}, {First: 400, Epoch: 1 << 31, Number: 91}}, Body: Body{Kind: Tick}}
-	return append(records, first), AppendRecord(encoded, &first)
+	genesis := Record{Revision: 1, Terms: first.Terms, Body: Body{Kind: Genesis, Cluster: &ident.Cluster{HashKey: [16]byte{2}, SlotKey: [16]byte{15: 4}}}}
+	return append(records, first, genesis), AppendRecord(AppendRecord(encoded, &first), &genesis)
 }
 
 func proposal(body Body) *Proposal {

@@ -66,6 +66,7 @@ const (
 	//   - the order of a lookup that is nearest first throughout, in its cursors.
 	//   - the records in which a restore inherits the names of imports.
 	//   - the name of a keyed deletion's round, in its cursor, and so in the next round's digest.
+	//   - a key for slots, in the first record of a log whose founder knows of no older voter. That is before any level is in force.
 	Level5
 
 	// Newest is the highest level that this program reads.

@@ -1,7 +1,7 @@
 // Package ident gives each object a fixed-size identity, and with it a slot.
 //
 // An ID is a 128-bit SipHash of the object's name under the cluster's secret, so clients can
-// neither make two names collide nor aim names at one slot.
+// neither make two names collide nor aim names at one slot. Its slot comes from a second hash, whose key a router may be given.
 package ident
 
 import (
@@ -34,6 +34,19 @@ type Cluster struct {
 	HashKey [16]byte
 	// TokenKey authenticates tokens and cursors.
 	TokenKey [16]byte
+	// SlotKey keys the slots of IDs in place of HashKey. It is zero in a cluster that was founded before format.Level5.
+	SlotKey [16]byte
+}
+
+// HasSlotKey reports whether slots have a key of their own.
+func (c *Cluster) HasSlotKey() bool { return c.SlotKey != [16]byte{} }
+
+// KeyOfSlots returns a key that, as the HashKey of a cluster with no other, gives each object the slot that it has here.
+func (c *Cluster) KeyOfSlots() []byte {
+	if c.HasSlotKey() {
+		return c.SlotKey[:]
+	}
+	return c.HashKey[:]
 }
 
 // Of returns the ID of an object.
@@ -43,6 +56,15 @@ func (c *Cluster) Of(o tuple.Object) ID { return Of(c, o.Type, o.ID) }
 func Of[T, I ~string | ~[]byte](c *Cluster, objectType T, objectID I) ID {
 	var stack [128]byte
 	name := append(append(append(stack[:0], objectType...), ':'), objectID...)
-	hi, lo := siphash.Hash128(binary.LittleEndian.Uint64(c.HashKey[:8]), binary.LittleEndian.Uint64(c.HashKey[8:]), name)
+	hi, lo := hash(&c.HashKey, name)
+	if c.HasSlotKey() {
+		const belowSlot = 1<<(64-slotBits) - 1
+		slot, _ := hash(&c.SlotKey, name)
+		hi = slot&^belowSlot | hi&belowSlot
+	}
 	return ID{Hi: hi, Lo: lo}
+}
+
+func hash(key *[16]byte, name []byte) (hi, lo uint64) {
+	return siphash.Hash128(binary.LittleEndian.Uint64(key[:8]), binary.LittleEndian.Uint64(key[8:]), name)
 }

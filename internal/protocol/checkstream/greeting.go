@@ -39,7 +39,7 @@ const (
 	CatchUpHeader = "pemba-catch-up"
 	// RoutingKeyHeader is the secret of a key with route access. It authorizes nothing but HashKeyHeader.
 	RoutingKeyHeader = "pemba-routing-key"
-	// HashKeyHeader answers that with the cluster's hash key, or else RoutingRefusalHeader says why not.
+	// HashKeyHeader answers that with ident.Cluster.KeyOfSlots, or else RoutingRefusalHeader says why not.
 	HashKeyHeader        = "pemba-hash-key-bin"
 	RoutingRefusalHeader = "pemba-routing-refusal-bin"
 	// SecretHeader is the secret behind each Proof of the cluster's nodes.

@@ -56,7 +56,7 @@ func (s *Server) answerRoutingKey(secret string) (header, value string) {
 	if err != nil {
 		return checkstream.RoutingRefusalHeader, err.Error()
 	}
-	return checkstream.HashKeyHeader, string(s.Replica.Cluster().HashKey[:])
+	return checkstream.HashKeyHeader, string(s.Replica.Cluster().KeyOfSlots())
 }
 
 // startClock returns a function that reads a new incarnation's clock.

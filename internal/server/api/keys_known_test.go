@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -29,17 +30,32 @@ func TestALimitedKeyCannotLearnATeamsMembersBySharingWithIt(t *testing.T) {
 	})
 }
 
+func expectRoutingKeyToGiveOnlySlots(r rekeyed) {
+	ctx := metadata.AppendToOutgoingContext(r.Context(), checkstream.RoutingKeyHeader, "proxies")
+	stream := must.Get(r.admin.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, checkstream.Method))
+	var learnt ident.Cluster
+	copy(learnt.HashKey[:], must.Get(stream.Header()).Get(checkstream.HashKeyHeader)[0])
+	for _, name := range []string{"plan", "menu", "notes"} {
+		guess, id := ident.Of(&learnt, "doc", name), ident.Of(r.Nodes[0].Node.Replica.Cluster(), "doc", name)
+		if guess.Slot() != id.Slot() {
+			r.Errorf("%s has slot %d, and its holder finds %d", name, id.Slot(), guess.Slot())
+		}
+		if guess.Hi == id.Hi || guess.Lo == id.Lo {
+			r.Error("its holder can work out any object's whole ID")
+		}
+	}
+}
+
 func TestARoutingKeyDoesNotGiveWholeIDs(t *testing.T) {
+	withKeyFile(t, testcluster.Options{}, "proxies route proxies\n", expectRoutingKeyToGiveOnlySlots)
+}
+
+func TestARoutingKeyDoesNotGiveTheWholeIDsOfAnOlderCluster(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
 	knownbug.Expect(t, "routing-key-gives-hash-key", "its holder can work out", func(t *testing.T) {
-		withKeyFile(t, testcluster.Options{}, "proxies route proxies\n", func(r rekeyed) {
-			ctx := metadata.AppendToOutgoingContext(r.Context(), checkstream.RoutingKeyHeader, "proxies")
-			stream := must.Get(r.admin.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, checkstream.Method))
-			var learnt ident.Cluster
-			copy(learnt.HashKey[:], must.Get(stream.Header()).Get(checkstream.HashKeyHeader)[0])
-			if ident.Of(&learnt, "doc", "plan") == ident.Of(r.Nodes[0].Node.Replica.Cluster(), "doc", "plan") {
-				r.Error("its holder can work out any object's whole ID")
-			}
+		withKeyFile(t, testcluster.Options{Format: format.Level4}, "proxies route proxies\n", func(r rekeyed) {
+			r.RaiseFormat()
+			expectRoutingKeyToGiveOnlySlots(r)
 		})
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -28,6 +29,8 @@ var (
 	extentsKey   = []byte("Adelta")
 	termsKey     = []byte("Aterms")
 	migratingKey = []byte("Amigrating")
+	// slottedClusterKey takes the place of clusterKey if the cluster has a slot key, so that an earlier version fails to open the store.
+	slottedClusterKey = []byte("Aslotted")
 	// unimportedKey is there from the log's first record until its first Import.
 	unimportedKey = []byte("Aunimported")
 
@@ -146,11 +149,14 @@ func (s *Store) loadHead() error {
 	var head change.Checkpoint
 	d := tuple.NewDecoder(string(applied))
 	head.Revision, head.Time = tuple.Revision(d.Uvarint()), tuple.Time(d.Uvarint())
-	cluster, err := s.get(clusterKey)
+	cluster, err := s.get(slottedClusterKey)
+	if cluster == nil && err == nil {
+		cluster, err = s.get(clusterKey)
+	}
 	if err != nil || head.Revision == 0 {
 		return err
 	}
-	_, err = binary.Decode(cluster, binary.BigEndian, &head.Cluster)
+	head.Cluster, err = ident.ClusterFrom(cluster)
 	var text []byte
 	var schemaErr, placementErr error
 	head.SchemaRevision, text, schemaErr = s.latest(schemas, head.Revision)
@@ -226,9 +232,11 @@ func (b *batch) startAt(start *change.Checkpoint) {
 }
 
 func (b *batch) setCluster(head *change.Checkpoint) {
-	encoded, err := binary.Append(nil, binary.BigEndian, head.Cluster)
-	b.err = errors.Join(b.err, err)
-	b.set(clusterKey, encoded)
+	key := clusterKey
+	if head.Cluster.HasSlotKey() {
+		key = slottedClusterKey
+	}
+	b.set(key, head.Cluster.Bytes())
 }
 
 // raiseOldest durably refuses reads below the revision. The caller holds oldestMu.
