@@ -17,6 +17,7 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -212,6 +213,34 @@ func TestAChangeThatIsRefusedHoldsUpOnlyItsOwnDocument(t *testing.T) {
 	}
 }
 
+func TestADeletionThatFailsHoldsUpNoLaterRevocation(t *testing.T) {
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder("gone", "denied", "unavailable", "slow")
+	must.Do(l.Delete(ctx, "gone"))
+	for _, failure := range []struct {
+		moved string
+		code  codes.Code
+	}{{"denied", codes.PermissionDenied}, {"unavailable", codes.Unknown}, {"slow", codes.Canceled}} { // The client reports the second as UNAVAILABLE, with no retry.
+		must.Do(l.Move(ctx, failure.moved, "private"))
+		limited, expire := context.WithCancel(ctx)
+		_, err := s.before(func(request any) error {
+			if _, deletes := request.(*v1.DeleteRelationshipsRequest); !deletes {
+				return nil
+			}
+			if failure.code == codes.Canceled { // It has taken all the caller's time.
+				expire()
+			}
+			return status.Error(failure.code, "no deletion succeeds")
+		}).Deliver(limited)
+		if expire(); err == nil || mayView(ctx, l, "ana", failure.moved) {
+			t.Errorf("beside %v, the move has not revoked Ana's access: %v", failure.code, err)
+		}
+	}
+	if must.Get(l.Deliver(ctx)); mayView(ctx, l, "ana", "gone") {
+		t.Error("the deletion was lost")
+	}
+}
+
 func TestAServerThatStallsInADeliveryIsGivenUp(t *testing.T) {
 	t.Parallel()
 	s, ctx := startStores(t), t.Context()
@@ -237,6 +266,46 @@ func TestAServerThatStallsInADeliveryIsGivenUp(t *testing.T) {
 	close(woken)
 	running.Wait()
 	if err != nil || mayView(ctx, l, "ana", "plan") {
+		t.Errorf("the move has not revoked Ana's access: %v", err)
+	}
+}
+
+// turnTracer reports how the first wait for the servers' lock has ended.
+type turnTracer chan error
+
+func (turnTracer) TraceQueryStart(ctx context.Context, _ *pgx.Conn, query pgx.TraceQueryStartData) context.Context {
+	return context.WithValue(ctx, locksKey{}, strings.Contains(query.SQL, "FOR UPDATE"))
+}
+
+type locksKey struct{}
+
+func (ended turnTracer) TraceQueryEnd(ctx context.Context, _ *pgx.Conn, result pgx.TraceQueryEndData) {
+	if ctx.Value(locksKey{}) == true && len(ended) == 0 {
+		ended <- result.Err
+	}
+}
+
+// The waiting delivery may be the stalled server's too, and would keep the turn for as long again.
+func TestADeliveryThatWaitsBehindAStalledOneDoesNotInheritItsTurn(t *testing.T) {
+	t.Parallel()
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder("plan")
+	must.Do(l.Move(ctx, "plan", "private"))
+	stalled := must.Get(s.pool.Begin(ctx))
+	must.Get(stalled.Exec(ctx, "SET LOCAL idle_in_transaction_session_timeout = '1min'; SELECT FROM delivered FOR UPDATE"))
+
+	config, ended := s.pool.Config(), make(turnTracer, 1)
+	config.ConnConfig.Tracer = ended
+	pool := must.Get(pgxpool.NewWithConfig(ctx, config))
+	defer pool.Close()
+	l.DB = pool
+	delivered := make(chan error)
+	go func() { delivered <- errorOf(l.Deliver(ctx)) }()
+	if <-ended == nil {
+		t.Error("it got the turn without asking again")
+	}
+	_ = stalled.Rollback(ctx)
+	if err := <-delivered; err != nil || mayView(ctx, l, "ana", "plan") {
 		t.Errorf("the move has not revoked Ana's access: %v", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -24,21 +25,24 @@ const (
 )
 
 // change is a row of the outbox.
-type change struct{ key, document, oldFolder, newFolder string }
+type change struct {
+	key, document, oldFolder, newFolder string
+	failedBefore                        bool
+}
 
 // Deliver sends Pemba the changes in the outbox, and returns a token that reflects all that were committed before the call.
 // Call it after a change, and every few seconds for those that a crash has left.
 //
 // A row leaves the outbox only after Pemba has saved it, so a crash can repeat a change but cannot lose one.
-// One that Pemba refuses stays, with the later ones of its document. The rest are delivered before that is reported.
-func (l Library) Deliver(ctx context.Context) (token client.Token, refusals error) {
+// One that fails stays, with the later ones of its document. Other documents' new rows are delivered before that is reported.
+func (l Library) Deliver(ctx context.Context) (token client.Token, failures error) {
 	for held := []string{}; ; {
 		var c change
 		err := pgx.BeginFunc(ctx, l.DB, func(tx pgx.Tx) (err error) {
 			if token, err = lock(ctx, tx); err != nil {
 				return err
 			}
-			if c, err = takeOldest(ctx, tx, held); err != nil {
+			if c, err = takeNext(ctx, tx, held); err != nil {
 				return err
 			}
 			return l.send(ctx, c, func(saved client.Token) error {
@@ -48,23 +52,36 @@ func (l Library) Deliver(ctx context.Context) (token client.Token, refusals erro
 				return err
 			})
 		})
-		switch code := status.Code(err); {
+		switch {
+		case err == nil || waitedTooLong(err):
+			continue
 		case errors.Is(err, pgx.ErrNoRows):
-			return token, refusals
-		case code == codes.InvalidArgument, code == codes.FailedPrecondition, code == codes.ResourceExhausted:
-			held, refusals = append(held, c.document), errors.Join(refusals, fmt.Errorf("document %s: %w", c.document, err))
-		case err != nil:
-			return "", err
+			return token, failures
+		case c.document == "":
+			return "", errors.Join(failures, err)
+		}
+		_, noting := l.DB.Exec(context.WithoutCancel(ctx), "UPDATE outbox SET failed = clock_timestamp() WHERE document = $1", c.document)
+		held, failures = append(held, c.document), errors.Join(failures, fmt.Errorf("document %s: %w", c.document, err), noting)
+		// All the rest have failed before too, and each might take as long again. The next delivery begins with another.
+		if code := status.Code(err); c.failedBefore && (code == codes.Unavailable || code == codes.DeadlineExceeded) {
+			return "", failures
 		}
 	}
 }
 
 // lock waits for this server's turn, and returns the last change's token. A server that then stalls loses its turn.
+// The wait is far shorter than that takes, or each delivery that the same server had waiting would get a turn to stall in.
 func lock(ctx context.Context, tx pgx.Tx) (last client.Token, err error) {
-	if _, err = tx.Exec(ctx, "SET LOCAL idle_in_transaction_session_timeout = '15s'"); err == nil {
+	if _, err = tx.Exec(ctx, "SET LOCAL idle_in_transaction_session_timeout = '15s'; SET LOCAL lock_timeout = '3s'"); err == nil {
 		err = tx.QueryRow(ctx, "SELECT token FROM delivered FOR UPDATE").Scan(&last)
 	}
 	return last, err
+}
+
+func waitedTooLong(err error) bool {
+	const lockNotAvailable = "55P03"
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && failure.Code == lockNotAvailable
 }
 
 // covering returns one token for both. That of a repeated change may be the older, and a restore may have lost the last.
@@ -75,17 +92,20 @@ func (l Library) covering(ctx context.Context, last, saved client.Token) (client
 	}
 	anyone := client.Object{Type: "user", ID: "anyone"} // The two have no order, so any check will do to have a node judge them.
 	check := client.Check{Resource: client.Object{Type: "folder", ID: "any"}, Permission: "view", Subject: anyone, Token: both}
-	judged, err := withinQuota(ctx, func() (client.Result, error) { return l.Pemba.Check(ctx, check) })
+	judged, err := withinQuota(ctx, func(ctx context.Context) (client.Result, error) { return l.Pemba.Check(ctx, check) })
 	if status.Code(err) == codes.InvalidArgument {
 		return saved, nil
 	}
 	return judged.Token, err
 }
 
-func takeOldest(ctx context.Context, tx pgx.Tx, exceptOf []string) (c change, err error) {
-	err = tx.QueryRow(ctx, `DELETE FROM outbox WHERE position = (SELECT min(position) FROM outbox WHERE document <> ALL($1::text[]))
-		RETURNING idempotency_key, document, coalesce(old_folder::text, ''), coalesce(new_folder::text, '')`, exceptOf,
-	).Scan(&c.key, &c.document, &c.oldFolder, &c.newFolder)
+// takeNext takes the first row of some document: the oldest that has never failed, or else the one that failed longest ago.
+func takeNext(ctx context.Context, tx pgx.Tx, exceptOf []string) (c change, err error) {
+	err = tx.QueryRow(ctx, `DELETE FROM outbox WHERE position = (
+			SELECT position FROM outbox o WHERE document <> ALL($1::text[]) AND position = (SELECT min(position) FROM outbox WHERE document = o.document)
+			ORDER BY failed NULLS FIRST, position LIMIT 1)
+		RETURNING idempotency_key, document, coalesce(old_folder::text, ''), coalesce(new_folder::text, ''), failed IS NOT NULL`, exceptOf,
+	).Scan(&c.key, &c.document, &c.oldFolder, &c.newFolder, &c.failedBefore)
 	return c, err
 }
 
@@ -102,7 +122,9 @@ func (l Library) send(ctx context.Context, c change, saved func(client.Token) er
 	if c.oldFolder != "" {
 		updates = append(updates, Remove("document:"+c.document, "parent", "folder:"+c.oldFolder))
 	}
-	token, err := withinQuota(ctx, func() (client.Token, error) { return l.Write(client.WithIdempotencyKey(ctx, c.key), updates...) })
+	token, err := withinQuota(ctx, func(ctx context.Context) (client.Token, error) {
+		return l.Write(client.WithIdempotencyKey(ctx, c.key), updates...)
+	})
 	if err != nil {
 		return err
 	}
@@ -120,7 +142,7 @@ func (l Library) sendDeletion(ctx context.Context, c change, saved func(client.T
 			OptionalAllowPartialDeletions: true, OptionalLimit: roundRows,
 		}
 		for complete := false; !complete; {
-			deleted, err := withinQuota(ctx, func() (*v1.DeleteRelationshipsResponse, error) {
+			deleted, err := withinQuota(ctx, func(ctx context.Context) (*v1.DeleteRelationshipsResponse, error) {
 				return v1.NewPermissionsServiceClient(l.Pemba).DeleteRelationships(ctx, request)
 			})
 			if err == nil {
@@ -135,12 +157,12 @@ func (l Library) sendDeletion(ctx context.Context, c change, saved func(client.T
 	return nil
 }
 
-// withinQuota repeats a call while its key is over a quota, for less time than a stalled server keeps its turn.
-func withinQuota[T any](ctx context.Context, call func() (T, error)) (T, error) {
+// withinQuota repeats a call while its key is over a quota. It gives up before a stalled server would lose its turn.
+func withinQuota[T any](ctx context.Context, call func(context.Context) (T, error)) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
 	defer cancel()
 	for {
-		reply, err := call()
+		reply, err := call(ctx)
 		wait := retryAfter(err)
 		if wait == 0 {
 			return reply, err

@@ -1,4 +1,4 @@
--- An id that Pemba would refuse must not reach the outbox, where it would hold up every later change.
+-- An id that Pemba would refuse must not reach the outbox, where it would stay for good.
 CREATE DOMAIN object_id AS text COLLATE "C" CHECK (VALUE ~ '^[a-zA-Z0-9/_|=+-]+$' AND length(VALUE) <= 1024);
 
 CREATE TABLE documents (
@@ -28,8 +28,11 @@ CREATE TABLE outbox (
 	idempotency_key text NOT NULL DEFAULT gen_random_uuid(),
 	document        object_id NOT NULL,
 	old_folder      object_id,
-	new_folder      object_id
+	new_folder      object_id,
+	failed          timestamptz
 );
+CREATE INDEX by_turn ON outbox (failed NULLS FIRST, position);
+CREATE INDEX by_document ON outbox (document, position);
 
 -- A change locks its document before it takes a position. So one document's changes are in the order of their commits.
 CREATE FUNCTION note_change() RETURNS trigger LANGUAGE plpgsql AS $$
