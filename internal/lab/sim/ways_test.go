@@ -40,14 +40,15 @@ func (w *world) startClientsOfEveryWay(ctx context.Context, running *sync.WaitGr
 	}
 	add("the proxy", w.proxied, w.proxied, w.proxied) // as often as a region's nodes
 	add("a node", w.clients...)
-	routed := []*testcluster.Client{w.way("the Go client")(w.goClient(), w.proxied), w.way("the proxy")(w.proxied.Conn, w.proxied)}
+	proxied, routed := w.way("the proxy")(w.proxied.Conn, w.proxied), w.way("the Go client")(w.goClient(0), w.proxied)
+	retrying := w.way("the Go client's retries")(w.goClient(3*time.Second), w.proxied) // The faults alone seldom leave its writes in doubt.
 
 	for i, call := range []func(random *rand.Rand, receipt int){
 		func(random *rand.Rand, receipt int) { w.writeRelationships(random, pick(random, overHTTP...), receipt) },
-		func(random *rand.Rand, receipt int) { w.writePatiently(random, routed[0], receipt) },
-		func(random *rand.Rand, receipt int) { w.writePatiently(random, routed[1], receipt) },
+		func(random *rand.Rand, receipt int) { w.writePatiently(random, retrying, receipt) },
+		func(random *rand.Rand, receipt int) { w.writePatiently(random, proxied, receipt) },
 		func(random *rand.Rand, _ int) { w.checkSomething(random, pick(random, overHTTP...)) },
-		func(random *rand.Rand, _ int) { w.checkSomething(random, routed[0]) },
+		func(random *rand.Rand, _ int) { w.checkSomething(random, routed) },
 		func(random *rand.Rand, _ int) {
 			w.check(&check{query: randomQuery(random), consistency: pick(random, nil, wire.AtLeast(w.record.token(random, 1)))}, pick(random, byAuthZEN...), callTimeout)
 		},
@@ -89,13 +90,13 @@ func (w *world) way(name string) func(grpc.ClientConnInterface, *testcluster.Cli
 	}
 }
 
-// goClient loses each of its connections after a while, since the faults seldom leave one of its writes in doubt.
-func (w *world) goClient() *pemba.Client {
+// goClient loses each of its connections after a lifetime, unless that is zero.
+func (w *world) goClient(lifetime time.Duration) *pemba.Client {
 	const noPort = ":80" // An endpoint must have one, and the addresses of a network in memory have none.
 	dial := func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := w.Network.Host(testcluster.ClientHost).Dial(ctx, strings.TrimSuffix(addr, noPort))
-		if err == nil {
-			time.AfterFunc(3*time.Second, func() { conn.Close() })
+		if err == nil && lifetime > 0 {
+			time.AfterFunc(lifetime, func() { conn.Close() })
 		}
 		return conn, err
 	}
