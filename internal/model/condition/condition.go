@@ -109,7 +109,7 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 			return Outcome{}, ErrCostly
 		}
 		args.values[i], err = p.Type.convert(value)
-		if rounded := p.Type.checkExact(value); err == nil && rounded != nil && (!isStored || c.hasIntegers(request)) {
+		if rounded := p.Type.checkExact(value); err == nil && rounded != nil && (!isStored || c.hasIntegers(request) || c.isSpeltIn(value, request, fields)) {
 			err = rounded
 		}
 		if err != nil && isStored { // The caller's key may not read the relationship, so its value is not quoted.

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 
+	"google.golang.org/protobuf/types/known/structpb"
+
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -59,6 +61,35 @@ func (c *Compiled) hasIntegers(request map[string]any) bool {
 		_, found := withIntegers(request[p.Name])
 		return found
 	})
+}
+
+// isSpeltIn reports whether a string in some argument rounds to one of a stored value's large numbers, and so may be
+// the integer that was meant. Rounding keeps order, so any other compares with the number as it would with that integer.
+func (c *Compiled) isSpeltIn(stored any, request map[string]any, fields map[string]*structpb.Value) (spelt bool) {
+	large := map[float64]bool{}
+	eachLeaf(stored, func(n float64) { large[n] = math.Abs(n) > tuple.MaxExactInteger })
+	for _, p := range c.parameters {
+		eachLeaf([]any{request[p.Name], fields[p.Name].AsInterface()}, func(text string) {
+			n, _ := strconv.ParseFloat(text, 64) // Other text gives zero.
+			spelt = spelt || large[n]
+		})
+	}
+	return spelt
+}
+
+func eachLeaf[Leaf float64 | string](value any, visit func(Leaf)) {
+	switch value := value.(type) {
+	case Leaf:
+		visit(value)
+	case []any:
+		for _, item := range value {
+			eachLeaf(item, visit)
+		}
+	case map[string]any:
+		for _, item := range value {
+			eachLeaf(item, visit)
+		}
+	}
 }
 
 // checkExact refuses a number that is given for an integer, and is so large that its sender may have rounded it.
