@@ -3,7 +3,9 @@ groups:
   - name: pemba
     rules:
       - alert: PembaLogLacksMajority
-        expr: 2 * sum(max by (voter) (pemba_voter_up)) <= count(max by (voter) (pemba_voter_up))
+        expr: >
+          2 * sum(max by (voter) (pemba_voter_up unless pemba_voter_has_vote == 0))
+          <= count(max by (voter) (pemba_voter_up unless pemba_voter_has_vote == 0))
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -75,6 +77,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The disk of {{ $labels.instance }} is over 85% full. A node stops when it cannot write.
+
+      - alert: PembaVoterShortOfSpace
+        expr: max by (voter) (pemba_voter_short_of_space) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The disk of voter {{ $labels.voter }} is nearly full. Writes are refused whenever a majority needs it.
 
       - alert: PembaBackupBehind
         expr: >

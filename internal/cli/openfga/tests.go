@@ -61,15 +61,20 @@ func (r *testRun) run(t test) {
 		for _, relation := range sortedKeys(l.Assertions) {
 			r.assertions++
 			user := r.asker(l.User)
+			r.wantTaken(r.anyOf(l.Type, "").Object, relation, user, l.Context)
 			for candidate, listed := range r.candidates(l.Type, "", l.Assertions[relation]) {
 				r.expect(candidate.Object, relation, user, l.Context, listed)
 			}
 		}
 	}
 	for _, l := range t.ListUsers {
+		if len(l.UserFilter) == 0 {
+			r.failures = append(r.failures, fmt.Errorf("test %q: the list of the users of %s has no user_filter", r.name, l.Object))
+		}
 		for _, relation := range sortedKeys(l.Assertions) {
 			for _, filter := range l.UserFilter {
 				r.assertions++
+				r.wantTaken(r.object(l.Object), relation, r.anyOf(filter.Type, filter.Relation), l.Context)
 				// A list may leave out those whom its wildcard allows.
 				users := l.Assertions[relation].Users
 				everyone := slices.Contains(users, filter.Type+":"+tuple.Wildcard)
@@ -117,9 +122,21 @@ func (r *testRun) candidates(of, relation string, list []string) map[tuple.Subje
 	return listed
 }
 
-func (r *testRun) expect(object tuple.Object, relation string, subject tuple.Subject, context map[string]any, allowed bool) {
+// anyOf stands for whatever a list of that form may have.
+func (r *testRun) anyOf(of, relation string) tuple.Subject {
+	return tuple.Subject{Object: tuple.Object{Type: r.of(typeName, of), ID: "any"}, Relation: r.of(relationName, relation)}
+}
+
+// wantTaken fails a list that a server would refuse, even if nothing could be in it.
+func (r *testRun) wantTaken(object tuple.Object, relation string, subject tuple.Subject, context map[string]any) {
+	if q, err := r.query(object, relation, subject, context); err != nil {
+		r.failures = append(r.failures, fmt.Errorf("test %q: the list for %v: %w", r.name, q, err))
+	}
+}
+
+// query returns a check, and why a server would refuse it.
+func (r *testRun) query(object tuple.Object, relation string, subject tuple.Subject, context map[string]any) (reference.Query, error) {
 	q := reference.Query{Resource: object, Permission: r.of(relationName, relation), Subject: subject}
-	var result reference.Result
 	text, err := json.Marshal(r.parameters.inContext(context)) // As in a request, times become text and numbers doubles.
 	if err == nil {
 		q.Context, err = scenario.ParseContext(text)
@@ -129,6 +146,15 @@ func (r *testRun) expect(object tuple.Object, relation string, subject tuple.Sub
 	}
 	if err = cmp.Or(err, tuple.ValidateID("object id", object.ID)); err == nil {
 		r.sendsExtendedIDs = r.sendsExtendedIDs || areExtended(object.ID, subject.ID)
+		err = r.Schema.CheckQuery(object.Type, q.Permission, subject.Type, subject.Relation)
+	}
+	return q, err
+}
+
+func (r *testRun) expect(object tuple.Object, relation string, subject tuple.Subject, context map[string]any, allowed bool) {
+	var result reference.Result
+	q, err := r.query(object, relation, subject, context)
+	if err == nil {
 		result, err = r.Check(q)
 	}
 	if err != nil {

@@ -2,6 +2,10 @@ package status_test
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
 	"testing"
 	"time"
 
@@ -32,4 +36,38 @@ func TestOccasionalCallsThatWouldFireAnAlertNeedALook(t *testing.T) {
 			})
 		})
 	}
+}
+
+func wantPage(t *testing.T, from *testcluster.Process, path string, wanted ...string) {
+	t.Helper()
+	reply, request := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)
+	request.Header.Set("Authorization", "Bearer "+testcluster.Key)
+	from.Node.HTTP.ServeHTTP(reply, request)
+	for _, want := range wanted {
+		if !regexp.MustCompile(want).MatchString(reply.Body.String()) {
+			t.Errorf("%s lacks %s", path, want)
+		}
+	}
+}
+
+func TestMetricsSayWhichVotersCountAsStatusDoes(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		full, dead := cluster.Voters[1], cluster.Voters[2]
+		dead.Crash()
+		time.Sleep(time.Minute)
+		impairments["full"](cluster, full)
+		time.Sleep(8 * time.Second)
+		sample := func(name string, v *testcluster.Process, value int) string {
+			return fmt.Sprintf(`pemba_voter_%s\{voter=%q\} %d`, name, v.Name, value)
+		}
+		wantPage(t, cluster.Nodes[0], "/metrics", sample("up", dead, 0), sample("has_vote", dead, 0),
+			sample("up", full, 1), sample("has_vote", full, 1), sample("short_of_space", full, 1), sample("short_of_space", cluster.Voters[0], 0))
+	})
+}
+
+func TestACleanReportHasAnEmptyListOfProblems(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		time.Sleep(time.Minute)
+		wantPage(t, cluster.Nodes[0], "/status.json", `"problems": ?\[\]`)
+	})
 }

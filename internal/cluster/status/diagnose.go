@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"quillhouse.example/pemba/internal/cluster/controller"
-	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/schema"
 )
@@ -160,7 +159,7 @@ func diagnose(r *Report) []string {
 			}
 		}
 	}
-	problems = slices.Concat(problems, diagnoseSilentRegions(r, silentRegions), diagnoseSlowRegions(r))
+	problems = append(problems, slices.Concat(diagnoseSilentRegions(r, silentRegions), diagnoseSlowRegions(r))...)
 	for i, names := range affected {
 		if len(names) > 0 {
 			problems = append(problems, fmt.Sprintf("%s: %s.", list(names), all[i].meaning))
@@ -215,7 +214,7 @@ func diagnoseLog(r *Report) []string {
 		}
 	}
 	for _, v := range r.voters() {
-		if v.impairment == voter.Full {
+		if v.IsShortOfSpace() {
 			problems = append(problems, fmt.Sprintf("Voter %s is short of disk space, so writes are refused whenever a majority needs it. Make room there.", v.Name))
 		}
 		if v.stuckCopy != "" {
@@ -317,7 +316,7 @@ func (v *Voter) condition(leader string) string {
 		return "demoted"
 	case v.leaderless:
 		return "no leader"
-	case !v.votes():
+	case !v.Works():
 		return "not voting"
 	case v.Learner:
 		return "learner"

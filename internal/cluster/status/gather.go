@@ -170,6 +170,11 @@ type Log struct {
 	majorityAfter time.Duration
 }
 
+// Members returns every voter, with a vote or not.
+func (l Log) Members() []*Voter {
+	return slices.AppendSeq(slices.Collect(maps.Values(l.Voters)), maps.Values(l.seconds))
+}
+
 // Log asks the voters alone, which is cheap enough for every scrape of every node.
 func (g *Gatherer) Log(ctx context.Context) Log { return g.log(ctx, voterTimeout) }
 
@@ -301,7 +306,7 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 	if newest != nil {
 		log.Leader, current = newest.Leader, membersOf(newest)
 	}
-	for _, v := range slices.AppendSeq(slices.Collect(maps.Values(log.Voters)), maps.Values(log.seconds)) {
+	for _, v := range log.Members() {
 		if i := slices.IndexFunc(seated.Peers, func(p voter.Peer) bool { return p.Name == v.Name }); i >= 0 {
 			v.Learner, v.Demoted = seated.Peers[i].Learner, seated.Peers[i].Demoted
 		}

@@ -15,8 +15,14 @@ import (
 type quorum []*Voter
 
 func (r *Report) quorum() quorum {
-	return slices.DeleteFunc(r.voters(), func(v *Voter) bool { return v.Learner || v.Demoted })
+	return slices.DeleteFunc(r.voters(), func(v *Voter) bool { return !v.HasVote() })
 }
+
+// HasVote reports whether the voter counts towards a majority.
+func (v *Voter) HasVote() bool { return !v.Learner && !v.Demoted }
+
+// IsShortOfSpace reports whether the voter's disk lacks room for some writes.
+func (v *Voter) IsShortOfSpace() bool { return v.impairment == voter.Full }
 
 func (q quorum) rules() recovery.Survey {
 	return recovery.Survey{Voters: len(q), IsVoter: true, OneDemoted: q.demoted() != ""}
@@ -44,12 +50,13 @@ func (q quorum) names(holds func(*Voter) bool) (names []string) {
 	return names
 }
 
-func (v *Voter) votes() bool { return v.Serving || v.copying }
+// Works reports whether the voter follows a leader, and so uses any vote that it has.
+func (v *Voter) Works() bool { return v.Serving || v.copying }
 
 // testifies reports whether a voter would answer one that has restarted, for which it must first write to its disk.
 func (v *Voter) testifies() bool { return v.Reachable && v.impairment != voter.Hung }
 
-func (q quorum) serving() int { return len(q.names((*Voter).votes)) }
+func (q quorum) serving() int { return len(q.names((*Voter).Works)) }
 
 func (q quorum) works() bool { return q.serving() >= q.majority() }
 
@@ -69,7 +76,7 @@ func (q quorum) canElect(able []string) bool {
 
 // electing reports whether the log lacks only the outcome of an election.
 func (q quorum) electing() bool {
-	return !q.works() && q.canElect(q.names(func(v *Voter) bool { return v.votes() || v.leaderless }))
+	return !q.works() && q.canElect(q.names(func(v *Voter) bool { return v.Works() || v.leaderless }))
 }
 
 // standsStill reports whether nothing has been committed for so long that no node can answer a check.
@@ -142,7 +149,7 @@ func (q quorum) couldVouchFor(suspect *Voter) bool {
 // It carries on if one of the others can be elected by a majority that is in touch with it and keeps up. Such a
 // majority is also enough to vouch for the stopped voter when it returns.
 func (q quorum) ifStopped(stopped *Voter) string {
-	carriers := q.names(func(v *Voter) bool { return v != stopped && v.votes() && v.LagMillis <= worryingLagMillis })
+	carriers := q.names(func(v *Voter) bool { return v != stopped && v.Works() && v.LagMillis <= worryingLagMillis })
 	const outage = "writes and checks would stop in every region"
 	witnesses := q.names(func(v *Voter) bool { return v != stopped && v.testifies() && !v.Unvouched })
 	switch {
@@ -187,7 +194,7 @@ func (q quorum) doubtAbout(carriers []string) (doubt string) {
 		}
 	}
 	switch {
-	case slices.ContainsFunc(q, func(v *Voter) bool { return v.votes() && v.changingVotes }):
+	case slices.ContainsFunc(q, func(v *Voter) bool { return v.Works() && v.changingVotes }):
 		return "the voters are being changed"
 	case !q.canElect(able):
 		return doubt

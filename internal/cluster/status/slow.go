@@ -64,7 +64,7 @@ func (q quorum) weaknessOf(v *Voter) fitness.Weakness {
 
 // adviseOnSlow says what a slow voter costs, and so whether stopping it would help.
 func (q quorum) adviseOnSlow(v *Voter, leader string) string {
-	others := q.names(func(other *Voter) bool { return other != v && (other.votes() || other.leaderless) })
+	others := q.names(func(other *Voter) bool { return other != v && (other.Works() || other.leaderless) })
 	switch {
 	case !q.canElect(others):
 		return "The log has no majority without it, so every write waits for it. Do not stop it: bring back the other voters."

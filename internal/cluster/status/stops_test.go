@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -145,6 +146,22 @@ func TestNoSoundVoterCanStopIfHalfAreNarrow(t *testing.T) {
 				t.Fatal(r.Stops)
 			}
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestAFullVoterRefusesWritesOnlyWhileAMajorityNeedsIt(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		beside, grant := cluster.Nodes[2].Client(), testcluster.Touch("doc:a#viewer@user:b")
+		beside.MustWriteSchema("definition user {} definition doc { relation viewer: user }")
+		impairments["full"](cluster, cluster.Voters[2])
+		time.Sleep(time.Minute) // Its region's node has come back to it.
+		beside.MustWrite(grant)
+
+		cluster.Voters[1].Stop()
+		time.Sleep(8 * time.Second)
+		if _, err := beside.Write(t.Context(), grant); err == nil || !strings.Contains(err.Error(), "short of space") {
+			t.Errorf("a write that needs the full disk gives %v", err)
 		}
 	})
 }

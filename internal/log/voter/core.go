@@ -66,6 +66,8 @@ type core struct {
 	reading
 	writing
 	timing
+	// typicalRoomAt is the last uptime at which this disk had room, or a majority was not known to have.
+	typicalRoomAt time.Duration
 	judging
 }
 

@@ -9,8 +9,11 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// A voter takes a proposal only if its own disk has room for it, and so have those of a majority. So one voter with a
-// small disk may fill it and stop, but the log goes on. Trims and ticks are never refused.
+// A voter takes a proposal only if the disks of a majority have room for it. So one voter with a small disk may fill it
+// and stop, but the log goes on. Trims and ticks are never refused.
+
+// Reports are late, so a voter's own disk stands for the others too, until it has been short for so long while theirs were not.
+const shortAloneTime = 2 * time.Second
 
 // reclaimInterval is how often a voter that is short of space frees that of the entries which have been cut.
 const reclaimInterval = 20 * time.Second
@@ -44,7 +47,7 @@ func (v *Voter) reclaimRoom() {
 }
 
 func (v *Voter) checkRoom(need change.Need, sizeBytes int) error {
-	if v.room.Admit(need, sizeBytes, change.Need(v.majorityLeast.Load())) != nil {
+	if !v.isShortAlone.Load() && v.room.Admit(need, sizeBytes, change.Need(v.majorityLeast.Load())) != nil {
 		return change.ErrNoRoom
 	}
 	return nil
@@ -52,10 +55,17 @@ func (v *Voter) checkRoom(need change.Need, sizeBytes int) error {
 
 // tickRoom finds the lowest need that a majority has room for or, if no majority is heard, all that are.
 func (c *core) tickRoom() {
-	needs := []change.Need{c.room.Least()}
+	own := c.room.Least()
+	needs := []change.Need{own}
 	for _, p := range c.healthyVoters() {
 		needs = append(needs, p.report.Least)
 	}
 	slices.Sort(needs)
-	c.majorityLeast.Store(uint32(needs[min(c.life.Membership().Quorum()-1, len(needs)-1)]))
+	quorum := c.life.Membership().Quorum()
+	least := needs[min(quorum, len(needs))-1]
+	if own == change.Adding || least != change.Adding || len(needs) < quorum {
+		c.typicalRoomAt = c.uptime()
+	}
+	c.isShortAlone.Store(c.uptime()-c.typicalRoomAt >= shortAloneTime)
+	c.majorityLeast.Store(uint32(least))
 }

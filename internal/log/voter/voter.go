@@ -80,8 +80,9 @@ type Voter struct {
 	trail       trail
 	room        disk.Gauge
 	logIsLarge  atomic.Bool
-	// majorityLeast is a change.Need. See tickRoom.
+	// majorityLeast is a change.Need. tickRoom sets it, and isShortAlone.
 	majorityLeast atomic.Uint32
+	isShortAlone  atomic.Bool
 	// keysCopy fails only for silent voters that may alone have keys which this one lacks.
 	keysCopy copier
 	// departed is nil unless a voter that has left may alone have keys.
