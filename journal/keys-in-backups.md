@@ -26,7 +26,7 @@ The log knows a key only by a hash of it with the client's name, so keys cannot 
 | Match clients by their secrets | A backup may hold nothing from which a secret could be guessed |
 | Ask the log under the former names too | Chosen. The names are in the cluster's origin, so every node has them |
 
-Two clients may send the same request with the same key, and the second must then be applied. So a match counts as a retry only if the old name is gone and the caller's is new. If just one of those holds, the request is refused.
+Two clients may send the same request with the same key, and the second must then be applied. So the request is refused if the old name is gone or the caller's is new. At first it counted as a retry if both held, which [lost a revocation](bugs/old-backup-takes-quiet-client-for-new.md).
 
 ## Costs
 

@@ -179,3 +179,11 @@ Two strangers now [pledge before they join](bugs/two-rebooted-voters-wait.md), s
 The search without the flaw runs from both beginnings. No second reader has seen that yet.
 
 `TestVerdictsMatchThePlainRule` makes no rejected write again, and lets no time pass. It now ends [the wait for those writes](bugs/nearly-late-leader-holds-write.md) before each proposal, and compares the same proposals with the same rule. No second reader has seen that yet.
+
+## A renamed client's retry
+
+These required the retry of a renamed client to succeed after a restore, though it [cannot be told from another client's request](bugs/old-backup-takes-quiet-client-for-new.md).
+
+| Test | Change |
+|---|---|
+| `TestAKeyHoldsThoughItsClientHasAnotherNameAfterARestore`, `TestARenamedClientsRoundsAreNotAppliedAgainAfterARestore`, `TestRoundsFromBeforeTheUpgradeAreNotAppliedAgainAfterARestore` | That retry must get `FAILED_PRECONDITION`. It must still change nothing |

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -50,6 +51,13 @@ func (f fixture) wantHarmlessRetry(after string) {
 	f.Helper()
 	if f.client.MustAllow(wire.AtLeast(must.Get(f.grantEve())), eve) {
 		f.Errorf("after %s, the retry of a grant undid its revocation", after)
+	}
+}
+
+func (f fixture) wantRefusedRetry(after string) {
+	f.Helper()
+	if _, err := f.grantEve(); status.Code(err) != codes.FailedPrecondition || f.client.MustAllow(wire.Latest(), eve) {
+		f.Errorf("after %s, the retry of a grant gave %v, or undid its revocation", after, err)
 	}
 }
 
@@ -202,28 +210,28 @@ func TestAKeyHoldsThoughItsClientHasAnotherNameAfterARestore(t *testing.T) {
 		for _, row := range viewers(loading.SmallRelationships + 1) {
 			large.Relationships = append(large.Relationships, must.Get(wire.Relationship(tuple.MustParse(row))))
 		}
-		importLarge := func(f fixture) {
+		importLarge := func(f fixture, want codes.Code) {
 			stream := must.Get(f.client.ImportBulkRelationships(f.keyed("import")))
 			must.Do(stream.Send(large))
-			if _, err := stream.CloseAndRecv(); err != nil {
+			if _, err := stream.CloseAndRecv(); status.Code(err) != want {
 				t.Errorf("the import gave %v", err)
 			}
 		}
 		old, as := startWithClients(t, testSchema, "app", "other")
 		as("app").grantAndRevokeEve()
 		small := old.backup()
-		importLarge(as("app"))
+		importLarge(as("app"), codes.OK)
 
 		renamed, as := startWithClients(t, "", "web", "other")
 		renamed.ChunkRows = 0
 		renamed.mustRestore(old.backup()).client.MustWriteSchema(testSchema + "\ndefinition more {}")
-		as("web").wantHarmlessRetry("a change of name")
-		importLarge(as("web"))
+		as("web").wantRefusedRetry("a change of name")
+		importLarge(as("web"), codes.FailedPrecondition)
 
 		renamed, _ = startWithClients(t, "", "web")
 		again, as := startWithClients(t, "", "web", "newer")
 		again.mustRestore(renamed.mustRestore(small).backup())
-		as("newer").wantHarmlessRetry("two restores")
+		as("newer").wantRefusedRetry("two restores")
 
 		for caller, names := range map[string][]string{"other": {"other"}, "web": {"app", "web"}} {
 			unclear, as := startWithClients(t, "", names...)
@@ -238,6 +246,41 @@ func TestAKeyHoldsThoughItsClientHasAnotherNameAfterARestore(t *testing.T) {
 		same.mustRestore(small)
 		must.Get(as("other").grantEve())
 		same.want([]string{eve})
+	})
+}
+
+func TestAKeyHoldsThoughItsClientWasRemovedBeforeTheBackup(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		removed := false
+		cluster, _, as := startClusterWithClients(t, testcluster.Options{Nodes: 2, Cells: 2}, func(c *node.Config) {
+			if c.LogTail, c.History = time.Second, 10*time.Second; removed {
+				c.Keys = must.Get(auth.NewKeyring(testcluster.Key, ""))
+			}
+		}, testSchema, "app")
+		as("app").grantAndRevokeEve()
+		cluster.AwaitTrimmed(must.Get(cluster.Nodes[0].Node.Feed.Probe(t.Context())))
+		refilled := cluster.Nodes[1]
+		refilled.Stop()
+		removed, refilled.Disk = true, vfs.NewCrashableMem()
+		refilled.Start()
+		cluster.AwaitSettled()
+		restored, as := startWithClients(t, "", "web")
+		restored.mustRestore(through(t, refilled, "").backup())
+		as("web").wantRefusedRetry("the removal of its client's key")
+	})
+}
+
+func TestANewClientsRevocationIsNotTakenForAGoneOnesRetry(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		old, as := startWithClients(t, testSchema, "app")
+		must.Get(as("app").client.Write(old.keyed("offboard"), testcluster.Delete(eve)))
+		old.client.MustWrite(testcluster.Touch(eve))
+		restored, as := startWithClients(t, "", "web")
+		restored.mustRestore(old.backup())
+		if _, err := as("web").client.Write(restored.keyed("offboard"), testcluster.Delete(eve)); status.Code(err) != codes.FailedPrecondition {
+			t.Errorf("the revocation gave %v", err)
+		}
 	})
 }
 

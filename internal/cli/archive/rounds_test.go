@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
@@ -98,9 +100,16 @@ func TestARenamedClientsRoundsAreNotAppliedAgainAfterARestore(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
 		old, as := startWithClients(t, testSchema, "app")
 		as("app").deleteAllAndWriteAgain()
+		first := must.Get(as("app").deleteRound(1, nil)).GetAfterResultCursor()
 		restored, as := startWithClients(t, "", "web")
 		restored.mustRestore(old.backup())
-		as("web").wantHarmlessRounds()
+		if _, err := as("web").deleteRound(1, nil); status.Code(err) != codes.FailedPrecondition {
+			t.Errorf("the first round gave %v", err)
+		}
+		if _, err := as("web").deleteRound(2, first); status.Code(err) != codes.FailedPrecondition {
+			t.Errorf("the second round gave %v", err)
+		}
+		restored.want(viewers(7))
 	})
 }
 
@@ -124,21 +133,26 @@ func TestARoundsKeyDoesNotServeAnotherRound(t *testing.T) {
 	})
 }
 
-// restoreOldRounds returns a client of a cluster that has the keys of a deletion from before format 5.
-func restoreOldRounds(t *testing.T, client string) fixture {
+// restoreOldRounds returns a client of a cluster that has the keys of a deletion from before format 5, and its first cursor.
+func restoreOldRounds(t *testing.T, client string) (fixture, *v1.Cursor) {
 	cluster, old, as := startClusterWithClients(t, testcluster.Options{Format: format.Level4}, func(*node.Config) {}, testSchema, "app")
 	as("app").deleteAllAndWriteAgain()
+	first := must.Get(as("app").deleteRound(1, nil)).GetAfterResultCursor()
 	cluster.RaiseFormat()
 	restored, as := startWithClients(t, "", client)
 	restored.mustRestore(old.backup())
-	return as(client)
+	return as(client), first
 }
 
 func TestRoundsFromBeforeTheUpgradeAreNotAppliedAgainAfterARestore(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
-		for _, client := range []string{"app", "web"} {
-			f := restoreOldRounds(t, client)
-			_, _ = f.deleteRound(2, must.Get(f.deleteRound(1, nil)).GetAfterResultCursor()) // The next test judges the answer.
+		for client, want := range map[string]codes.Code{"app": codes.OK, "web": codes.FailedPrecondition} {
+			f, oldFirst := restoreOldRounds(t, client)
+			first, err := f.deleteRound(1, nil)
+			if status.Code(err) != want {
+				t.Errorf("the first round by %s gave %v", client, err)
+			}
+			_, _ = f.deleteRound(2, cmp.Or(first.GetAfterResultCursor(), oldFirst)) // The next test judges the answer.
 			f.want(viewers(7))
 		}
 	})
@@ -148,7 +162,8 @@ func TestRoundsFromBeforeTheUpgradeCanBeRepeatedAfterARestore(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
 	knownbug.Expect(t, "paged-deletion-after-restore", "round 2 gave", func(t *testing.T) {
 		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
-			restoreOldRounds(t, "app").wantHarmlessRounds()
+			f, _ := restoreOldRounds(t, "app")
+			f.wantHarmlessRounds()
 		})
 	})
 }

@@ -17,12 +17,20 @@ import (
 // chunkKeys is how many keys take about chunkBytes as changes.
 const chunkKeys = 2048
 
-// ExportKeys sends, for a backup, the names of some clients, and of the records through a revision the name of every load
+// ExportKeys sends, for a backup, the names of some clients and of all that have written lately, and of the records through a revision the name of every load
 // and every idempotency key that still counts. A key may come twice.
 func (t *Trail) ExportKeys(ctx context.Context, through tuple.Revision, clients change.Clients, send func(*trail.Chunk) error) error {
 	if err := budget.FromContext(ctx).Await(ctx, replayBytes+budget.Copies*chunkBytes); err != nil {
 		return err
 	}
+	if err := t.Replica.AwaitDisk(ctx, through); err != nil {
+		return err
+	}
+	authors, err := t.Replica.Store().RecentAuthors()
+	if err != nil {
+		return err
+	}
+	clients = change.ClientsOf(string(clients), string(authors))
 	for names := range slices.Chunk(slices.Collect(clients.All()), chunkKeys) {
 		var chunk trail.Chunk
 		for _, name := range names {

@@ -51,7 +51,8 @@ func (im *Importer) Import(ctx context.Context, key write.IdempotencyKey, next f
 	var revision tuple.Revision
 	p := part{Importer: im, life: streamLife, listed: true}
 	name := func() (change.Idempotency, error) {
-		return im.Writer.Inherited(ctx, key, key.OfImport(rows.digest.Sum(nil)))
+		named := key.OfImport(rows.digest.Sum(nil))
+		return named, im.Writer.CheckFormer(ctx, key, named)
 	}
 	err := p.receive(ctx, first, next, func() error {
 		named, err := name()

@@ -19,7 +19,7 @@ type IdempotencyKey struct {
 	// Quoted is the key as it was sent, if that was in quotes.
 	Quoted string
 	// Former has the names that the client may have had before a recent restore.
-	Former []FormerName
+	Former []string
 	// RestoredAt is needed with Former. It is the revision that ended the restore.
 	RestoredAt tuple.Revision
 	// hasCursor is set if the request has one, so that its first try may have had another digest.

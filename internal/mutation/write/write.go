@@ -111,7 +111,8 @@ func (w *Writer) resume(ctx context.Context, from started, key IdempotencyKey, d
 		from.at = w.now(key.Key != "")
 	}
 	snap := w.graph.Head()
-	named, err := w.Inherited(ctx, key, key.of(describe))
+	named := key.of(describe)
+	err := w.CheckFormer(ctx, key, named)
 	if err != nil {
 		return change.Receipt{}, err
 	}

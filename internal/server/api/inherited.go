@@ -64,11 +64,11 @@ func formerClients(head *replica.Snapshot) change.Clients {
 }
 
 // formerNames returns those that a client may have had before a restore. Two names that both clusters have are two clients.
-func (s *Server) formerNames(former change.Clients, client string) (names []write.FormerName) {
+func (s *Server) formerNames(former change.Clients, client string) (names []string) {
 	isNew := !former.Has(client)
 	for name := range former.All() {
 		if isGone := !s.Keys.HasWriter(name); name != client && (isNew || isGone) {
-			names = append(names, write.FormerName{Name: name, Renamed: isNew && isGone})
+			names = append(names, name)
 		}
 	}
 	return names

@@ -50,6 +50,8 @@ const (
 	// placements and schemas map a record's revision to its content.
 	placements series = 'P'
 	schemas    series = 'S'
+	// authors holds the names of recent writers, as authors.go says.
+	authors series = 'Q'
 	// loads maps a record's revision to the load that it committed. It outlasts the rest of the timeline.
 	loads series = 'R'
 	// times maps the last revision of a batch to the times of its records.
@@ -200,6 +202,7 @@ func (b *batch) advance(head *change.Checkpoint, records []change.Record) {
 			b.delete(unimportedKey)
 		}
 	}
+	b.noteAuthors(head.Time, records)
 	last := &records[len(records)-1]
 	head.Revision, head.Time = last.Revision, last.Time
 	b.set(times.key(uint64(last.Revision)), encodeTimes(records))

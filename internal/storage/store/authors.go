@@ -1,0 +1,50 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+// The log knows an idempotency key only by a hash of it and its client's name, and the key file may have lost that name. So the
+// timeline has the names of those who have written lately, for backups. An entry's number is an hour and then a hash of
+// the name, so the entries of two nodes can be joined, and old ones cut off.
+const (
+	authorHashBits = 44
+	// authorHours is a key's day, and a weekend in which the log had no leader, since keys do not age then.
+	authorHours = 4 * 24
+)
+
+func hourOf(t tuple.Time) uint64 { return uint64(t) / uint64(time.Hour.Microseconds()) }
+
+// noteAuthors is given the records that follow one of a time.
+func (b *batch) noteAuthors(before tuple.Time, records []change.Record) {
+	hour := hourOf(records[len(records)-1].Time)
+	if hour > max(hourOf(before), authorHours) {
+		b.deleteRange(authors.key(0), authors.key((hour-authorHours)<<authorHashBits))
+	}
+	noted := map[string]bool{"": true}
+	for i := range records {
+		if name := records[i].Author; !noted[name] {
+			noted[name] = true
+			sum := sha256.Sum256([]byte(name))
+			b.set(authors.key(hour<<authorHashBits|binary.BigEndian.Uint64(sum[:])>>(64-authorHashBits)), []byte(name))
+		}
+	}
+}
+
+// RecentAuthors returns the names of the client keys that have written in the last few days.
+func (s *Store) RecentAuthors() (change.Clients, error) {
+	var names []string
+	err := s.iterate(within(authors.key(0), authors.end()), func(it *pebble.Iterator) {
+		for valid := it.First(); valid; valid = it.Next() {
+			names = append(names, string(it.Value()))
+		}
+	})
+	return change.ClientsOf(names...), err
+}
