@@ -9,9 +9,11 @@ The voter led alone, acknowledged 176 writes that the log lacks, and allowed a r
 
 **Cause.** Such a voter [listens for a second](grown-old-disk.md) before it leads. That was measured by its uptime, which also passes while it loads its disk, waits or is paused, and takes no call. A call also needs four round trips.
 
-**Fix.** The time is counted in the ticks of the voter's loop, and begins again after a pause of over 2 s, which may have ended the handshakes under way. A lone voter listens for 2.5 s, since there one old disk is enough.
+**Fix.** The time is counted in the ticks of the voter's loop, and begins again after a pause of over 2 s, which may have ended the handshakes under way. A lone voter listens for 1.5 s, since there one old disk is enough.
 
-**Cost.** A lone voter that others can call restarts in 2.5 s, where it took one. `pemba serve` does not listen.
+**What failed.** It first listened for 2.5 s. Calls that waited through an outage of 3 s then failed, as `TestAChangeThatWaitsForTheLogIsNotProposedForARemovedKey` showed.
+
+**Cost.** A lone voter that others can call restarts in 1.5 s, where it took one. `pemba serve` does not listen.
 
 **What stays.** Voters whose calls take longer than that to arrive are as if [cut off](grown-old-disk.md).
 

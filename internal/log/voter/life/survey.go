@@ -11,7 +11,8 @@ const (
 	// greetingTime is how long a voter in a cold start listens for others, which call many times a second.
 	greetingTime = time.Second
 	// loneGreetingTime is for one that need hear from nobody else. A call takes four round trips, which may be long ones.
-	loneGreetingTime = 2500 * time.Millisecond
+	// Much more, and a short outage of that voter would outlast its nodes' proofs.
+	loneGreetingTime = 1500 * time.Millisecond
 )
 
 // findings are a survey, and the highest term and position in it.
