@@ -17,7 +17,7 @@ A conditional outcome stands in as an unknown with the same missing names, and a
 **Cost.** A lookup holds up to 8 MiB more, and forgets all outcomes when that is full. It hashes the name of each group and folder once more. Any other check tests one nil pointer for each set that it visits.
 
 **What is left.** A search of the skeleton passes these outcomes by. So plain links below a grant that lacks context are still searched for each folder, until the skeleton leaves the lookup's snapshot, about 4 s after the next revision.
-That took 3 s for 4,000 folders, 5 s for 16,000 and 7 s for 64,000. Turning searches off would make lookups over large nests of groups far slower.
+That took 3 s for 4,000 folders, 5 s for 16,000 and 7 s for 64,000. Turning searches off would make lookups over large nests of groups far slower. Covers share this, and `TestASearchEndsAtTheFoldersThatACoverHasChecked` is expected to fail.
 
 **Test.** `TestALookupDownAChainWorksInProportionToItsLength` counts the evaluator's steps on nine kinds of chain, and `TestTheChecksOfALookupEndAtTheFoldersThatItHasPassed` does so on a cell. Both fail without the fix.
 The first replaces a test that counted checks, of which there are as many as before.

@@ -11,10 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -26,7 +25,6 @@ const (
 	maxNesting = 8
 	// fewLinks take too little memory to be worth borrowing it.
 	fewLinks    = 256
-	checkChunk  = 1024
 	stringBytes = 16
 )
 
@@ -47,6 +45,9 @@ type call struct {
 	// lastCondition is kept with its truth, since relationships in a row often have the same.
 	lastCondition tuple.Payload
 	lastTruth     lookup.Truth
+	// known holds outcomes at which later checks end, and settlings counts the calls of settle that have made a check.
+	known     eval.Known
+	settlings int
 
 	memory    budget.Part
 	heldBytes int
@@ -70,7 +71,9 @@ func (t *ticker) tick() {
 // charge adds to the memory that the cover holds until its call ends. It also fails if that has ended.
 func (c *call) charge(ctx context.Context, sizeBytes int) error {
 	c.step()
-	if c.heldBytes += sizeBytes; c.borrows && (c.sizes.borrowsNothing || c.heldBytes > c.sizes.memoryBytes || c.memory.IsWanted() || !c.memory.TryGrow(c.heldBytes)) {
+	c.heldBytes += sizeBytes
+	allBytes := c.heldBytes + c.known.SizeBytes()
+	if c.borrows && (c.sizes.borrowsNothing || c.heldBytes > c.sizes.memoryBytes || c.memory.IsWanted() || !c.memory.TryGrow(allBytes)) {
 		return errTooWide
 	}
 	if c.heldBytes > c.sizes.memoryBytes {
@@ -80,7 +83,7 @@ func (c *call) charge(ctx context.Context, sizeBytes int) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return c.memory.Resize(ctx, budget.Excess(c.heldBytes))
+	return c.memory.Resize(ctx, budget.Excess(allBytes))
 }
 
 // tryList is list for an operand that the cover can do without. It returns nil if that is too wide, or depends on itself.
@@ -143,31 +146,6 @@ func (c *call) listForDoubts(ctx context.Context, o operand, count int) (*set, e
 		return c.sets[o], nil
 	}
 	return c.tryList(ctx, o, allowance{links: c.doubts[o] * c.sizes.linksPerCheck, ownLinks: c.sizes.maxBans})
-}
-
-// settle replaces each unknown truth by that of a check. One that is conditional or undefined stays unknown.
-func (c *call) settle(ctx context.Context, m schema.Member, ids []string, truths []lookup.Truth) error {
-	var unknown []int
-	for i, truth := range truths {
-		if truth == lookup.Unknown {
-			unknown = append(unknown, i)
-		}
-	}
-	for some := range slices.Chunk(unknown, checkChunk) {
-		c.step()
-		requests := make([]check.Request, len(some))
-		for j, i := range some {
-			requests[j] = check.Request{Resource: tuple.Object{Type: m.Type, ID: ids[i]}, Permission: m.Name, Subject: c.Subject, Context: c.Context, Client: c.Client}
-		}
-		outcomes, err := c.checker.CheckAll(ctx, c.at, requests)
-		for j := 0; err == nil && j < len(outcomes); j++ {
-			truths[some[j]], err = lookup.TruthOf(outcomes[j])
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // condition returns Unknown for a condition that fails or lacks context.

@@ -25,6 +25,7 @@ import (
 
 // Graph reads relationships. *replica.Replica implements it.
 type Graph interface {
+	Cluster() *ident.Cluster
 	LinksTo(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, subjectIDs []string, visit replica.LinkVisitor) error
 	LinksIn(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, slots ident.SlotSet, visit replica.LinkVisitor) error
 }

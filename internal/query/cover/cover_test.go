@@ -275,17 +275,3 @@ func TestACoverGivesBackWhatItHasBorrowedWhenAnotherCallWaits(t *testing.T) {
 		}
 	})
 }
-
-// Each check would climb the whole chain.
-func TestACoverDoesNotCheckEachFolderOfAChainBelowAGrantThatLacksContext(t *testing.T) {
-	knownbug.Expect(t, "undecided-chain-cover-squares", "it checked", func(t *testing.T) {
-		rows := []string{"folder:0#viewer@user:ana[open]"}
-		for i := range 100 {
-			rows = append(rows, fmt.Sprintf("folder:%d#parent@folder:%d", i+1, i))
-		}
-		w := worldOf(caseOf(foldersWith(withBans, "permission view = parent->view"), rows))
-		if must.Get(w.engine().Cover(t.Context(), w.snapshot, anaViews("parent"))); w.checks.Load() > 50 {
-			t.Errorf("it checked %d folders", w.checks.Load())
-		}
-	})
-}

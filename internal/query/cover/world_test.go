@@ -74,6 +74,8 @@ func (w *world) engines() []*Engine {
 	return []*Engine{w.engine(), eager, narrow, poor, borrower}
 }
 
+func (w *world) Cluster() *ident.Cluster { return cluster }
+
 func (w *world) LinksTo(_ context.Context, _ *replica.Snapshot, f tuple.Filter, subjects []string, visit replica.LinkVisitor) error {
 	var rows []tuple.Tuple
 	for _, id := range subjects {
