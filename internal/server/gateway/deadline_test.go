@@ -4,12 +4,16 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // endless answers nothing until its calls run out of time.
@@ -35,6 +39,23 @@ func TestACallThatRunsOutOfTimeSaysSo(t *testing.T) {
 			if gatewayOf(endless{}).ServeHTTP(reply, request); reply.Code != http.StatusGatewayTimeout {
 				t.Errorf("%s gives %d %s", path, reply.Code, reply.Body)
 			}
+		}
+	})
+}
+
+// stalledBody gives nothing until each read's deadline.
+type stalledBody struct{}
+
+func (stalledBody) Read([]byte) (int, error) {
+	time.Sleep(budget.Patience)
+	return 0, os.ErrDeadlineExceeded
+}
+
+func TestABodyThatStallsAtItsStartIsAwaitedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		request, reply, began := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/relationships/write", stalledBody{}), httptest.NewRecorder(), time.Now()
+		if gatewayOf(endless{}).ServeHTTP(reply, request); reply.Code != http.StatusBadRequest || time.Since(began) != budget.Patience {
+			t.Errorf("after %v, got %d %s", time.Since(began), reply.Code, reply.Body)
 		}
 	})
 }

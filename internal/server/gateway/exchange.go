@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,6 +43,8 @@ type exchange struct {
 	http.ResponseWriter
 	control *http.ResponseController
 	body    io.Reader
+	// bodyErr ended the body. It is given again, since a reader that has only peeked drops it.
+	bodyErr error
 	cfg     *Config
 	ctx     context.Context
 	// method is the full name of the call, once that is known.
@@ -120,13 +123,13 @@ func (x *exchange) Read(p []byte) (int, error) {
 	if err := x.charge(); err != nil {
 		return 0, err
 	}
-	if err := x.checkSize(x.messageBytes); err != nil {
+	if err := cmp.Or(x.checkSize(x.messageBytes), x.bodyErr); err != nil {
 		return 0, err
 	}
 	// Deadlines fail only where the transport has none. One left set would end a long response.
 	_ = x.control.SetReadDeadline(time.Now().Add(budget.Patience))
 	n, err := x.body.Read(p)
-	if err == nil || errors.Is(err, io.EOF) {
+	if x.bodyErr = err; err == nil || errors.Is(err, io.EOF) {
 		_ = x.control.SetReadDeadline(time.Time{})
 	}
 	if status.Code(err) == codes.Unavailable { // The port had no room for the body as it arrived.
