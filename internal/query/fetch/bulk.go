@@ -103,7 +103,8 @@ func (f *Fetcher) serveBulk(ctx context.Context, request bulkRequest) (reply bul
 	if at.Plan.Fingerprint != request.Fingerprint {
 		return reply, fault.Unavailable("%v", errRefused)
 	}
-	view, disk, step := f.Cache.View(at), &diskReader{fetcher: f}, f.Replica.Store().Pacer()
+	view, step := f.Cache.View(at), f.Replica.Store().Pacer()
+	disk := &diskReader{fetcher: f, mostBytes: max(f.longListBytes(), request.MaxListBytes)}
 	var scratch store.Scratch
 	in := reader{rest: request.Objects}
 	for count := 1; len(in.rest) > 0 && len(reply.Lists) < min(fullReplyBytes, request.MaxListBytes); count++ {
@@ -120,7 +121,7 @@ func (f *Fetcher) serveBulk(ctx context.Context, request bulkRequest) (reply bul
 			r, err = disk.read(&view, &name)
 		}
 		switch {
-		case errors.Is(err, list.ErrTooLong) || len(r.List) > request.MaxListBytes:
+		case errors.Is(err, errLong) || errors.Is(err, list.ErrTooLong) || len(r.List) > request.MaxListBytes:
 			reply.Lists = append(reply.Lists, byte(halo.TooLong))
 		case err != nil:
 			return bulkReply{}, err

@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"errors"
+	"time"
 
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/resident"
@@ -17,12 +18,23 @@ const (
 	// costlyReaders serve a queue of their own, so that one check of many lists does not hold up the checks of few.
 	costlyReaders = 8
 	diskQueue     = 1 << 14
+	// A list is long past a longShare of the node's memory for lists, and past leastLongBytes. Reading one takes several
+	// times its size, which no call pays for, so the other readers leave those to a single one.
+	longShare, leastLongBytes = 256, 1 << 20
 )
 
-var errDiskBusy = errors.New("this node's disk has too many reads waiting")
+var (
+	errDiskBusy = errors.New("this node's disk has too many reads waiting")
+	errLong     = errors.New("the list is too long for this reader")
+)
 
 // diskJob is a read for this node or for a peer.
-type diskJob interface{ run(*diskReader) }
+type diskJob interface {
+	// run answers the job, or reports false if its list is too long for the reader.
+	run(*diskReader) bool
+	refuse(*Fetcher)
+	isCostly() bool
+}
 
 type diskRead struct {
 	number uint64
@@ -31,27 +43,62 @@ type diskRead struct {
 	costly bool
 }
 
-func (job *diskRead) run(d *diskReader) {
+func (job *diskRead) run(d *diskReader) bool {
 	r, err := d.read(&job.view, &job.name)
+	if errors.Is(err, errLong) {
+		return false
+	}
 	d.fetcher.receive(&d.fetcher.dispatcher.disk, follows, []reply{{number: job.number, arrival: Arrival{Reading: r}, err: err}})
+	return true
 }
 
-func (f *Fetcher) queueDisk(job diskJob, costly bool) bool {
-	jobs := f.diskJobs
-	if costly {
-		jobs = f.costlyJobs
+func (job *diskRead) refuse(f *Fetcher) {
+	f.receive(&f.dispatcher.disk, follows, []reply{{number: job.number, err: errDiskBusy}})
+}
+
+func (job *diskRead) isCostly() bool { return job.costly }
+
+// longJob waits for the reader of long lists. It is refused once its flight is half over, or a queue would make every read too late.
+type longJob struct {
+	diskJob
+	queuedAt time.Time
+}
+
+func (job longJob) run(d *diskReader) bool {
+	timeout := flightTimeout
+	if job.isCostly() {
+		timeout = costlyTimeout
 	}
+	if time.Since(job.queuedAt) < timeout/2 {
+		return job.diskJob.run(d)
+	}
+	job.refuse(d.fetcher)
+	return true
+}
+
+func (f *Fetcher) longListBytes() int {
+	return max(f.Replica.Store().ListBytes()/longShare, leastLongBytes)
+}
+
+func (f *Fetcher) queueDisk(job diskJob) {
+	if job.isCostly() {
+		f.queue(f.costlyJobs, job)
+	} else {
+		f.queue(f.diskJobs, job)
+	}
+}
+
+func (f *Fetcher) queue(jobs chan<- diskJob, job diskJob) {
 	select {
 	case jobs <- job:
-		return true
 	default:
-		return false
+		job.refuse(f)
 	}
 }
 
 // readDisk takes a new pacer after each wait for a job, since the old one would charge for that wait.
-func (f *Fetcher) readDisk(jobs <-chan diskJob, owner pace.Owner) {
-	d, governor := &diskReader{fetcher: f}, f.Replica.Store().Governor()
+func (f *Fetcher) readDisk(jobs <-chan diskJob, owner pace.Owner, mostBytes int) {
+	d, governor := &diskReader{fetcher: f, mostBytes: mostBytes}, f.Replica.Store().Governor()
 	for step := governor.Pacer(owner); ; step() {
 		waits := len(jobs) == 0
 		select {
@@ -59,7 +106,9 @@ func (f *Fetcher) readDisk(jobs <-chan diskJob, owner pace.Owner) {
 			if waits {
 				step = governor.Pacer(owner)
 			}
-			job.run(d)
+			if !job.run(d) {
+				f.queue(f.longJobs, longJob{job, time.Now()})
+			}
 		case <-f.ctx.Done():
 			return
 		}
@@ -71,6 +120,8 @@ type diskReader struct {
 	fetcher *Fetcher
 	lists   segment.ListReader
 	solving subproblem.Scratch
+	// mostBytes is the size of list past which it gives errLong.
+	mostBytes int
 }
 
 // read returns a list at the view's revision.
@@ -80,6 +131,9 @@ func (d *diskReader) read(view *resident.View, name *list.Name) (resident.Readin
 	}
 	if r, ok := view.Find(name, new(store.Scratch)); ok {
 		return r, nil
+	}
+	if name.Side == list.Resource && d.fetcher.Replica.Store().ResourceBytes(name.Type.Name, name.ID) > d.mostBytes {
+		return resident.Reading{}, errLong
 	}
 	if r, ok := view.Outdated(name.Key()); ok {
 		return view.Advance(r)

@@ -11,6 +11,7 @@ package fetch
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -85,7 +86,7 @@ type Fetcher struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	diskJobs, costlyJobs chan diskJob
+	diskJobs, costlyJobs, longJobs chan diskJob
 	// These are parts of Counts.
 	diskReads, solved, stale atomic.Uint64
 
@@ -105,18 +106,22 @@ type Counts struct {
 
 // New starts a fetcher.
 func New(config Config) *Fetcher {
-	f := &Fetcher{Config: config, diskJobs: make(chan diskJob, diskQueue), costlyJobs: make(chan diskJob, diskQueue), dispatcher: newDispatcher()}
+	f := &Fetcher{
+		Config: config, dispatcher: newDispatcher(),
+		diskJobs: make(chan diskJob, diskQueue), costlyJobs: make(chan diskJob, diskQueue), longJobs: make(chan diskJob, diskQueue),
+	}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.ticker = time.AfterFunc(time.Hour, func() { f.step(func(d *dispatcher) { d.tick() }) })
 	f.ticker.Stop() // The dispatcher says when it wants a tick.
 	for range diskReaders {
-		f.tasks.Go(func() { f.readDisk(f.diskJobs, pace.Owner{Class: pace.Checks}) })
+		f.tasks.Go(func() { f.readDisk(f.diskJobs, pace.Owner{Class: pace.Checks}, f.longListBytes()) })
 	}
 	for range costlyReaders {
 		f.tasks.Go(func() {
-			f.readDisk(f.costlyJobs, pace.Owner{Class: pace.LongChecks})
+			f.readDisk(f.costlyJobs, pace.Owner{Class: pace.LongChecks}, f.longListBytes())
 		})
 	}
+	f.tasks.Go(func() { f.readDisk(f.longJobs, pace.Owner{Class: pace.Checks}, math.MaxInt) })
 	config.Endpoint.HandleStream(service, f.serve)
 	mesh.Handle(config.Endpoint, bulkMethod, f.serveBulk)
 	return f
@@ -193,9 +198,7 @@ func (f *Fetcher) step(event func(*dispatcher)) {
 func (f *Fetcher) perform(w *work) {
 	f.write(w.frames)
 	for _, job := range w.reads {
-		if !f.queueDisk(job, job.costly) {
-			f.receive(&f.dispatcher.disk, follows, []reply{{number: job.number, err: errDiskBusy}})
-		}
+		f.queueDisk(job)
 	}
 	for _, l := range w.landings {
 		w.ready = l.flight.land(w.ready, l.arrival)

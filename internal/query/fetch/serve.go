@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -187,9 +188,7 @@ func (out *responder) give(a *asking, head *replica.Snapshot) {
 		out.reading, out.lingering = out.reading+1, out.lingers
 		out.mu.Unlock()
 	}
-	if !f.queueDisk(job, a.costly) {
-		job.reply(response{number: a.number})
-	}
+	f.queueDisk(job)
 }
 
 func (out *responder) giveResult(a *asking, view *resident.View) bool {
@@ -273,34 +272,44 @@ type peerRead struct {
 	asking
 }
 
-func (p *peerRead) run(d *diskReader) { p.reply(p.read(d)) }
+func (p *peerRead) run(d *diskReader) bool {
+	answer, isLong := p.read(d)
+	if !isLong {
+		p.reply(answer)
+	}
+	return !isLong
+}
 
-func (p *peerRead) read(d *diskReader) response {
+func (p *peerRead) refuse(*Fetcher) { p.reply(response{number: p.number}) }
+
+func (p *peerRead) isCostly() bool { return p.costly }
+
+func (p *peerRead) read(d *diskReader) (_ response, isLong bool) {
 	f, refusal := p.fetcher, response{number: p.number}
 	at, err := f.Replica.Head(), error(nil)
 	if at.Revision > p.revision {
 		at, err = f.Replica.Kept(f.ctx, p.revision)
 	}
 	if err != nil || at.SchemaRevision != p.schemaRevision || at.Plan.Fingerprint != p.fingerprint {
-		return refusal
+		return refusal, false
 	}
 	view := f.Cache.View(at)
 	name, ok := f.resolve(&p.asking, view.Plan)
 	if !ok {
-		return refusal
+		return refusal, false
 	}
 	r, err := d.read(&view, &name)
 	if err != nil {
-		return refusal
+		return refusal, errors.Is(err, errLong)
 	}
 	if name.Widening == 0 && f.Cache.Admits(&name) {
 		view.Adopt(r)
 	}
 	if answer, ok := f.solve(&p.asking, &view, r, &d.solving); ok {
 		answer.list = slices.Clone(answer.list)
-		return answer
+		return answer, false
 	}
-	return p.answer(r)
+	return p.answer(r), false
 }
 
 func (p *peerRead) reply(answer response) {

@@ -43,6 +43,12 @@ type Builder struct {
 	payloads []byte
 }
 
+// Grow makes room for a list of a size. A long one would otherwise leave several times that as garbage.
+func (b *Builder) Grow(sizeBytes int) { b.list = slices.Grow(b.list, sizeBytes) }
+
+// manyPayloadBytes of a run's payloads are taken to be most of its list.
+const manyPayloadBytes = 1 << 20
+
 // Add adds an entry, and reports whether its run has room for more.
 func (b *Builder) Add(e Entry) bool {
 	if e.Tag != b.tag {
@@ -56,7 +62,9 @@ func (b *Builder) Add(e Entry) bool {
 	}
 	b.runBytes += entryBytes(e.Payload)
 	if e.Payload != (tuple.Payload{}) {
-		b.endPayloads(b.count)
+		if b.endPayloads(b.count); len(b.payloads) > manyPayloadBytes {
+			b.payloads = slices.Grow(b.payloads, max(0, cap(b.list)-len(b.list)-len(b.payloads)))
+		}
 		b.payloads = appendPayload(b.payloads, e.Payload)
 		b.endPayloads(b.count + 1)
 	}
@@ -224,6 +232,9 @@ func appendRun(dst List, old Run, edits []Edit) List {
 	dst = appendHeader(dst, edits[0].Tag, uint32(count)<<flagBits)
 
 	var offsets, payloads []byte
+	if old.HasPayloads() && len(old.body) > manyPayloadBytes {
+		payloads = make([]byte, 0, len(old.body)+manyPayloadBytes)
+	}
 	next := 0 // The first entry of old that has been neither copied nor dropped.
 	copyUpTo := func(end int) {
 		if end > next {

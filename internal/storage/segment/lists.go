@@ -98,6 +98,8 @@ type ListReader struct {
 	rows       Cursor
 	lister     lister
 	key, spelt []byte
+	// gaveUp is set if the last list is in memory that the reader will not use again.
+	gaveUp bool
 }
 
 // keptListBytes is the most that a ListReader holds on to for lists.
@@ -108,7 +110,7 @@ func (r *ListReader) Reset() { r.rows.Reset(nil) }
 
 // Get returns an anchor's list, which is valid until the next call.
 func (r *ListReader) Get(t *Table, anchor ident.ID) (list.List, error) {
-	if slices.Contains(t.TooLong, anchor) {
+	if r.gaveUp = false; slices.Contains(t.TooLong, anchor) {
 		return nil, list.ErrTooLong
 	}
 	if resident := t.Resident(); resident != nil {
@@ -124,11 +126,23 @@ func (r *ListReader) Get(t *Table, anchor ident.ID) (list.List, error) {
 	if !c.Seek(r.key) || c.table != t || c.anchor != anchor {
 		return nil, c.err
 	}
+	if sizeBytes := t.LongListBytes(anchor); sizeBytes > keptListBytes {
+		r.lister.Grow(sizeBytes + pageBytes)
+	}
 	l, err := r.lister.read(c, func() {})
-	if len(l) > keptListBytes {
+	if r.gaveUp = len(l) > keptListBytes; r.gaveUp {
 		r.lister = lister{}
 	}
 	return l, err
+}
+
+// Take is Get for a list that the caller may keep.
+func (r *ListReader) Take(t *Table, anchor ident.ID) (list.List, error) {
+	l, err := r.Get(t, anchor)
+	if r.gaveUp {
+		return l, err
+	}
+	return slices.Clone(l), err
 }
 
 // LongListBytes returns the size of an anchor's list, to within a page, without reading it.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"runtime"
 	"slices"
@@ -212,8 +211,8 @@ func (l *layer) list(ref list.Ref, scratch *Scratch, reader *segment.ListReader)
 	// A goroutine that waits for the disk keeps its processor, so few reads would overlap. Others run meanwhile instead.
 	t.Prefetch(ref.ID)
 	runtime.Gosched()
-	part, err := reader.Get(t.Table, ref.ID)
-	return bytes.Clone(part), err == nil, err
+	part, err := reader.Take(t.Table, ref.ID)
+	return part, err == nil, err
 }
 
 // So much at most is prefetched for one list: bytes of its base, and the filters of the largest layers above.

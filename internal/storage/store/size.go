@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strings"
 
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/delta"
@@ -15,11 +16,26 @@ import (
 // until it is merged, so a list that is near its limit has that done soon.
 func (s *Store) ObjectBytes(object tuple.Object) int {
 	v := s.layers.Load()
-	t := v.plan.Type(object.Type)
-	if t == nil {
-		return 0
+	id := v.cluster.Of(object)
+	size, merged := v.resourceBytes(object.Type, id)
+	if !merged && size > s.limits.MaxObjectBytes()/4*3 {
+		s.reportDead(id.Slot())
 	}
-	ref := list.RefOf(list.Resource, t, v.cluster.Of(object))
+	return size
+}
+
+// ResourceBytes is ObjectBytes for a reader. It asks for no merge.
+func (s *Store) ResourceBytes(typeName string, id ident.ID) int {
+	size, _ := s.layers.Load().resourceBytes(typeName, id)
+	return size
+}
+
+func (v *Layers) resourceBytes(typeName string, id ident.ID) (size int, merged bool) {
+	t := v.plan.Type(typeName)
+	if t == nil {
+		return 0, true
+	}
+	ref := list.RefOf(list.Resource, t, id)
 	st, size, merged := v.stacks[ref.ID.Slot()], 0, true
 	for _, l := range st.layers {
 		if table := l.tables[ref.Table].Table; table != nil {
@@ -33,10 +49,7 @@ func (s *Store) ObjectBytes(object tuple.Object) int {
 			size += list.WalkedBytes(v.plan.Tagged(e.Tag), e.Payload)
 		}
 	}
-	if !merged && size > s.limits.MaxObjectBytes()/4*3 {
-		s.reportDead(ref.ID.Slot())
-	}
-	return size
+	return size, merged
 }
 
 // MaxObjectBytes is the limit that writes and imports are held to.

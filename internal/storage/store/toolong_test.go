@@ -2,6 +2,8 @@ package store
 
 import (
 	"fmt"
+	"runtime"
+	"strings"
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
@@ -81,4 +83,38 @@ func TestAnObjectsSizeIsKnownInACopyOfEitherFormatWithoutARead(t *testing.T) {
 			t.Error("it read a file")
 		}
 	}
+}
+
+// copiesOfALongList returns how many times its size a read of a list with large contexts allocates, after so many edits.
+func copiesOfALongList(t *testing.T, edits int) float64 {
+	s, padded := groupsStore(t), `doc:plan#viewer@group:0#member[padded:{"pad":"`+strings.Repeat("x", 24_000)+`"}]`
+	s.listBytes = 0
+	applyOne(s, change.Body{Kind: change.Schema, Text: "caveat padded(pad string) { pad != '' }\ndefinition user {}\n" +
+		"definition group { relation member: user }\ndefinition doc { relation viewer: group#member with padded }"})
+	writeRange(s, padded, 0, 1000, false)
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	writeRange(s, padded, 1000, 1000+edits, false)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	l, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader))
+	if runtime.ReadMemStats(&after); err != nil || l.Count() != 1000+edits {
+		t.Fatalf("the list has %d entries: %v", l.Count(), err)
+	}
+	return float64(after.TotalAlloc-before.TotalAlloc) / float64(len(l))
+}
+
+func TestALongListIsNotGrownBySteps(t *testing.T) {
+	for edits, most := range []float64{4, 6} {
+		if copies := copiesOfALongList(t, edits); copies > most {
+			t.Errorf("with %d edits, a read took %.1f times the list's size", edits, copies)
+		}
+	}
+}
+
+func TestAReadDoesNotHoldAllOfALongList(t *testing.T) {
+	knownbug.Expect(t, "large-object-takes-all-memory", "times the list's size", func(t *testing.T) {
+		if copies := copiesOfALongList(t, 0); copies >= 1 {
+			t.Errorf("a read took %.1f times the list's size", copies)
+		}
+	})
 }
