@@ -206,10 +206,13 @@ func (q quorum) doubtAbout(carriers []string) (doubt string) {
 
 // judgeStops says of each voter whether it can be stopped.
 func (r *Report) judgeStops() {
-	q := r.quorum()
+	q, learners := r.quorum(), quorum(r.voters()).names(func(v *Voter) bool { return v.Learner })
 	for _, v := range r.voters() {
 		if v.IfStopped = q.ifStopped(v); r.farFromLog() {
 			v.IfStopped = r.SeenFrom + " hears from too few voters to judge"
+		}
+		if v.IfStopped == "" && v.HasVote() && v.Works() && len(learners) > 0 { // Nothing shows how one will do once it is needed.
+			v.IfStopped = list(learners) + " is being added, and the log could come to need it"
 		}
 		v.SafeToStop = v.IfStopped == ""
 	}

@@ -47,3 +47,11 @@ func TestVotersThatCopyStillMakeAMajority(t *testing.T) {
 		t.Errorf("the log works: %v, and the harm of a stop is %q", q.works(), harm)
 	}
 }
+
+func TestNoVoterCanStopWhileAnotherMayGetItsVoteAtAnyMoment(t *testing.T) {
+	v := soundVoters(func(*voter.Status) {}, "a", "b", "c")
+	r := Report{Regions: []Region{{Voter: v[0], SecondVoter: &Voter{Name: "new", Learner: true}}, {Voter: v[1]}, {Voter: v[2]}}}
+	if r.judgeStops(); r.Voter("c").SafeToStop || !r.Voter("new").SafeToStop {
+		t.Errorf("with a learner: %s", r.describeStops())
+	}
+}
