@@ -273,6 +273,9 @@ func (c *core) successor() (best *peer) {
 	}
 	for _, p := range c.soundVoters() {
 		better := best == nil || c.costOf(p) < c.costOf(best)
+		if best != nil && p.report.ShortHanded != best.report.ShortHanded {
+			better = best.report.ShortHanded
+		}
 		if c.keepsUp(p.id) && c.isUp(p.id) && !c.members.Replacing(p.id) && better {
 			best = p
 		}
@@ -300,7 +303,7 @@ func (c *core) yieldLeadership() {
 // outshoneBy goes by costs, which hold the distances of the last minutes. So a sound leader also looks at the present trip.
 func (c *core) outshoneBy(p *peer, margin time.Duration) bool {
 	// A load that makes commits late also delays reports to whoever leads. Only the followers' trials can show that another would do better.
-	if c.fitness.Late() && !c.unfitToLead() {
+	if (c.fitness.Late() && !c.unfitToLead()) || p.report.ShortHanded {
 		return false
 	}
 	if sound := c.cost() < unreachableCost; sound && p.roundTrip() > p.distance.get()+slowedTrip {

@@ -71,13 +71,28 @@ func (c *core) dispensable() bool {
 	return known && 2*others < c.busyTime()
 }
 
-// giveWay hands over the lead if this voter is outpaced. Unlike handOver, it cannot wait for its batches to be applied here.
+// hasMajority reports whether this voter and the others that pass a test are one.
+func (c *core) hasMajority(test func(*peer) bool) bool {
+	return 1+len(c.otherVoters(test)) >= c.life.Membership().Quorum()
+}
+
+// shortHanded reports whether this voter reaches no majority whose disks answer, so that it could commit nothing.
+func (c *core) shortHanded() bool { return !c.hasMajority(func(p *peer) bool { return c.isUp(p.id) }) }
+
+// giveWay hands over the lead if this voter is outpaced, or if only a hung voter's answers keep it in office.
+// Unlike handOver, it cannot wait for its batches to be applied here.
 func (c *core) giveWay() {
-	if !c.outpaced() {
+	outpaced, needsHung := c.outpaced(), c.shortHanded() && c.hasMajority(c.healthy)
+	if !outpaced && !needsHung {
 		return
 	}
-	if best := c.successor(); best != nil && !c.transferring() {
+	switch best := c.successor(); {
+	case best == nil || c.transferring():
+	case outpaced:
 		c.config.Logger.Warn("handing over the lead, as this voter's disk does not answer", "to", best.Name)
+		c.raft.TransferLeader(best.id)
+	case !best.report.ShortHanded:
+		c.config.Logger.Warn("handing over the lead, as this voter's majority needs a disk that does not answer", "to", best.Name)
 		c.raft.TransferLeader(best.id)
 	}
 }

@@ -65,6 +65,8 @@ type report struct {
 	TimeContested bool `cbor:",omitempty"`
 	// SyncTime is how long its disk is likely to take. See stall.go.
 	SyncTime time.Duration
+	// ShortHanded is set while it reaches no majority whose disks answer.
+	ShortHanded bool `cbor:",omitempty"`
 	// Pace and Objection are those of its fitness.Judge.
 	Pace      time.Duration
 	Objection uint64 `cbor:",omitempty"`
