@@ -40,9 +40,6 @@ func (c *core) tickFitness() {
 
 func (c *core) fitnessView() fitness.View {
 	v := fitness.View{Now: c.uptime(), Term: c.term, Self: c.id, Leader: c.leader, Voters: c.life.Membership().Voters(), SyncTime: c.syncTime()}
-	if c.config.Endpoint != nil {
-		v.SentBytes = c.config.Endpoint.SentBytes()
-	}
 	for _, s := range c.life.Membership().List {
 		p := c.peers[s.ID()]
 		if p == nil || !s.Voting() || p.doubted || p.report == nil || p.report.Standing != recovery.Sound {
@@ -51,8 +48,7 @@ func (c *core) fitnessView() fitness.View {
 		// A ping that is still unanswered was sent within pingTicks of the last that was answered.
 		trip := max(c.reportedAt(p), v.Now-pingTicks*tickInterval) - p.report.Ping.Uptime
 		v.Peers = append(v.Peers, fitness.Peer{
-			ID: p.id, Delay: trip + p.report.SyncTime, Pace: p.report.Pace,
-			Output: p.report.Output, ReceivedBytes: p.receivedBytes.Load(), Objects: c.inTouch(p) && p.report.Objection == c.term,
+			ID: p.id, Delay: trip + p.report.SyncTime, Pace: p.report.Pace, ReceivedBytes: p.receivedBytes.Load(), Objects: c.inTouch(p) && p.report.Objection == c.term,
 		})
 		if p.id == c.fitness.Leader() {
 			v.SendingLarge = p.report.SendingLarge

@@ -67,9 +67,8 @@ type report struct {
 	SyncTime time.Duration
 	// ShortHanded is set while it reaches no majority whose disks answer.
 	ShortHanded bool `cbor:",omitempty"`
-	// Pace, Output and Objection are those of its fitness.Judge.
+	// Pace and Objection are those of its fitness.Judge.
 	Pace      time.Duration
-	Output    int    `cbor:",omitempty"`
 	Objection uint64 `cbor:",omitempty"`
 	// OnwardTrip and Reach say how far nodes are from the voter. See reach.go.
 	OnwardTrip, Reach time.Duration

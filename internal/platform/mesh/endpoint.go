@@ -46,7 +46,6 @@ type Endpoint struct {
 	running     sync.WaitGroup
 	oldPeerLog  rate.Sometimes
 	format      atomic.Pointer[func() format.Level]
-	sentBytes   atomic.Int64
 
 	mu       sync.Mutex // guards the fields below, and orders additions to running before Close
 	services map[string]func(context.Context, *Stream)
@@ -149,9 +148,6 @@ func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Strea
 	return s, nil
 }
 
-// SentBytes counts all that the endpoint's streams have written.
-func (e *Endpoint) SentBytes() int64 { return e.sentBytes.Load() }
-
 // track makes a stream that is tended until it closes, and closed when the endpoint is.
 func (e *Endpoint) track(raw net.Conn, opener bool) *Stream {
 	conn := raw
@@ -165,7 +161,6 @@ func (e *Endpoint) track(raw net.Conn, opener bool) *Stream {
 		}
 	}
 	s := newStream(e.ctx, raw, conn, opener)
-	s.sentBytes = &e.sentBytes
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.streams[s] = struct{}{}

@@ -55,8 +55,6 @@ type Stream struct {
 	long atomic.Bool
 	// receivedBytes, if set, counts what is read from the connection.
 	receivedBytes atomic.Pointer[atomic.Int64]
-	// sentBytes, if set, counts what is written to it.
-	sentBytes *atomic.Int64
 	// history is the opener's, if it dialled a Named address. The endpoint's mutex guards it.
 	history *History
 
@@ -119,9 +117,6 @@ func (s *Stream) write(header uint32, frame []byte) error {
 	}
 	if err != nil {
 		return s.fail(err)
-	}
-	if s.sentBytes != nil {
-		s.sentBytes.Add(int64(headerBytes + len(frame)))
 	}
 	return nil
 }

@@ -8,7 +8,6 @@
 //  2. The follower would do much better, with a majority that leaves the leader out. That majority answers pings
 //     and syncs much sooner than the leader does, or too soon to explain the lateness. It also passes a trial: it takes
 //     from this follower, in a third of a second, as many bytes as the leader delivered in the last second.
-//     It is given longer if the leader has sent little else.
 //
 // Load that slows every voter meets the first condition and not the second, so it moves nothing. Once a majority of
 // the voters object, they dismiss the leader and elect another.
@@ -47,8 +46,6 @@ type View struct {
 	Voters int
 	// SyncTime is how long this voter's disk is likely to take.
 	SyncTime time.Duration
-	// SentBytes counts all that this voter has sent, to voters and to nodes.
-	SentBytes int64
 	// SendingLarge is set while the leader is sending a large record.
 	SendingLarge bool
 	// Peers holds the other voters that are connected and have recovered.
@@ -66,8 +63,6 @@ type Peer struct {
 	Pace time.Duration
 	// ReceivedBytes counts all that has come from it, as it was on the wire.
 	ReceivedBytes int64
-	// Output is its own Judge.Output, or zero if it does not say.
-	Output int
 	// Objects is set if it objects to the present leader.
 	Objects bool
 }
@@ -93,7 +88,6 @@ type Judge struct {
 
 	peers    map[uint64]*record
 	syncTime peak
-	sent     intake
 	// pace and tripToMajority are this voter's, and usualPace is the median of all the voters' paces.
 	pace, tripToMajority, usualPace time.Duration
 	// passedOver says until when each dismissed leader is.

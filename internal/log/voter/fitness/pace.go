@@ -41,7 +41,7 @@ func (p *peak) add(delay, now time.Duration) {
 
 func (p *peak) get() time.Duration { return max(p.current, p.previous) }
 
-// intake holds readings of a count of bytes, from the newest that is a second old.
+// intake holds readings of Peer.ReceivedBytes, from the newest that is a second old.
 type intake []reading
 
 type reading struct {
@@ -67,7 +67,6 @@ func (j *Judge) measure(v View) {
 		return !slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.ID == id })
 	})
 	j.syncTime.add(v.SyncTime, v.Now)
-	j.sent.add(reading{v.Now, v.SentBytes})
 	var paces []time.Duration
 	for _, p := range v.Peers {
 		if j.peers[p.ID] == nil {
@@ -114,14 +113,6 @@ func (j *Judge) tripWithout(v View, excluded uint64) (time.Duration, bool) {
 // Pace returns how long this voter has lately taken, at worst, to reach its own disk and those of a majority.
 // It is zero if no majority is heard.
 func (j *Judge) Pace() time.Duration { return j.pace }
-
-// Output returns how many bytes this voter has sent in the last second.
-func (j *Judge) Output() int {
-	if len(j.sent) == 0 {
-		return 0
-	}
-	return j.sent.lastSecond()
-}
 
 // Sluggish reports whether a peer has lately answered much more slowly than voters usually reach a majority.
 func (j *Judge) Sluggish(peer uint64) bool { return muchSlower(j.Delay(peer), j.usualPace) }

@@ -6,10 +6,8 @@ import "time"
 // are all too narrow for the load would pass the lead round for ever, since only the leader's are ever full.
 
 const (
-	// trialTime is how much longer than a ping a trial may take. It allows for what a leader sends to its nodes.
+	// trialTime is how much longer than a ping a trial may take.
 	trialTime = time.Second / 3
-	// wholeTrialTime takes its place for a trial that carries all that the leader has sent in a second.
-	wholeTrialTime = 800 * time.Millisecond
 	// A leader that delivers over maxTrialBytes in a second has no narrow link, so nobody tries to beat that.
 	maxTrialBytes = 4 << 20
 	// briefTrialBytes is enough if the leader's pings are slow too. It rules out links so narrow that a full queue does that.
@@ -39,7 +37,6 @@ type trials struct {
 	awaited        int
 	sizeBytes      int
 	beganAt, dueAt time.Duration
-	pace           time.Duration
 	// attempts counts the late ones of the present trial, which took spent in all.
 	attempts int
 	spent    time.Duration
@@ -69,18 +66,15 @@ func (t *trials) begin(v View, excluded uint64, sizeBytes int, pace time.Duratio
 		return nil
 	}
 	if t.attempts > 0 { // The last attempt has itself held up pings, which must not buy this one more time.
-		pace = min(pace, t.pace)
+		pace = min(pace, t.dueAt-t.beganAt-trialTime)
 	}
 	t.number++
-	t.sizeBytes, t.pace = sizeBytes, pace
+	t.sizeBytes = sizeBytes
 	t.awaited, t.beganAt, t.dueAt = v.quorum()-1, v.Now, v.Now+pace+trialTime
 	next := &Trial{Number: t.number}
 	for _, p := range v.Peers {
 		if p.ID != excluded {
 			next.Peers = append(next.Peers, p.ID)
-		} else if p.Output > 0 {
-			share := min(float64(sizeBytes*len(v.Peers))/float64(p.Output), 1)
-			t.dueAt += max(time.Duration(share*float64(wholeTrialTime))-trialTime, 0)
 		}
 	}
 	next.PaddingBytes = sizeBytes * len(v.Peers) / len(next.Peers)
