@@ -92,7 +92,10 @@ On the way they [broke two versions](bugs/own-voter-waits-after-unused-replaceme
 | Three, a swap | Passed, with 7,602,000 states |
 | Five, a swap | Passed, with 1,662,000 states |
 | Five, a stray, a forgotten rollback and an election | Passed, with 612,000 states |
-| Three, one demoted, a power cut, a clone and a disk | Stopped at 5,460,000 states, with nothing found. It has never ended |
+| Three, one demoted, a power cut, a clone and a disk | Stopped at 23,792,000 states, with nothing found. It has never ended |
+
+That last run had over an hour of processor time, and was still finding new states as fast as ever. It is short of time, and not of memory. With news of claims that spreads at once, the same search ends after 36,664 states, so nearly all of its size is who has heard of which run. That form is now a deep search too.
+After [pledges](bugs/two-rebooted-voters-wait.md) it passed, and so did the three deep searches of two voters, with 1,081,000 states. The long form was then stopped at 3,588,000, with nothing found. The others have no reboot, and were not run again.
 
 Three fixes were taken out of the source, one at a time:
 

@@ -9,6 +9,20 @@ State: open. It is a limit of [the trials](../slow-leader.md#what-is-left).
 **Cause.** A follower objects only if its links carry three times what the leader delivers. With no margin, a load that fills every link would move the lead round for ever.
 
 **Tried.** A trial was given 0.8 s in place of a third of one, which is a margin of 1.25. The leader above then gave way. Equal links that were too narrow caused no election in two minutes, with three voters or five, and 32 seeds of `TestSlowSeeds` passed.
-It was not kept. It only moves the limit, and a simulation has no processor, so it cannot show whether real voters under a flood would then pass the lead round. That needs measuring first.
+But a real leader also feeds nodes, and most of the margin goes to that. So the commit "fitness: give a trial longer if the leader sends little else" has the leader report all that it sends, and gives the longer time only in proportion.
+
+Both were run on real processes in three regions, under steady writes for 75 s, with each voter's uplink limited to a share of what the leader had been sending. Each cell has one figure for each run.
+
+| Uplinks | As it is | 0.8 s | In proportion |
+|---|---|---|---|
+| All at 70%: new leaders, none of which could help | 0, 0 | 2, 2 | 1, 1, 0 |
+| All at 40%: the same | 1, 0, 0, 0 | 1 | Not run |
+| The leader's at 70% and the others' at 130%: new leaders | 1, 2, 1, 1 | 2 | 1, 1, 1 |
+| The same: checks refused | 84, 20, 82 and 86% | 13% | 82, 33 and 9% |
+
+Both break the promise that a load which slows all alike causes no election. And on real processes the present rule already replaced that leader, so neither showed a gain beyond the spread of the runs. The second also fails the test below.
+The commit "fitness: give every trial a third of a second again" took it out.
+
+Two things in those runs were not traced. One run of the present rule had an election at 40%. And a new leader with only 30% to spare often did not work off the backlog while the writes went on, since [nothing makes the log take fewer writes for its links](../slow-leader.md#what-is-left).
 
 **Test.** `TestALeaderThatCannotCarryTheLoadGivesWayToOneThatCan` is expected to fail.

@@ -123,6 +123,7 @@ var deepSearches = []search{
 	{name: "two, a power cut, a clone and disks", voters: 2, coarse: true, oneAddress: true, reboots: true, first: "a reboots, b reboots", budget: budget{Elections: 2, Twins: 1, Losses: 2, Forgetful: 1}},
 	{name: "two, reboots, a clone and a disk", voters: 2, coarse: true, oneAddress: true, reboots: true, budget: budget{Elections: 2, Restarts: 2, Twins: 1, Losses: 1, Forgetful: 1}},
 	{name: "three, one demoted, a power cut, a clone and a disk", voters: 3, coarse: true, oneAddress: true, reboots: true, first: demotedOfThree + ", a reboots, b reboots, c reboots", budget: budget{Elections: 2, Twins: 1, Losses: 1, Forgetful: 1}},
+	{name: "three, one demoted, a power cut and instant news", voters: 3, gossip: instant, coarse: true, oneAddress: true, reboots: true, first: demotedOfThree + ", a reboots, b reboots, c reboots", budget: budget{Elections: 2, Twins: 1, Losses: 1, Forgetful: 1}},
 	{name: "four, a copy anywhere and a disk", voters: 4, coarse: true, first: "b doubles", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}},
 	{name: "four, a new address, a change and a disk", voters: 4, coarse: true, onlyEmpty: true, first: "b doubles, e hears acd, a sends e 2", budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
 	{name: "five, one demoted, a copy and a disk", voters: 5, coarse: true, onlyEmpty: true, first: demotedOfFive + ", a sends d 3, b doubles, a writes, a sends c 4, f hears acd, a sends f 4, a forgets", budget: budget{Elections: 1}},
