@@ -40,8 +40,6 @@ type leading struct {
 	batchedAt, recordedAt time.Time
 	// batchedByWall is what the wall clock showed at the last batch, or zero.
 	batchedByWall tuple.Time
-	// contents is a checksum of the proposals so far.
-	contents uint32
 	// gapTermsPaidAt is the uptime by which each term that began at a gap has had its gapTermInterval.
 	gapTermsPaidAt time.Duration
 	// stamps has one for each batch with records, from the last that is applied.
@@ -148,7 +146,6 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, off Offset, needsRecor
 	s := c.sequencer
 	before, first := s.Revision(), c.batchedAt.IsZero()
 	c.endTermAtGap()
-	c.nameBatch()
 	s.DoubtTime(off.TooLarge())
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
 	c.batchedAt, c.batched = began, 0

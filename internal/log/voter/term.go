@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"hash/crc32"
 	"math/rand/v2"
 	"time"
 
@@ -35,21 +34,4 @@ func (c *core) nextTermNumber() uint32 {
 	}
 	// Whatever makes random numbers is put back with the memory too, and the clock is not.
 	return c.machine.Terms.Last().Draw(c.term, rand.Uint32()^uint32(c.batchedByWall))
-}
-
-// nameBatch gives a batch of proposals a term of its own, which is named by what it may hold. Two histories that
-// differ then have different tokens, whatever the clocks show.
-func (c *core) nameBatch() {
-	if c.readyBytes() == 0 || c.machine.Format() < format.Level5 {
-		return
-	}
-	for lane := range c.queues {
-		q := &c.queues[lane]
-		for _, line := range append([]*fifo{&q.short}, q.turns...) {
-			for _, r := range line.requests {
-				c.contents = crc32.Update(c.contents, crc32.IEEETable, r.Proposal)
-			}
-		}
-	}
-	c.sequencer.OweTerm(c.machine.Terms.Last().Draw(c.term, c.contents))
 }
