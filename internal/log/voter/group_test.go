@@ -39,6 +39,7 @@ type host struct {
 	wrap     func(vfs.FS) vfs.FS
 	private  bool
 	boot     func() Boot
+	hardware func() int64
 	history  time.Duration
 	memory   int
 	endpoint *mesh.Endpoint
@@ -105,7 +106,7 @@ func (g *group) start(hosts ...*host) {
 		}
 		config := Config{
 			Name: h.member.Name, Members: members, FS: h.disk, Dir: "log", Endpoint: h.endpoint, History: h.history, MemoryBytes: h.memory, Private: h.private,
-			Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) }, Boot: h.boot,
+			Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) }, Boot: h.boot, HardwareClock: h.hardware,
 			Birth: func(string) uint64 { return h.born.Load() },
 		}
 		if h.wrap != nil {

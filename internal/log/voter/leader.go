@@ -38,8 +38,8 @@ type leading struct {
 	slowStart     slowStart
 	// batchedAt is when the last batch was appended, and recordedAt when the last record was. Zero is never.
 	batchedAt, recordedAt time.Time
-	// batchedByWall is what the wall clock showed at the last batch, or zero.
-	batchedByWall tuple.Time
+	// batchedByWall and batchedByHardware are what those clocks showed at the last batch, or zero.
+	batchedByWall, batchedByHardware tuple.Time
 	// gapTermsPaidAt is the uptime by which each term that began at a gap has had its gapTermInterval.
 	gapTermsPaidAt time.Duration
 	// stamps has one for each batch with records, from the last that is applied.

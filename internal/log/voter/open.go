@@ -36,6 +36,9 @@ func (c Config) complete() (Config, Member, error) {
 	} else if c.Boot == nil { // A disk that is simulated belongs to no machine.
 		c.Boot = func() Boot { return Boot{} }
 	}
+	if c.HardwareClock == nil && vfs.Root(c.FS) == vfs.Default {
+		c.HardwareClock = readHardwareClock
+	}
 	if c.Birth == nil && vfs.Root(c.FS) == vfs.Default {
 		c.Birth = fileBirth
 	} else if c.Birth == nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
@@ -14,15 +15,17 @@ const (
 	gapTermBurst, gapTermInterval = 24, time.Hour
 )
 
-// endTermAtGap has the next batch begin a term if the wall clock has gone far ahead since the last. That is the only sign
-// that a leader has of being put back with its memory, and the revisions from here on may then have tokens already.
+// endTermAtGap has the next batch begin a term if the wall clock or the hardware's has gone far ahead since the last. That
+// is the only sign that a leader has of being put back with its memory, and the revisions from here on may then have tokens already.
 func (c *core) endTermAtGap() {
 	if c.gapTermsPaidAt > c.clockReadAt+gapTermBurst*gapTermInterval {
 		return // The next look takes in any gap.
 	}
-	last := c.batchedByWall
-	c.batchedByWall = c.wallAtStart + micros(c.clockReadAt)
-	if last != 0 && c.batchedByWall-last > micros(termGap) && c.machine.Format() >= format.Level5 {
+	wall, hardware := c.wallAtStart+micros(c.clockReadAt), tuple.Time(c.hardwareSeconds.Load())*micros(time.Second)
+	isGap := func(last, now tuple.Time) bool { return last != 0 && now-last > micros(termGap) }
+	hasGap := isGap(c.batchedByWall, wall) || isGap(c.batchedByHardware, hardware)
+	c.batchedByWall, c.batchedByHardware = wall, hardware
+	if hasGap && c.machine.Format() >= format.Level5 {
 		c.gapTermsPaidAt = max(c.gapTermsPaidAt, c.clockReadAt) + gapTermInterval
 		c.sequencer.OweTerm(c.nextTermNumber())
 	}
@@ -32,6 +35,6 @@ func (c *core) nextTermNumber() uint32 {
 	if c.machine.Format() < format.Level5 {
 		return uint32(c.term)
 	}
-	// Whatever makes random numbers is put back with the memory too, and the clock is not.
-	return c.machine.Terms.Last().Draw(c.term, rand.Uint32()^uint32(c.batchedByWall))
+	// Whatever makes random numbers is put back with the memory too, and one of the clocks is not.
+	return c.machine.Terms.Last().Draw(c.term, rand.Uint32()^uint32(c.batchedByWall+c.batchedByHardware))
 }

@@ -49,6 +49,8 @@ type Config struct {
 	Clock func() time.Time
 	// Boot reads the time since the machine started. Only tests set it.
 	Boot func() Boot
+	// HardwareClock reads the seconds of the machine's battery clock, or returns zero. Only tests set it.
+	HardwareClock func() int64
 	// Birth says when a file was made, or returns zero. Only tests set it.
 	Birth  func(path string) uint64
 	Format format.Limit
@@ -89,6 +91,8 @@ type Voter struct {
 	departed atomic.Pointer[departed]
 	// leavesKeys is set while new idempotency keys are not stored. See tickKeys.
 	leavesKeys atomic.Bool
+	// hardwareSeconds is the last reading of the HardwareClock.
+	hardwareSeconds atomic.Int64
 	// diskBytes is the size of the disk at the start, or zero if it cannot be measured.
 	diskBytes int64
 
@@ -129,6 +133,9 @@ func Open(config Config) (*Voter, error) {
 	if v.diskBytes != 0 {
 		v.workers.Go(v.watchRoom)
 		v.workers.Go(v.reclaimRoom)
+	}
+	if config.HardwareClock != nil {
+		v.workers.Go(v.watchHardwareClock)
 	}
 	if config.History != 0 {
 		v.workers.Go(v.ageArchive)
