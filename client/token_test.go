@@ -12,8 +12,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
@@ -136,6 +140,20 @@ func TestEveryCallThatIsFullyConsistentHasItsTokenJudged(t *testing.T) {
 				if status.Code(err) != want {
 					t.Errorf("%s: got %v, want %v", call, err, want)
 				}
+			}
+		}
+	})
+}
+
+func TestNewerKeepsATokenThatMayBeOfALostWrite(t *testing.T) {
+	knownbug.Expect(t, "newer-drops-lost-token", "dropped after 24 terms", func(t *testing.T) {
+		inTerm := func(term int) client.Token {
+			return client.Token(token.Lineage("").Encode(new(ident.Cluster), token.Stamp{Revision: tuple.Revision(100 + term), Epoch: token.EpochID(term)}))
+		}
+		kept := inTerm(0)
+		for term := 1; term <= 100; term++ {
+			if kept = client.Newer(kept, inTerm(term)); !strings.Contains(string(kept), string(inTerm(0))) {
+				t.Fatalf("the first token was dropped after %d terms", term)
 			}
 		}
 	})

@@ -49,23 +49,23 @@ A name links to the file of that bug.
 
 ## The same at de224f49
 
-A second such reading found 16 promises that the fifth version had weakened, and 14 contradictions. Most of the promises have not been restored.
+A second such reading found 16 promises that the fifth version had weakened, and 14 contradictions. Most of the promises have not been restored, and each row leads to the reason.
 
 | | What was weakened | Now |
 |---|---|---|
 | 1 | A demoted voter cannot stand in for a lost one | [Open](bugs/demoted-voter-cannot-stand-in.md), and argued to have no fix |
 | 2 | Lost packets, and voters that are short of CPU | [The first is mended](bugs/election-in-a-bare-majority.md), as far as its cause is known. [The second is open](bugs/search-storms.md) |
 | 3 | A power cut after a new schema refused checks for minutes | [Mended](bugs/restart-after-a-new-schema-is-slow.md), but not run again at that size |
-| 4 | Disks that have moved wait for `pemba voter move` | Stays: [a move looks like a copy](binding.md) |
+| 4 | Disks that have moved wait for `pemba voter move` | Stays: [a move looks like a copy](#moved-disks) |
 | 5 | A lone voter's step of over 5 s needs `pemba accept-clock` | [Open](bugs/resumed-vm-refuses-checks.md). The old rule expired bans early |
-| 6 | Only the last release upgrades without a stop, and imports were refused meanwhile | [Imports go on](bugs/import-during-upgrade.md). The rest stays, since [older programs gave wrong answers](formats.md#the-floor-rises-to-the-fifth-release) |
+| 6 | Only the last release upgrades without a stop, and imports were refused meanwhile | [Imports go on](bugs/import-during-upgrade.md). The rest stays, since [older programs gave wrong answers](#upgrades-from-older-releases) |
 | 7 | `--resume` could commit twice with another job's note | [Mended](bugs/resume-old-note-other-rows.md). To resume on another machine still takes `--id` |
-| 8 | A tight limit shrinks the memory for requests | Stays, as a stated limit: the alternative is [to pass the process's own](bugs/requests-pass-memory-limit.md) |
-| 9, 10 | Queues of writes, bulk checks and unread calls are shorter | They stay, as stated limits. They refuse only in an overload, as P5 asks |
+| 8 | A tight limit shrinks the memory for requests | Stays, as a stated limit: [the old one failed checks](#smaller-limits) |
+| 9, 10 | Queues of writes, bulk checks and unread calls are shorter | They stay, as [stated limits](#smaller-limits) |
 | 11 | One home, an overloaded cell, and a first arrow | [A second cell stands in for a home](bugs/deep-groups-have-one-home.md). A lone cell, [its queue](bugs/overloaded-cell-queues.md) and [the arrow](bugs/skeleton-dropped.md) are open |
 | 12 | A busy node's checks are slower | Stays. It needs speed work, and the manual has the slower figures |
-| 13 | A key with types names only the subjects that those lead to | Stays: [other types' names leaked](bugs/limited-key-learns-members.md) |
-| 14 | `client.Newer` keeps 24 tokens | Stays, so that the result fits 1,024 characters. The page now says what dropping one loses |
+| 13 | A key with types names only the subjects that those lead to | Stays: [other types' names leaked](#subjects-of-other-types) |
+| 14 | `client.Newer` keeps 24 tokens | [Open](bugs/newer-drops-lost-token.md), and argued to have no fix |
 | 15 | Old disks must be a minority of every past membership | [Narrowed, and open](bugs/grown-old-disk.md) |
 | 16 | Faults had become assumptions | What remains of each is a known issue again, and [its argument was checked](faults-without-a-fix.md) |
 
@@ -85,3 +85,32 @@ A second such reading found 16 promises that the fifth version had weakened, and
 | 12 | Nothing slows checks, but skeletons and large imports do | The page names both, and they are known issues |
 | 13 | A small file needs its last newline, or not | [Every file does](bugs/import-changes-rows.md) |
 | 14 | Never choose by revision, yet keep the greatest 24 | Only past 24, at the price above |
+
+The sixth version narrows two more. [A bare majority doubts the time](bugs/frozen-voter-holds-time-back.md#why-the-refusal-has-no-fix) if one of its machines boots with a fast clock, and [a lone voter doubts a step back](bugs/lone-small-step-back.md) of over 3.5 s.
+
+## Why the rest cannot be put back
+
+### Moved disks
+
+Most voters start at new addresses, on disks whose log names the old ones, and nothing answers there. Either the cluster has moved, or this is a copy and the original is down or cut off. The bytes are the same.
+If they went on by themselves, the second history would have two logs that acknowledge writes under one name and one set of credentials. So they wait for one command. To go on was the fourth version's rule, and [it stopped a real voter](binding.md), also after two attempts to guard it.
+
+### Upgrades from older releases
+
+The fourth and earlier programs themselves [lose writes or answer wrongly](formats.md#a-floor-for-upgrades) beside newer ones, and they cannot be changed. An old node that ignores a header answers its client with no call to any new process, so the new ones can only refuse to run beside it.
+Such pairs were shipped, and [four recorded faults](formats.md#the-floor-rises-to-the-fifth-release) came of the last. Their data still opens after a full stop.
+
+### Smaller limits
+
+These are choices between two kinds of refusal, and no proofs. The figures are from when each was made.
+
+| Limit | With the old value |
+|---|---|
+| The memory for requests under a tight limit | The process's memory is fixed, so the caches had that much less. Of 40 nodes, 29 shed their subjects, and [84% of checks failed](numbered-lists.md) |
+| A key's queue of small writes | [Nodes fell 2 to 3 s behind](write-door.md) in a flood. The queue was one of three causes that were mended together |
+| Bulk checks that wait | 2,000 callers got [99,000 checks a second in time](governor.md), and 168,000 with the limit. A later run with it got 98,000, so the gain is unsure |
+| Calls that wait behind other connections | [A flood over thousands of connections](event-loop.md) was never refused, and P5 asks that it is |
+
+### Subjects of other types
+
+A key that is limited to documents names a subject of type `payroll`, which documents do not lead to. The reply must not say whether that type exists. If it does not, the reply must be an error, or a misspelt revocation would report success. So it must be [the same error](bugs/limited-key-learns-members.md) if it does. No such subject can have access.

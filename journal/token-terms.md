@@ -83,4 +83,4 @@ So format 5 gives up the bound on the list, and [keeps every term](bugs/copys-to
 
 ## What is left
 
-Voters that are put back with their memory go on in their term [until their clock is set](bugs/reused-revisions.md).
+Voters that are put back with their memory go on in their term [until a clock shows the gap](bugs/reused-revisions.md).

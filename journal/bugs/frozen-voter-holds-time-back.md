@@ -1,6 +1,6 @@
 # A voter that was frozen with its clocks held the log's time back
 
-State: fixed.
+State: fixed. The refusal that this costs is open, and has no fix.
 
 **Found by** the design of [the log's time](../log-time.md), which listed it as left. A test then showed it.
 
@@ -16,3 +16,13 @@ State: fixed.
 **Cost.** If a machine of a bare majority boots with a fast clock, whatever depends on expiry is refused until that is corrected or another voter returns. It used to go on.
 
 **Tests.** `TestAVoterThatRestartsContradictsOneWhoseClocksStoodStill` failed before the fix, in all four cases. `TestAVoterThatRestartsOnOneBootStillTakesTheTimePastAWrongClock` and `TestPowerCutsBesideAFastClockLeaveTheTimeTrueOrDisputed` bound its cost.
+
+## Why the refusal has no fix
+
+Of three voters, C is down. B boots, and its clock is an hour ahead of both A's clock and the time that A has kept.
+
+1. B's clock is fast. A ban with half an hour left must hold.
+2. A's machine was frozen for an hour while B was down, and B's clock is right. A grant with half an hour left, by A's time, must be denied.
+
+Only one clock of three is wrong in each, so the promises cover both, and A and B read the same. A's hardware clock does not settle it, since a hypervisor may freeze that too, or give none. Only a refusal suits both.
+`TestABareMajorityVouchesForItsTimeThoughAMachineBootsWithAFastClock` is expected to fail.

@@ -16,5 +16,6 @@ A ban with half an hour left is over in the first, and holds in the second. So o
 | Design | How it fails |
 |---|---|
 | Count the pause by `CLOCK_BOOTTIME` | Built, and it covers a machine that sleeps. A guest that is paused from outside is usually not told |
+| Follow a step that the hardware clock made too | A guest's hardware clock is its host's. If that is set wrongly and the guest takes its time from the host, both jump just as after a pause |
 | Follow a step once the kernel says that the clock is synchronized | A wrong time server makes it say so too, and is a usual cause of a wrong step |
 | Refuse only the checks that meet a row which expires between the two times | Not built. It would narrow the refusal, but every path that reads a row would need both times, and each check would have to be decided at every moment between them |

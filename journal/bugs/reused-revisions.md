@@ -1,6 +1,6 @@
 # The token of a lost write allowed, once its revision had been used again
 
-State: fixed for disks. For voters that are put back with their memory it is narrowed, and open for the revisions that they use before their clock is set. X2.
+State: fixed for disks. For voters that are put back with their memory it is narrowed, and open for the revisions that they use before any of their clocks shows it. X2.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -56,13 +56,24 @@ This costs 13 bytes for each such step or outage. After 25 in a row, a leader pu
 `TestTokensThatVotersForgotWithTheirMemoryAreRefusedOnceTheClockIsSet` fails without the first rule, and `TestAnElectionThatIsHeldAgainGivesItsTermAnotherName` without the second. `TestOnlyALongGapAtFormat5EndsALeadersTerm` and `TestAClockThatKeepsJumpingBeginsFewTerms` bound the cost.
 No real snapshot of a machine was tried. The first test takes a running cluster for one that has just been put back, and signs the tokens that it would have given next.
 
+**The fifth part: a real snapshot.** `pemba serve` was run on Linux 6.1 in QEMU 7.2, under emulation, with no time service. Each run took a snapshot, revoked 20 grants, waited 10 s, put the snapshot back, wrote 40 times and showed the revocations' tokens.
+The system's clocks went back with the memory, but the hardware clock stayed at the present, and any user may read it. So a voter now reads it every 50 ms, and a gap in it begins a term too (`voter/hardwareclock.go`). That needs no change of format.
+
+| Program | Forgotten tokens that passed | Sound tokens that were refused |
+|---|---|---|
+| Before, with a clock source that goes back (`hpet`) | 60 of 60 | 0 |
+| Before, with the default one, which this emulator keeps at the present | 0 of 60 | 0 |
+| Now, with `hpet` | 0 of 120 | 0 |
+
+`TestALeaderGivesNoForgottenTokenOnceItsHardwareClockShowsAGap` fails without this. No other hypervisor was tried, and no cluster of several machines.
+
 **Not covered.**
 
-- The revisions that voters which were put back with their memory use before the leader's clock is stepped, or another is elected. A time service that only slews never steps it. One pair of terms in 16,383 also has one name by chance. `TestATokenThatVotersForgotWithTheirMemoryIsRefusedThoughTheClockGoesOnFromThen` and `TestVotersThatArePutBackWithTheirMemoryGiveNoTokenTwice` are expected to fail.
+- The revisions that voters which were put back with their memory use before one of the leader's clocks shows a gap, or another is elected. That is about 50 ms with a hardware clock that stays at the present. Without one, a time service that only slews never shows it, and no clock shows a snapshot that is under 5 s old. One pair of terms in 16,383 also has one name by chance. `TestATokenThatVotersForgotWithTheirMemoryIsRefusedThoughTheClockGoesOnFromThen` and `TestVotersThatArePutBackWithTheirMemoryGiveNoTokenTwice` are expected to fail.
 - A token that a copy issued for a record which it inherited, shown to the real log over 64 elections later. [The design](../token-terms.md#what-is-left) says why.
 - A loss before the format is raised. An epoch then begins with the raise, and only later revisions are told apart. Until then an earlier release must read every token, so the lost write's is the same, byte for byte, as its replacement's.
 
-## What a fix of the rest would cost
+## The attempt at the rest, and why it fails
 
 This is of voters and nodes that are all put back with their memory and their clocks. A client shows the token of revision 100 of the present term.
 
@@ -73,10 +84,22 @@ Every process is in the same state in both, so only a token that named its recor
 The obstacle is the node's side. A snapshot can be taken before any batch, and no token expires, so a node must know for ever which of a batch's possible tokens is right.
 No hash of the whole log can stand for that. Someone who had the keys could try the candidates for the first batch, then those for the second, and so read the whole history out of what the node keeps. So what it keeps grows with every batch.
 At 4 bytes a batch and 100 batches a second, that is 13 GB a year on every node and voter and in every backup, and a read of the disk for a check with an old token. Released clients would also join every two tokens, since their names would differ, and keep only 24.
-So a sound fix needs either that, or tokens that expire. Neither was built. A second reader (a model) noted that only the voters would need to keep those bytes.
+So a sound fix needs either that, or tokens that expire. A second reader (a model) noted that only the voters would need to keep those bytes.
+
+The first was built, in the commit "voter: name each batch's tokens by its contents", and taken out by "voter: name tokens by their term again". Each batch of proposals began a term that was named by their checksum, which released clients can read.
+On the machine above it refused all of 60 forgotten tokens. But with one client writing to `pemba serve` for 75 s, in one run of each on a busy machine:
+
+| | Writes | Processor time for a write, first and last 15 s | A backup of its 100 relationships |
+|---|---|---|---|
+| As shipped | 25,993 | 1.4 and 1.8 ms | 5 KB |
+| A name for each batch | 18,877 | 2.2 and 5.4 ms | 609 KB |
+
+The rising time could be mended with another list, and the growth could not: by the argument above, any sound design fills any disk in the end, however few relationships there are.
+It also ends no wrong answer for a client that keeps its newest token. `client.Newer` [drops a forgotten write's token](newer-drops-lost-token.md) once it has 24 later names, which would then be 24 writes. With one name for many batches, it drops it at once.
+The writes themselves are lost in any design, since every disk that had them has been put back.
 
 | Other signs | Why they were left out |
 |---|---|
 | A token or a node is ahead of the log | Not built. It shows only while the log is behind, and so narrows the fault as the clock does, without ending it. A node would have to ask a majority about every token that it waits for |
 | All of the leader's connections have broken | Not built. `pemba serve` has none, and voters that were put back together keep theirs. If they break for long, an election or the gap begins a term |
-| The hypervisor says that the machine was put back (VM Generation ID) | Not built. It would be sound where it exists, but nothing here can test it |
+| The hypervisor says that the machine was put back (VM Generation ID) | The machine above was given that device. Its kernel, Debian's for clouds, has no driver for it, and Linux's driver only reseeds the random numbers. The newer VMClock device does tell programs, but neither that kernel nor the shipped systemd unit shows it |

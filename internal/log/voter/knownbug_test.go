@@ -74,3 +74,22 @@ func TestAReplacementThatWasGivenUpMakesNoStrangerOfOneOfFour(t *testing.T) {
 		})
 	})
 }
+
+func TestAWriteBearsTheTrueTimeThoughThatIsDisputed(t *testing.T) {
+	knownbug.Expect(t, "doubted-time-dates-writes-early", "disputed bears a time -1m", func(t *testing.T) {
+		withDispute(t, 0, func(g *group, alive []*host) { g.wantTrueTime(alive[0], "disputed") })
+	})
+}
+
+func TestABareMajorityVouchesForItsTimeThoughAMachineBootsWithAFastClock(t *testing.T) {
+	knownbug.Expect(t, "frozen-voter-holds-time-back", "the voters' clocks disagree", func(t *testing.T) {
+		withOutage(t, 3, func(g *group, alive, _ []*host) {
+			g.kill(alive[1])
+			alive[1].skew.Store(int64(time.Hour))
+			g.start(alive[1])
+			g.awaitServing(alive...)
+			time.Sleep(5 * time.Second)
+			g.wantTrueTime(alive[0], "booted")
+		})
+	})
+}
