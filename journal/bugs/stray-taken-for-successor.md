@@ -11,7 +11,7 @@ State: fixed while the original can be reached, and after both have been met at 
 **Fix.** A stray and a successor send the same greeting, so the client now judges by what the original does. A move needs all of these:
 
 - No connection to the original still answers. A standard call that strays no longer ends its link's stream, since that may be the last such connection.
-- A *census* of 16 connections at once, with no key, finds only the other cluster at that endpoint. After what may be a cold start, nodes that are down or behind are ignored.
+- A *census* of 16 connections, with no key, finds only the other cluster at that endpoint. After what may be a cold start, nodes that are down or behind are ignored.
 - The endpoint has never led to the original again after it led to the other. That takes a greeting that began later and caught up with the log, so a node that has yet to hear of a cold start cannot condemn its own cluster. A restore stays condemned through its own restarts. A copy does not, since only its epoch names it.
 
 The shipped balancer now deals in turn. With `leastconn`, a machine that has just come in gets every new connection, and so a whole census.
@@ -29,6 +29,8 @@ These are real processes: two of `pemba serve`, HAProxy, and a proxy that was se
 **Cost.** After a real switch, a client stays with the old cluster until that stops, where it used to move within five minutes. The manual has always said to stop it. If the client can reach only the balancer, its calls other than checks fail once its connection has aged, and say why.
 A switch in which an endpoint leads to both running clusters for a while needs the clients that met both to be restarted. A restore is not followed through a balancer that still deals some connections to dead machines.
 After a cold start, a node that is frozen or cut off delays a client's move by up to 5 s, and each client makes 16 more connections to an endpoint.
+
+A tester then found three faults in this fix: [a stray that was forgotten](stray-met-over-http-forgotten.md), [a proxy's client that never moved](go-behind-proxy-misses-restore.md), and [censuses that jammed each other](censuses-jam.md). The table is from before those were mended.
 
 ## What cannot be told apart
 

@@ -28,9 +28,9 @@ func wrongCluster(err error) bool {
 	return slices.ContainsFunc([]error{errOtherCluster, errAbandoned, errUnrelated, errOldAnswers, errShared, errStray}, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 
-// heir is a restore or a copy of the group's cluster, or that cluster after a cold start, which the group has met and not followed.
+// heir may be a restore or a copy of the group's cluster, or that cluster after a cold start, which the group has met and not followed.
 type heir struct {
-	// met is when it first greeted at each endpoint.
+	// met is when it was first reached at each endpoint.
 	met map[string]time.Time
 	// stray is set once one of those has led to the group's own cluster again.
 	stray bool
@@ -89,7 +89,7 @@ func (g *Group) judgeMove(l *link) error {
 		return errAbandoned
 	case !succeeds:
 		return errUnrelated
-	case g.meet(l).stray:
+	case g.meet(l.node, l.history, l.greeted).stray:
 		return errStray
 	case g.hearsOwn():
 		return errOldAnswers
@@ -111,11 +111,11 @@ func (g *Group) heirName(history string) string {
 	return history
 }
 
-func (g *Group) meet(l *link) *heir {
-	name := g.heirName(l.history)
+func (g *Group) meet(n *node, history string, when time.Time) *heir {
+	name := g.heirName(history)
 	h := cmp.Or(g.heirs[name], &heir{met: map[string]time.Time{}})
-	if _, before := h.met[l.node.addr]; l.node.endpoint && !before {
-		g.heirs[name], h.met[l.node.addr] = h, l.greeted
+	if _, before := h.met[n.addr]; n.endpoint && !before {
+		g.heirs[name], h.met[n.addr] = h, when
 	}
 	return h
 }
@@ -134,7 +134,7 @@ func (g *Group) hearsOwn() (hears bool) {
 // contests reports whether a sighting shows that a link's history lacks its endpoint to itself. A restore needs all of it.
 // After what may be a cold start, only another claimant to the cluster's name counts, since some nodes may be down or behind.
 func (g *Group) contests(s sighting, l *link) bool {
-	if s.history == l.history {
+	if s.history == l.history || (s.answered && s.history == "") {
 		return false
 	}
 	h, namesake := g.heirs[s.history], checkstream.ClusterIn(s.history) == checkstream.ClusterIn(l.history)

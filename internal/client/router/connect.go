@@ -133,7 +133,7 @@ func (l *link) greet() (grpc.ClientStream, error) {
 	l.greeting = greetingOf(header, message.Directory.Cluster)
 	l.web = newWebConn(l.life, l.node, l.history)
 	if err = r.learn(l, message.Directory); errors.Is(err, errNoCensus) {
-		l.census = l.node.census(l.life, healthTimeout+time.Since(began))
+		l.census = l.awaitCensus(began)
 		err = r.learn(l, message.Directory)
 	}
 	return stream, err

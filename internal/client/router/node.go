@@ -67,6 +67,9 @@ func (n *node) run(ctx context.Context) {
 			case <-l.ctx.Done():
 				err = context.Cause(l.ctx)
 			case <-l.renew:
+				if n.endpoint && l.astray.Load() {
+					l.nameStray()
+				}
 			case <-time.After(maxLinkAge):
 				l.acceptDistance()
 			case <-ctx.Done():

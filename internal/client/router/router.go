@@ -56,6 +56,8 @@ type Group struct {
 	admitted map[string]string
 	// heirs is keyed by heirName.
 	heirs map[string]*heir
+	// censuses has the latest of each endpoint, until a link has used it.
+	censuses map[string]*census
 }
 
 // Counts are a group's totals since it was made.
@@ -80,7 +82,8 @@ func NewGroup(config Config) (*Group, error) {
 	}
 	g := &Group{
 		config: config, started: time.Now(), hints: newHints(), web: newWebTransport(config),
-		routers: map[*Router]struct{}{}, directory: newDirectory(), links: map[*link]struct{}{}, admitted: map[string]string{}, heirs: map[string]*heir{},
+		routers: map[*Router]struct{}{}, directory: newDirectory(), links: map[*link]struct{}{}, admitted: map[string]string{},
+		heirs: map[string]*heir{}, censuses: map[string]*census{},
 	}
 	g.config.Endpoints, g.config.RoutingKey = nil, strings.TrimSpace(config.RoutingKey)
 	if strings.ContainsFunc(g.config.RoutingKey, func(c rune) bool { return c <= ' ' || c > '~' }) {

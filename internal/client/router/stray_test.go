@@ -9,6 +9,7 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -49,6 +50,7 @@ type drill struct {
 	router         *router.Router
 	behind         atomic.Pointer[[]*testcluster.Process]
 	turn           atomic.Int32
+	accepts        *rate.Limiter
 }
 
 func (d *drill) deal(to ...*testcluster.Process) {
@@ -57,13 +59,16 @@ func (d *drill) deal(to ...*testcluster.Process) {
 }
 
 func newDrill(t *testing.T, cluster *testcluster.Cluster, derive func(*testing.T, *testcluster.Cluster) *testcluster.Cluster) *drill {
-	d := &drill{addresses: &addresses{T: t}, cluster: cluster, live: named(cluster, "live")}
+	d := &drill{addresses: &addresses{T: t}, cluster: cluster, live: named(cluster, "live"), accepts: rate.NewLimiter(rate.Inf, 1)}
 	d.other = derive(t, cluster)
 	d.stray = named(d.other, "drill")
 	d.deal(d.live)
 	d.group = must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 		if addr != "balancer:1" {
 			return nil, errors.New("no route to host")
+		}
+		if err := d.accepts.Wait(ctx); err != nil {
+			return nil, err
 		}
 		behind := *d.behind.Load()
 		return behind[int(d.turn.Add(1))%len(behind)].Dial(ctx, addr)
@@ -117,6 +122,60 @@ func TestAStrayThatHasSharedAnEndpointIsNotFollowedInAnOutage(t *testing.T) {
 		coldStart(d.cluster, func() { d.expect(d.router, "has shared an endpoint") })
 		d.deal(d.stray, d.live)
 		d.expect(d.router, "definition live")
+	})
+}
+
+func TestAStrayIsRememberedHoweverItWasMet(t *testing.T) {
+	for name, meet := range map[string]func(*drill){
+		"over HTTP": func(d *drill) {
+			d.deal(d.stray, d.live, d.live, d.live, d.live)
+			expectSchemaOverHTTP(d.Context(), d.T, d.router)
+		},
+		"in a census": func(d *drill) {
+			d.router.Close()
+			coldStart(d.cluster, func() {})
+			d.deal(d.live, d.live, d.live, d.stray)
+			d.router = d.open()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+				d := newDrill(t, cluster, restoreOf)
+				meet(d)
+				time.Sleep(time.Second)
+				d.deal(d.stray)
+				cluster.CrashAll()
+				d.expect(d.router, "has shared an endpoint")
+			})
+		})
+	}
+}
+
+// The balancer takes five connections in a second, as a node takes only so many handshakes.
+func TestClientsFollowARestoreThatTakesConnectionsSlowly(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		d := newDrill(t, cluster, restoreOf)
+		d.accepts.SetLimit(5)
+		d.deal(d.stray)
+		cluster.CrashAll()
+		d.expect(d.router, "definition drill")
+	})
+}
+
+func TestAClientOfAProxyFollowsARestore(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		var behind atomic.Pointer[testcluster.Process]
+		behind.Store(named(cluster, "old"))
+		sidecar := cluster.StartProxyOf("sidecar", router.Config{Endpoints: []string{"node:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+			return behind.Load().Dial(ctx, addr)
+		}})
+		a := &addresses{T: t, group: must.Get(router.NewGroup(router.Config{Endpoints: []string{"sidecar:1"}, Plaintext: true, Dial: sidecar.Dial}))}
+		r := a.open()
+		a.expect(r, "definition old")
+		behind.Store(named(restoreOf(t, cluster), "restored"))
+		cluster.CrashAll()
+		time.Sleep(5 * time.Second)
+		a.expect(r, "definition restored")
 	})
 }
 

@@ -156,6 +156,9 @@ func (w *webConn) vet(ctx context.Context, conn *http.ClientConn) error {
 	ask := func(challenge string) (metadata.MD, error) {
 		header, err := w.askHealth(ctx, conn, challenge)
 		if history := valueOf(header, checkstream.HistoryHeader); w.history != "" && history != "" && history != w.history {
+			if l := w.node.up(); l != nil {
+				l.noteOther(history)
+			}
 			return nil, errOtherCluster
 		}
 		return header, err

@@ -1,0 +1,15 @@
+# With TLS, many clients' censuses jammed each other after a restore
+
+State: fixed. It came with [another fix](stray-taken-for-successor.md), so no release has it.
+
+**Found by** an independent tester (a model), working on that fix.
+
+**How it showed.** 200 clients took 45 s to follow a restore.
+
+**Cause.** Each made 16 connections at once, and gave them about a second. A node takes 250 handshakes a second for each thread, so most were late. Silence counts against a restore, so each client began again.
+
+**Fix.** The census of a restore makes one connection at a time, and gives each 5 s. It outlives the try that began it, and all keys share it. After a cold start silence does not count, so that census still hurries.
+
+**Cost.** Following a restore takes 16 connections' round trips, one after another.
+
+**Test.** `TestClientsFollowARestoreThatTakesConnectionsSlowly` fails without the fix.
