@@ -65,3 +65,26 @@ func TestAWatchResumesInsideAnImport(t *testing.T) {
 		})
 	})
 }
+
+// The manual lets a watcher drop the part of a commit that it has, and resume from that part's token.
+func TestAWatchThatResumesLateInAnImportLacksNoneOfIt(t *testing.T) {
+	const rows = 2 * loading.SmallRelationships
+	simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		cursor := c.MustWrite(nil)
+		must.Get(importAll(t, c, numbered("doc:%d#viewer@user:ana", rows)...))
+		end := c.MustWrite(testcluster.Touch("doc:end#viewer@user:bob"))
+		watch := func(most int) (got int) {
+			for stream := must.Get(c.Watch(t.Context(), &v1.WatchRequest{OptionalStartCursor: cursor})); got < most; {
+				message := must.Get(stream.Recv())
+				if cursor = message.GetChangesThrough(); cursor.GetToken() == end.GetToken() {
+					break
+				}
+				got += len(message.GetUpdates())
+			}
+			return got
+		}
+		if dropped, got := watch(rows/2), watch(rows); got != rows {
+			t.Errorf("after %d rows were dropped, the watch gave %d of %d", dropped, got, rows)
+		}
+	})
+}
