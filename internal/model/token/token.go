@@ -110,7 +110,6 @@ func unpack(raw *[tokenBytes]byte, text string) bool {
 }
 
 func unverified(text string) ([]byte, error) {
-	text, _ = CutStage(text)
 	raw, err := encoding.DecodeString(text)
 	if err != nil || len(raw) != tokenBytes || raw[0] != tokenFormat {
 		return nil, fmt.Errorf("%.60q is not one of Pemba's tokens", text)
@@ -121,7 +120,7 @@ func unverified(text string) ([]byte, error) {
 // Decode returns the stamp of one of this cluster's tokens. It allocates only to say why one is invalid.
 // Whether the log still has that record is for Terms.Has to say.
 func (l Lineage) Decode(c *ident.Cluster, text string) (Stamp, error) {
-	text, _ = CutStage(strings.TrimSpace(text))
+	text = strings.TrimSpace(text)
 	cause := errGarbled
 	var raw [tokenBytes]byte
 	if unpack(&raw, text) {

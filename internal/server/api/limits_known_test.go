@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"context"
 	"slices"
 	"testing"
 	"time"
@@ -86,26 +85,6 @@ func TestAWatchThatResumesLateInAnImportLacksNoneOfIt(t *testing.T) {
 		}
 		if dropped, got := watch(rows/2), watch(rows); got != rows {
 			t.Errorf("after %d rows were dropped, the watch gave %d of %d", dropped, got, rows)
-		}
-	})
-}
-
-func TestAWatchThatIsCutAfterEveryMessagePassesAnImport(t *testing.T) {
-	const rows = 2 * loading.SmallRelationships
-	simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
-		cursor, seen, sent, watches := c.MustWrite(nil), map[string]bool{}, 0, 0
-		must.Get(importAll(t, c, numbered("doc:%d#viewer@user:ana", rows)...))
-		for ; len(seen) < rows && watches < 50; watches++ {
-			ctx, cancel := context.WithCancel(t.Context())
-			message := must.Get(must.Get(c.Watch(ctx, &v1.WatchRequest{OptionalStartCursor: cursor})).Recv())
-			cancel()
-			for _, u := range message.GetUpdates() {
-				seen[textOf(u.GetRelationship())] = true
-			}
-			cursor, sent = message.GetChangesThrough(), sent+len(message.GetUpdates())
-		}
-		if t.Logf("%d watches sent %d rows", watches, sent); len(seen) < rows {
-			t.Errorf("it has seen %d rows of %d", len(seen), rows)
 		}
 	})
 }

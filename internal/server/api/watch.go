@@ -13,7 +13,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -43,8 +42,6 @@ func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v
 	if err != nil {
 		return err
 	}
-	w.resumedAt = after
-	_, w.resumedStage = token.CutStage(req.GetOptionalStartCursor().GetToken())
 	// The header tells a client with no token that every write from now on will be seen.
 	if err := stream.SendHeader(nil); err != nil {
 		return err
@@ -157,9 +154,6 @@ type watcher struct {
 	unchecked   []tuple.Filter
 	schemas     bool
 	checkpoints bool
-	// The watch began after resumedAt, and after resumedStage stages of the import that follows.
-	resumedAt    tuple.Revision
-	resumedStage int
 	// silence ends the watch if it fires.
 	silence *time.Timer
 }

@@ -15,8 +15,6 @@ import (
 	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -25,8 +23,6 @@ import (
 )
 
 const (
-	// An import is sent in importStages, by its slots, and a watch can resume at the start of each.
-	importStages = 64
 	// updatesPerStep take some microseconds to sift.
 	updatesPerStep = 256
 	// eventBytes is an event without its updates and metadata.
@@ -207,8 +203,6 @@ type commit struct {
 	*watcher
 	event    event
 	maxBytes int
-	// stage is the first part of an import's slots that has not been added whole.
-	stage int
 
 	updates               []tuple.Update
 	sizeBytes, valueBytes int
@@ -242,9 +236,6 @@ func (c *commit) send(ctx context.Context, through tuple.Revision) error {
 		return err
 	}
 	response := &v1.WatchResponse{Updates: messages, ChangesThrough: c.server.token(through)}
-	if through < c.event.revision && c.stage > 0 {
-		response.ChangesThrough = &v1.ZedToken{Token: token.WithStage(response.GetChangesThrough().GetToken(), c.stage)}
-	}
 	if len(c.event.metadata) > 0 {
 		fields, err := tuple.DecodeContext(string(c.event.metadata))
 		if err != nil {
@@ -307,7 +298,7 @@ func (w *watcher) sendImport(ctx context.Context, e event) error {
 		defer w.server.resetOnRecords(ctx, w.silence)()
 		return held.AwaitTurn(ctx, turnBytes)
 	}
-	addPage := func(page []tuple.Update) error {
+	err := w.server.Replica.EachImportedInTurns(ctx, e.revision, w.filters, awaitTurn, func(page []tuple.Update) error {
 		err := w.authorize()
 		if err == nil {
 			err = held.Resize(ctx, heldBytes(page))
@@ -318,18 +309,7 @@ func (w *watcher) sendImport(ctx context.Context, e event) error {
 			}
 		}
 		return err
-	}
-	if e.revision == w.resumedAt+1 {
-		c.stage = w.resumedStage
-	}
-	var err error
-	for ; err == nil && c.stage < importStages; c.stage++ {
-		var slots ident.SlotSet
-		for i := range ident.Slots / importStages {
-			slots.Add(ident.Slot(c.stage*ident.Slots/importStages + i))
-		}
-		err = w.server.Replica.EachImportedInTurns(ctx, e.revision, slots, w.filters, awaitTurn, addPage)
-	}
+	})
 	if err == nil {
 		return c.send(ctx, e.revision)
 	}

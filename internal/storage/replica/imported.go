@@ -28,11 +28,11 @@ type importedRequest struct {
 // EachImported visits, a page at a time, what the import at a revision wrote, wherever that is held: all of it, or
 // what matches any of the filters. Each relationship comes once, in no useful order. A page may be empty.
 func (r *Replica) EachImported(ctx context.Context, revision tuple.Revision, filters []tuple.Filter, visit func([]tuple.Update) error) error {
-	return r.EachImportedInTurns(ctx, revision, ident.AllSlots(), filters, nil, visit)
+	return r.EachImportedInTurns(ctx, revision, filters, nil, visit)
 }
 
 // EachImportedInTurns is EachImported for a reader that must find the memory for each page. MayRead is asked before each, while none is in hand.
-func (r *Replica) EachImportedInTurns(ctx context.Context, revision tuple.Revision, among ident.SlotSet, filters []tuple.Filter, mayRead func() error, visit func([]tuple.Update) error) error {
+func (r *Replica) EachImportedInTurns(ctx context.Context, revision tuple.Revision, filters []tuple.Filter, mayRead func() error, visit func([]tuple.Update) error) error {
 	defer r.Pin(revision - 1)()
 	if _, err := r.Await(ctx, revision); err != nil {
 		return err
@@ -44,9 +44,6 @@ func (r *Replica) EachImportedInTurns(ctx context.Context, revision tuple.Revisi
 			return visit(slices.DeleteFunc(page, func(u tuple.Update) bool { return earlier.Matches(&u.Key) }))
 		}
 		for _, slots := range r.slotsByOwner(scanned) {
-			if slots = slots.Intersect(among); slots.Empty() {
-				continue
-			}
 			if err := r.readImported(ctx, importedRequest{Revision: revision, Range: scanned, Filters: filters, Slots: slots}, mayRead, visitNew); err != nil {
 				return err
 			}
