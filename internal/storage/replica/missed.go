@@ -137,15 +137,11 @@ func (d *disk) mended(ctx context.Context, slots ident.SlotSet, revisions []tupl
 var errCannotGive = errors.New("it can no longer pick out the rows of the import")
 
 // mend fetches the imports that slots have missed. It gives up, to be copied whole, the slots for which some peer says
-// that it cannot give them and no other does give them. Slots that no peer answers for wait until they crowd the delta.
+// that it cannot give them and no other does give them. Slots that no peer answers for are left to wait.
 func (r *Replica) mend(ctx context.Context, routes *Routes) (failure error) {
 	var waiting ident.SlotSet
 	for placed := r.Routes().Placement; r.Routes().Placement == placed; {
 		first, err := r.disk.firstMissed(ctx, waiting)
-		if err == nil && first.Slots.Empty() && !waiting.Empty() && r.store.NeedsMending() {
-			r.logger.Warn("slots that lack an import have filled the memory for writes, so they will be copied whole", "slots", waiting.Len())
-			err = r.disk.inTurn(ctx, func() error { return r.disk.withdraw(waiting) })
-		}
 		if err != nil || first.Slots.Empty() {
 			return cmp.Or(err, failure)
 		}
