@@ -18,6 +18,7 @@ Testers of the fifth release left leads that they had read in the code and had n
 | The inheriting of keys asks about neither the key nor the room again | [True, and fixed](bugs/abandoned-restore-swallows-retry.md) | `TestAnAbandonedRestoreIsNotReplacedThoughItsTrailIsGone` |
 | The follower can skip its check for a snapshot with no time | True, if the cluster had no schema at its start. Every base is now checked | `TestAnOldNodeGivesNoBaseThoughItHadNoSchemaAtFirst` |
 | Large imports over HTTP may get a reset, and no status | [True of any that is refused early, and fixed](bugs/refused-http-import-is-reset.md) | `TestARefusedImportGetsItsStatusWhetherOrNotItsClientSendsItAll` |
+| A listing of a folder that fails may be taken for an empty one | False, by a reading of each listing in the log and the store. The crash that suggested it is Pebble's: its open fails as it should, and closes a cache that a compaction has begun to use. The process ends with a panic in place of a message | None |
 
 ## The two tests that cover the kind
 
@@ -31,3 +32,5 @@ The other was `kill-after-import-drops-share` with three regions, whose import p
 
 That import was then timed eight times with a longer limit, and always succeeded: six took 17 to 51 s, and two took 139 and 148 s. In the slowest, both distant regions relayed its rows over the link that the script had slowed to 400 kB/s, beside the copy of slots.
 So we take the failure for that slowness, and not for a hang. A relay is not chosen by its links, and we left that as it is.
+
+A later run of that form, unchanged, passed all 16 rounds. Its first import, which began beside the copy, took 113 s, and the next ten took 7 to 27 s. `refused-part-keeps-its-space` also passes with its wait of 660 s.

@@ -1,6 +1,6 @@
 # A node that missed one import replayed the whole log into memory
 
-State: fixed. X98.
+State: fixed, at a cost that is still open. X98.
 
 **Found by** an independent tester (a model), working on memory.
 
@@ -15,3 +15,11 @@ State: fixed. X98.
 **Test.** `TestANodeThatMissedAnImportReplaysTheLogWithinItsBudget` fails without the fix.
 
 The script passes.
+
+## An attempt to end that cost
+
+The commit "replica: give up slots that lack an import once they crowd the delta" drops such slots when no peer can mend them, to copy them whole later. The node then holds none of their writes, and followed all 70,000 rows of the test above.
+
+It loses acknowledged imports. Where two nodes had each missed the other's import and could not reach each other, both gave up, and neither could read the slots once they met again. A node that is cut off cannot learn whether its copy is the last. So the next commit reverts it, and `TestCrowdedNodesKeepTheImportsThatOthersLack` keeps it out.
+
+Two other designs were not built. To drop the slots only once the log has been trimmed past them is what happens already, since a node that the log has passed starts over. To keep their writes only in the delta's files would put the stop off, but each row still takes memory, and whole slots of the same shard would lose their lists.

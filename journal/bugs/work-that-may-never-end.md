@@ -7,11 +7,15 @@ State: partly fixed. X39.
 | Case | Cause | Now |
 |---|---|---|
 | A deletion with an Idempotency-Key, whose scan takes over 40 s, failed at every try. The Go client gives every deletion a key | A node chose no new snapshot 40 s after a keyed request arrived, since the log might have forgotten the key | Fixed. A slow request asks the log about its key every 10 s, and goes on while the log lacks it. It costs a keyed write one timer |
-| A Watch that resumes inside a large import begins it again | A token names a revision, and no place within one | Open. It needs a new kind of token, and a stable order for an import's rows across nodes and merges. No small fix was found: a token that named the import's revision would make a client skip the rest |
+| A Watch that resumes inside a large import begins it again | A token names a revision, and no place within one | Open. A fix was built, and could lose rows, as below |
 | Any other large import, or any schema, makes a running `pemba import` validate again | The validators do not read other imports' rows | Fixed, as below |
 | The log is not trimmed while most regions lack some slot, so a voter's disk can fill | Those records are then the only durable copy | Stays. Trimming them could lose acknowledged writes |
 
-**The Watch, looked at again.** Rows do have an order that every node shares, so a token could hold a position, and a watch could go on after it. That was not built, because it breaks the released manual's word that resuming from an earlier message gives the whole commit again.
+**The Watch: an attempt.** The commit "watch: resume an import at the stage that a token names" sends an import in 64 ranges of slots, which every node divides alike. Each message's token names the first range that is not yet whole, and other calls ignore that.
+It does what was wanted: a watcher that was cut after every message got 20,000 rows in seven watches, with 1,139 repeats.
+
+But the released manual says that resuming from an earlier message gives the whole commit again. So a watcher may gather a commit, and drop the part that it has when it reconnects. Such a watcher got 7,867 of the 20,000 rows, and no error. Its request is the same as that of one that kept them.
+That trades a delay for silently missing bans, so the next commit reverts it. `TestAWatchThatResumesLateInAnImportLacksNoneOfIt` holds that promise. Only a new field in the request could serve both watchers, and SpiceDB's clients would not send it.
 A watcher that gathers a commit, and drops the part that it has when it reconnects, would then silently lack rows, and bans among them. Its request is the same as that of one that kept them. So it needs a new option, and such tokens must then work in every call that takes one.
 
 A Watch that is behind also takes a pass over the watched types for each merged import, however small, so it may never catch up. A backup [shares one pass](follower-rescans-for-each-import.md), but many watchers could not each hold 16 MiB for that. `TestASmallImportIsListedWithoutAPassOverItsBase` is expected to fail.
