@@ -12,6 +12,6 @@ State: fixed.
 To add the read-only keys would miss a removed one. To read the names from the trail would take a pass over a day's log, which the voters need not have.
 
 **Cost.** One small entry for each writer in each batch that a node applies. After a restore, a keyed write asks the log about each such name that is gone.
-A write that a node applied before its upgrade has left no name, so for that day the key file is still the only source.
+A write that a node applied before its upgrade has left no name, so for that day [the trail is read after all](upgraded-frozen-client-renamed-retry.md).
 
 **Test.** `TestAKeyHoldsThoughItsClientWasRemovedBeforeTheBackup` takes the backup through a refilled node, and fails without the fix.

@@ -21,8 +21,6 @@ import (
 const (
 	// inheritBytes is about the size of one call's changes.
 	inheritBytes = 1 << 20
-	// keyLife is how long a cluster remembers an idempotency key: a day, on a clock that may run 6% fast.
-	keyLife = 24 * time.Hour * 106 / 100
 	// maxInheritedKeys is half of what the log takes within a few minutes.
 	maxInheritedKeys = 8 << 20
 )
@@ -98,13 +96,14 @@ func (h *heritage) noteLackOfKeys(before time.Time) {
 
 // chooseKeys picks the newest keys, and warns of any others. The moment has every change since a time.
 func (m *Moment) chooseKeys(limit int, followedSince time.Time) {
-	m.keysSince = m.Time.Add(-keyLife).Truncate(time.Second)
+	m.keysSince = m.Time.Add(-trail.KeyLife).Truncate(time.Second)
 	maps.DeleteFunc(m.keysAt, func(second int64, _ int) bool { return second < m.keysSince.Unix() })
 	warn := func(which string, args ...any) {
 		m.Warnings = append(m.Warnings, fmt.Sprintf(which, args...)+" The retry of such a request would be applied again, and could undo a revocation.")
 	}
 	if m.lacksLoads {
-		warn("The backup may lack the names of some imports, since the node that it was taken through did, or an earlier version took part in it or in a restore before it.")
+		warn("The backup may lack the names of some imports, since the node that it was taken through did, or an earlier version took part in it or in a restore before it. " +
+			"Such a restore may also have lost idempotency keys.")
 	}
 	for _, second := range slices.Backward(slices.Sorted(maps.Keys(m.keysAt))) {
 		if limit <= 0 {
@@ -123,7 +122,7 @@ func (m *Moment) chooseKeys(limit int, followedSince time.Time) {
 	case onlyFollowed && !followedSince.Before(m.Time):
 		warn("The backup lacks the idempotency keys of its requests.")
 	case m.base.Part.Index == 0 && m.lacksKeysBefore.After(m.keysSince):
-		warn("The backup lacks the idempotency keys of requests before %s.", m.lacksKeysBefore.Format(time.RFC3339Nano))
+		warn("The backup may lack the idempotency keys of requests before %s.", m.lacksKeysBefore.Format(time.RFC3339Nano))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -268,6 +269,48 @@ func TestAKeyHoldsThoughItsClientWasRemovedBeforeTheBackup(t *testing.T) {
 		restored, as := startWithClients(t, "", "web")
 		restored.mustRestore(through(t, refilled, "").backup())
 		as("web").wantRefusedRetry("the removal of its client's key")
+	})
+}
+
+func TestABackupFindsTheClientsFromBeforeAnUpgradeOrSaysThatItCannot(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		removed := false
+		cluster, _, as := startClusterWithClients(t, testcluster.Options{}, func(c *node.Config) {
+			if removed {
+				c.Keys = must.Get(auth.NewKeyring(testcluster.Key, ""))
+				// The fifth release's store has no series of authors.
+				must.Do(c.FS.Remove(filepath.Join(c.Dir, "store", "seal")))
+				comparer := *pebble.DefaultComparer
+				comparer.Name = "pemba.anchors.1"
+				options := &pebble.Options{FS: c.FS, Comparer: &comparer}
+				options.Experimental.EnableColumnarBlocks = func() bool { return true } // As store.Config.ColumnBlocks says.
+				db := must.Get(pebble.Open(filepath.Join(c.Dir, "store", "tuples"), options))
+				must.Do(errors.Join(db.DeleteRange([]byte("Q"), []byte("R"), pebble.Sync), db.Close()))
+			}
+		}, testSchema, "app")
+		as("app").grantAndRevokeEve()
+		time.Sleep(10 * time.Second)
+		upgraded := cluster.Nodes[0]
+		upgraded.Stop()
+		removed = true
+		upgraded.Start()
+		cluster.AwaitSettled()
+		backup := through(t, upgraded, "").backup()
+		wantLacking(t, "the backup", backup, false, false)
+		restored, as := startWithClients(t, "", "web")
+		restored.mustRestore(backup)
+		as("web").wantRefusedRetry("an upgrade")
+
+		n, said := upgraded.Node, false
+		last := n.Replica.Head().Revision
+		must.Do((&audit.Trail{Log: trimmedLog{n.Feed, last}, Replica: n.Replica}).ExportKeys(t.Context(), last, "", func(chunk *trail.Chunk) error {
+			said = said || chunk.Last().Load.IsLack()
+			return nil
+		}))
+		if !said {
+			t.Error("without the trail, nothing is said to be lacking")
+		}
 	})
 }
 

@@ -184,7 +184,7 @@ func TestARestoreSaysIfItsBackupLacksTheNames(t *testing.T) {
 func wantLacking(t *testing.T, what, backup string, names, keys bool) {
 	t.Helper()
 	got := fmt.Sprint(must.Get(Open(backup, Until{})).Warnings)
-	if strings.Contains(got, "names of some imports") != names || strings.Contains(got, "lacks the idempotency keys") != keys {
+	if strings.Contains(got, "names of some imports") != names || strings.Contains(got, "the idempotency keys of") != keys {
 		t.Errorf("that %s lacks names is %v, and keys %v, but its warnings are %s", what, names, keys, got)
 	}
 }
@@ -200,7 +200,7 @@ func TestASecondRestoreSaysWhatTheFirstLacked(t *testing.T) {
 			wantLacking(t, "the heir of a whole one", whole, false, false)
 		}
 		later := must.Get(momentOf(base{dir: lacking}))
-		later.Time = later.Time.Add(keyLife + 2*time.Second)
+		later.Time = later.Time.Add(trail.KeyLife + 2*time.Second)
 		if later.chooseKeys(maxInheritedKeys, later.Time); len(later.Warnings) != 1 || !strings.Contains(later.Warnings[0], "names") {
 			t.Errorf("once those keys would have expired, the warnings are %q", later.Warnings)
 		}
@@ -212,6 +212,10 @@ func TestABackupSaysThatARestoreBeforeTheUpgradeKeptNoNames(t *testing.T) {
 		old := midUpgrade(t)
 		restored := through(t, c.Nodes[0], "").mustRestore(old.backupThrough(fifthRelease{old.Nodes[0]}))
 		wantLacking(t, "the restored cluster's backup", restored.backup(), true, true)
+		c.RaiseFormat()
+		if got := fmt.Sprint(must.Get(Open(restored.backup(), Until{})).Warnings); !strings.Contains(got, "names") || !strings.Contains(got, "idempotency keys") {
+			t.Errorf("after the upgrade, the warnings are %s", got)
+		}
 	})
 }
 

@@ -95,7 +95,7 @@ func (c *continuous) replacedBy(b base) []changesFile {
 			ended = chunk.Last().Time.UTC()
 			return errReached
 		})
-		if b.Time.Sub(ended) < keyLife {
+		if b.Time.Sub(ended) < trail.KeyLife {
 			return c.changes[:i]
 		}
 	}

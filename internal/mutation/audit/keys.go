@@ -4,8 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -26,7 +31,7 @@ func (t *Trail) ExportKeys(ctx context.Context, through tuple.Revision, clients 
 	if err := t.Replica.AwaitDisk(ctx, through); err != nil {
 		return err
 	}
-	authors, err := t.Replica.Store().RecentAuthors()
+	authors, since, err := t.Replica.Store().RecentAuthors()
 	if err != nil {
 		return err
 	}
@@ -39,6 +44,9 @@ func (t *Trail) ExportKeys(ctx context.Context, through tuple.Revision, clients 
 		if err := send(&chunk); err != nil {
 			return err
 		}
+	}
+	if err := t.exportEarlierAuthors(ctx, since, through, send); err != nil {
+		return err
 	}
 	if err := t.exportLoads(ctx, through, send); err != nil {
 		return err
@@ -60,6 +68,39 @@ func (t *Trail) ExportKeys(ctx context.Context, through tuple.Revision, clients 
 		}
 		return nil
 	})
+}
+
+// exportEarlierAuthors reads from the trail the names of those who wrote before a time, and whose keys may still count.
+// There are any only on the day of an upgrade. If the trail begins too late, it says so with a loading.Lack.
+func (t *Trail) exportEarlierAuthors(ctx context.Context, before tuple.Time, through tuple.Revision, send func(*trail.Chunk) error) error {
+	oldest := tuple.TimeOf(t.Replica.Head().Time.UTC().Add(-trail.KeyLife))
+	if before <= oldest {
+		return nil
+	}
+	after, whole, err := t.Log.Since(ctx, oldest)
+	if err != nil {
+		return err
+	}
+	sent, sentAt := map[string]bool{}, time.Now()
+	err = t.replay(ctx, min(after, through), through, func(r *change.Record) error {
+		switch {
+		case r.Time >= before:
+			return errDone
+		case sent[r.Author] && time.Since(sentAt) < quietTime:
+			return nil
+		}
+		sent[strings.Clone(r.Author)], sentAt = true, time.Now()
+		return send(&trail.Chunk{Changes: []trail.Change{{Kind: change.Tick, Author: r.Author}}})
+	})
+	switch {
+	case err == nil, errors.Is(err, errDone):
+		if whole {
+			return nil
+		}
+	case fault.From(err).Code != codes.OutOfRange: // Otherwise the trail was cut meanwhile.
+		return err
+	}
+	return send(&trail.Chunk{Changes: []trail.Change{{Kind: change.Tick, Load: loading.Lack{KeysBefore: before.UTC()}.ID()}}})
 }
 
 // ExportLoads is ExportKeys for the names of loads alone.

@@ -30,6 +30,9 @@ type Follow struct {
 // without tokens. Each has a Key and its Time, a Load, or as its Author a client that the keys may belong to. It needs format.Level5.
 const KeysMethod = "/" + Service + "/Keys"
 
+// KeyLife is how long a cluster remembers an idempotency key: a day, on a clock that may run 6% fast.
+const KeyLife = 24 * time.Hour * 106 / 100
+
 // Keys asks for the idempotency keys of the requests through a token.
 type Keys struct {
 	Through string `json:"through"`
