@@ -41,11 +41,8 @@ func (s *Store) checkRoom(wanted use, moreBytes int) error {
 	}
 	space := disk.Measure(s.fs, s.dir)
 	space.FreeBytes -= int64(moreBytes)
-	if wanted == forFreeing {
+	if wanted == forFreeing || wanted == forUpkeep {
 		return space.Leaves(space.UpkeepFloor() / 2)
-	}
-	if wanted == forUpkeep {
-		return space.Leaves(space.UpkeepFloor())
 	}
 	return space.Leaves(space.ReserveBytes() + s.mergeBytes() + 2*(s.importedBytes()+s.room.arrivingBytes.Load()))
 }
