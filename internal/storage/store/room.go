@@ -41,8 +41,11 @@ func (s *Store) checkRoom(wanted use, moreBytes int) error {
 	}
 	space := disk.Measure(s.fs, s.dir)
 	space.FreeBytes -= int64(moreBytes)
-	if wanted == forFreeing || wanted == forUpkeep {
+	if wanted == forFreeing {
 		return space.Leaves(space.UpkeepFloor() / 2)
+	}
+	if wanted == forUpkeep {
+		return space.Leaves(space.UpkeepFloor())
 	}
 	return space.Leaves(space.ReserveBytes() + s.mergeBytes() + 2*(s.importedBytes()+s.room.arrivingBytes.Load()))
 }
