@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -239,11 +238,6 @@ func (f *follower) awaitRoom(ctx context.Context, records []change.Record) error
 	const updatesPerLook = 1 << 14
 	for i := range records {
 		f.updates += len(records[i].Updates)
-		for f.store.Full() && slices.ContainsFunc(records[i].Updates, func(u tuple.Update) bool { return !u.Delete }) {
-			if !pause.For(ctx, retryPause) {
-				return ctx.Err()
-			}
-		}
 	}
 	if f.updates < updatesPerLook {
 		return nil

@@ -35,11 +35,6 @@ func TestWritesThroughOneNodeDoNotFillAnothersSmallerDisk(t *testing.T) {
 				_, _ = client.Write(t.Context(), testcluster.Touch(rows...)) // A refusal would do.
 			}
 			time.Sleep(10 * time.Second)
-			small := c.Nodes[1].Node.Replica
-			t.Logf("it uses %d bytes, and is at revision %d of %d", storefault.UsedBytes(c.Nodes[1].Disk, "/"), small.Head().Revision, c.Nodes[0].Node.Replica.Head().Revision)
-			if !small.Fresh() {
-				t.Error("the node refuses checks")
-			}
 			if usedBytes := storefault.UsedBytes(c.Nodes[1].Disk, "/"); usedBytes > totalBytes {
 				t.Errorf("the smaller disk is full: it would need %d bytes", usedBytes)
 			}

@@ -102,9 +102,6 @@ func (s *Store) Admit(p *change.Proposal) error {
 // Cramped reports whether writes are being refused for lack of space, so that all which can be freed should be.
 func (s *Store) Cramped() bool { return s.gauge().Least() > change.Adding }
 
-// Full reports whether the disk lacks the room to merge what the store has been given.
-func (s *Store) Full() bool { return s.checkRoom(forUpkeep, int(s.mergeBytes())) != nil }
-
 // wasCramped is Cramped as of the last look. A look taken just before the log is replayed would admit too much after it.
 func (s *Store) wasCramped() bool { return s.room.gauge.Least() > change.Adding }
 
