@@ -24,3 +24,6 @@ State: fixed, but for a disk that is far smaller than the others.
 **Tests.** `TestAFloodOfDeletionsLeavesRoomForARevocationAndItsSpaceComesBack`, `TestWritesStopBeforeAMajorityOfDisksIsFullAndGoOnOnceTheLogIsTrimmed`, `TestACompactionThatDoesNotFitWaits`, `TestACrampedStoreFreesItsHistoryWithoutTakingMoreSpace` and `TestTheLastOfADiskIsRationedToRevocations` each fail without their part of the fix. The tester's script was lost. One written from its report stops the processes in all three ways before the fix, and passes after it.
 
 In one further run, a node of 300 MB was filled, and then all its 84,600 long rows were deleted. It took writes again after 3 minutes, and had 254 MB free after 20. Just before that it briefly refused them again, while a sweep took space for its tombstones. A voter's recovery by trimming was shown only on the simulated clock.
+
+**An attempt for the smaller disk.** The commit "replica: stop following the log before the disk is full" has such a node wait. Judged by the gauge, whose look may be 100 ms old, it took 21 MB of its 8 MiB. With a look for each record it stayed within the disk, at revision 22 of 73.
+But it then refuses checks, as a stopped node does, and a node that is behind does not sweep, so it would not get the room back. That gains nothing, and puts a call to a disk that may hang in the way of every record, so the next commit reverts it.

@@ -20,3 +20,6 @@ The case of plain writes took 15 minutes to show in one run of five, and was not
 **Tests.** `TestAStoreWithNoRoomToMergeFreesItsHistory` and `TestWhatIsDeletedIsFreedEvenBelowTheFloorOfCompactions` each fail without their part.
 
 **Since then** the history has [moved to files](../history-files.md#on-top-of-the-fourth-release). One that is all garbage is removed, which needs no room. One that is partly so is written again, down to half of the floor.
+
+**An attempt at what is left.** The commit "store: let merges use half of their floor" passes the expected failure, whose merge is tiny. But half of the floor is at most 32 MiB, so the tester's delta of 84 MB would still not fit, and the other program need only take a little more.
+Each merge that does not fit would then first use the room that Pebble's next flush and journal need, which cannot wait: `TestAMergeStopsAtTheFloorThoughAllThatItWritesIsHistory` saw one write 1.4 MB with 0.2 MB to spare. That could turn a node which answers checks into one that stops, so the next commit reverts it.
