@@ -116,6 +116,8 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 		c.write(raftlog.Write{Mark: c.mark()})
 		if cut, ok := c.log.Cut(c.log.MarkAtMost(uint64(min(c.machine.Trimmed, c.machine.RebuiltFrom()))), c.archiveFrom.Load()); ok {
 			c.write(cut)
+		} else {
+			c.write(c.log.Age(c.archiveFrom.Load()))
 		}
 	}
 	return nil

@@ -22,7 +22,7 @@ import (
 const (
 	// archiveShare is the part of the space open to the log, its own and what is free, that the archive may take.
 	archiveShare = 10
-	// archiveInterval is how often the archive's start is moved. The next cut then frees the space.
+	// archiveInterval is how often the archive's start is moved. The space is freed with the log's next mark.
 	archiveInterval = time.Minute
 )
 

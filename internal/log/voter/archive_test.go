@@ -58,3 +58,22 @@ func TestTheArchiveKeepsTheHistoryWhileThereIsRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestTheArchiveAgesThoughTheLogIsNotCutAgain(t *testing.T) {
+	withHosts(t, 1, func(g *group) {
+		h := g.hosts[0]
+		h.history = 5 * time.Minute
+		g.start(h)
+		g.awaitServing(h)
+		revision := g.write(h, "old")
+		time.Sleep(2 * time.Minute)
+		g.must(h.Trim(g.Context(), h.Checkpoint().Revision, 0))
+		time.Sleep(h.history + archiveInterval)
+		g.kill(h) // That empties the tail in memory.
+		g.start(h)
+		g.awaitServing(h)
+		if _, _, err := h.ReadArchive(g.Context(), revision-1, 1); !errors.Is(err, change.ErrTrimmed) {
+			g.Errorf("a record from before the history gave %v", err)
+		}
+	})
+}

@@ -24,6 +24,9 @@ type Write struct {
 	cutFrom, cutAt, keepFrom uint64
 }
 
+// Age returns the write that frees the entries before keepFrom which earlier cuts have left. There may be none.
+func (l *Log) Age(keepFrom uint64) Write { return Write{keepFrom: min(keepFrom, l.first().Index+1)} }
+
 // Commit makes writes atomically. Only one goroutine at a time may call it. After an error the log is unusable.
 func (d *rows) Commit(writes ...Write) error {
 	if err := d.Err(); err != nil {
@@ -51,12 +54,12 @@ func (d *rows) stage(b *pebble.Batch, w Write) error {
 		drop(markKey, 0, math.MaxUint64)
 		d.firstEntry, d.writtenIndex = 0, w.Mark.Index
 	}
+	// Each cut starts where the last ended, since Pebble's memory grows as the square of deletions that overlap.
+	if w.keepFrom > d.firstEntry {
+		drop(entryKey, d.firstEntry, w.keepFrom)
+		d.firstEntry = w.keepFrom
+	}
 	if w.cutAt > 0 {
-		// Each cut starts where the last ended, since Pebble's memory grows as the square of deletions that overlap.
-		if w.keepFrom > d.firstEntry {
-			drop(entryKey, d.firstEntry, w.keepFrom)
-			d.firstEntry = w.keepFrom
-		}
 		drop(markKey, w.cutFrom, w.cutAt)
 	}
 	if w.Note != nil {
