@@ -223,3 +223,14 @@ func TestANodeOfALostTermStopsThoughTheLogIsTrimmedToItsLastRecord(t *testing.T)
 		})
 	}
 }
+
+func TestALostTokenThatPassesForOneOfAComingTermIsRefusedAsLost(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{LogLevel: quiet}, func(t *testing.T, cluster *testcluster.Cluster) {
+		p := cluster.Nodes[0]
+		p.Client().MustWriteSchema(testcluster.LedgerSchema)
+		r, terms := p.Node.Replica, p.Node.Feed.Terms()
+		coming := terms.Last()
+		coming.First, coming.Number = r.Head().Revision+1000, coming.Number+1
+		wantLost(t, p.Client(), &v1.ZedToken{Token: r.Head().Lineage.Encode(r.Cluster(), terms.Then(coming).Stamp(coming.First))})
+	})
+}

@@ -147,7 +147,9 @@ func (s Source) holding(ctx context.Context, at token.Stamp) (head *replica.Snap
 	if at.Revision > head.Revision && s.log.Terms().Expects(at) {
 		head, err = await(ctx, "the token's revision", func(ctx context.Context) (*replica.Snapshot, error) { return s.replica.Await(ctx, at.Revision) })
 	}
-	if err == nil && !s.Holds(head, at) {
+	// One lost term in 32,768 passes for a coming one. A node that is fresh after that wait has probably met such a term.
+	misled := err != nil && ctx.Err() == nil && !s.log.Terms().Has(at) && s.replica.Fresh()
+	if misled || (err == nil && !s.Holds(head, at)) {
 		head, err = s.sync(ctx) // The token may be of an epoch that this node has yet to hear of.
 	}
 	switch {
