@@ -8,7 +8,7 @@ State: fixed for the Go client and the proxy. Open for other clients.
 
 **Cause.** Beginning such a check costs little, so a node went on reading each stream until 4,096 were open. The client saw a node that kept up, and refused nothing. A key's lane refuses only while none of its checks ends within 100 ms, and some local read always does.
 
-**Fix.** While a node has no spare processor and over 512 of a key's checks wait, it leaves that key's streams unread past 64 open checks, and says that it is busy. The client then refuses the excess, at no cost to the node.
+**Fix.** While a node has no spare processor and over 512 of a key's checks wait [for a disk or a peer](costly-checks-refuse-cheap-ones.md), it leaves that key's streams unread past 64 open checks, and says that it is busy. The client then refuses the excess, at no cost to the node.
 
 **Tried.** Four nodes shared one core, with 3 million relationships and 20 MiB each, so that 70% of checks took a round. They were offered 60,000 checks a second for 5 s. The machine was busy, and their top rate moved between about 20,000 and 40,000. Each figure is one run's answers in time, in thousands a second.
 

@@ -22,6 +22,8 @@ const (
 type lane struct {
 	// waiting leaves out those that wait for the skeleton. They are no queue: all go on together once it has caught up.
 	waiting atomic.Int32
+	// long counts those of them that make a long pass, or wait to.
+	long atomic.Int32
 	// held counts their memory against grant.
 	held  budget.Tally
 	grant *budget.Grant
@@ -49,6 +51,13 @@ func (e *Engine) clock() time.Duration { return time.Since(e.started) }
 // Crowded reports whether so many of a client's checks are waiting that Start may refuse more.
 // CheckAll paces itself, and is refused only for memory.
 func (e *Engine) Crowded(client string) bool { return e.laneOf(client).waiting.Load() > crowd/2 }
+
+// Backlog reports whether a client's checks that wait for a disk or a peer would crowd its lane by themselves, and counts its long passes.
+func (e *Engine) Backlog(client string) (crowds bool, longPasses int) {
+	l := e.laneOf(client)
+	long := l.long.Load()
+	return l.waiting.Load()-long > crowd/2, int(long)
+}
 
 // enter counts a check in, and reports whether it must be refused. It must leave in either case.
 func (l *lane) enter(now time.Duration, paced bool) error {

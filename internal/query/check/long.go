@@ -25,6 +25,8 @@ func (t *task) runLong() {
 			return
 		}
 	}
+	l.long.Add(1)
+	defer l.long.Add(-1)
 	select {
 	case l.begun <- struct{}{}:
 		defer func() { <-l.begun }()
