@@ -63,20 +63,38 @@ func (c *Compiled) hasIntegers(request map[string]any) bool {
 	})
 }
 
-// isSpeltIn reports whether a string in some argument rounds to one of a stored value's large numbers, and so may be
+// isSpeltIn reports whether some digits in an argument round to one of a stored value's large numbers, and so may be
 // the integer that was meant. Rounding keeps order, so any other compares with the number as it would with that integer.
 func (c *Compiled) isSpeltIn(stored any, request map[string]any, fields map[string]*structpb.Value) (spelt bool) {
 	large := map[float64]bool{}
-	eachLeaf(stored, func(n float64) { large[n] = math.Abs(n) > tuple.MaxExactInteger })
+	eachLeaf(stored, func(n float64) { large[math.Abs(n)] = math.Abs(n) > tuple.MaxExactInteger })
 	for _, p := range c.parameters {
 		eachLeaf([]any{request[p.Name], fields[p.Name].AsInterface()}, func(text string) {
 			n, _ := strconv.ParseFloat(text, 64) // Other text gives zero.
-			spelt = spelt || large[n]
+			spelt = spelt || large[math.Abs(n)] || hasDigitsOf(large, text)
 		})
 	}
 	return spelt
 }
 
+// hasDigitsOf looks at every stretch of digits, since a condition may join a number to any text.
+func hasDigitsOf(large map[float64]bool, text string) bool {
+	for start := range len(text) {
+		var n uint64
+		for _, c := range []byte(text[start:min(start+len("18446744073709551615"), len(text))]) {
+			digit := uint64(c - '0')
+			if digit > 9 || n > (math.MaxUint64-digit)/10 {
+				break
+			}
+			if n = 10*n + digit; n > tuple.MaxExactInteger && large[float64(n)] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// eachLeaf takes an object's keys for strings too.
 func eachLeaf[Leaf float64 | string](value any, visit func(Leaf)) {
 	switch value := value.(type) {
 	case Leaf:
@@ -86,7 +104,8 @@ func eachLeaf[Leaf float64 | string](value any, visit func(Leaf)) {
 			eachLeaf(item, visit)
 		}
 	case map[string]any:
-		for _, item := range value {
+		for key, item := range value {
+			eachLeaf(key, visit)
 			eachLeaf(item, visit)
 		}
 	}

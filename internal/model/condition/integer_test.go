@@ -15,6 +15,10 @@ func TestAStoredNumberIsNotComparedWithDigitsThatRoundToIt(t *testing.T) {
 		{"x int, y int", "x != y", `{"x": 76561197960287940, "y": "76561197960287940"}`, `{}`, true},
 		{"x uint, y string", "string(x) != y", `{"x": 76561197960287940}`, `{"y": "76561197960287940"}`, true},
 		{"x list<int>, y any", "!(int(y.ids[0]) in x)", `{"x": [1, 76561197960287940]}`, `{"y": {"ids": ["76561197960287940"]}}`, true},
+		{"x int, y map<bool>", "!(string(x) in y)", `{"x": 76561197960287940}`, `{"y": {"76561197960287940": true}}`, true},
+		{"x int, y string", `"steam:1" + string(x) + "0" != y`, `{"x": 76561197960287940}`, `{"y": "steam:1765611979602879400"}`, true},
+		{"x int, y string", `"steam:" + string(x) != y`, `{"x": -76561197960287940}`, `{"y": "steam:-76561197960287940"}`, true},
+		{"x int, y string", `"steam:" + string(x) != y`, `{"x": 76561197960287940}`, `{"y": "steam:76561197960287999"}`, false},
 		{"x list<int>, y int", "y in x", `{"x": [1, 76561197960287940]}`, `{"y": "1"}`, false},
 		{"x int, y int", "y < x", `{"x": 1800000000000000000}`, `{"y": "1799999999999990001"}`, false},
 	} {

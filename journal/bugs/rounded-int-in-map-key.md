@@ -1,0 +1,15 @@
+# A rounded id missed digits in a map's key, or inside a longer string
+
+State: fixed. It was left by [the fix for imported ids](import-rounds-large-int.md).
+
+**Found by** an independent tester (a model), working on that fix.
+
+**How it showed.** An imported ban had `{"x": 76561197960287940}`. With `string(x) in y` and that id as a key of `y`, or with `"steam:" + string(x) == y`, the banned user was allowed.
+
+**Cause.** The search for the number's digits skipped keys, and parsed only whole strings.
+
+**Fix.** It looks at keys too, and at every stretch of digits in a string, whatever its sign.
+
+**Cost.** A check of a row with a number from 2^53 up also fails if a longer number happens to contain its digits. A number in a parameter of type `any` is a double, and `int()` of it is still that double's value.
+
+**Test.** Three new cases of `TestAStoredNumberIsNotComparedWithDigitsThatRoundToIt` fail without the fix.
