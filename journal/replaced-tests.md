@@ -178,7 +178,7 @@ A stop ends a watch by itself, so `TestAMoveEndsTheStreamsOfAClusterThatHasFalle
 Two strangers now [pledge before they join](bugs/two-rebooted-voters-wait.md), so the script of `TestTwoStrangersGoOnOnlyIfNoPredecessorCanRejoinThem` has two more pings. A peer's false word no longer loses a write with one lost disk, so that half of the test begins after a power cut, with two.
 The search without the flaw runs from both beginnings. No second reader has seen that yet.
 
-`TestVerdictsMatchThePlainRule` makes no rejected write again, and lets no time pass. It now ends [the wait for those writes](bugs/nearly-late-leader-holds-write.md) before each proposal, and compares the same proposals with the same rule. No second reader has seen that yet.
+`TestVerdictsMatchThePlainRule` makes no rejected write again, and lets no time pass. It now ends [the wait for those writes](bugs/nearly-late-leader-holds-write.md) before each proposal, and compares the same proposals with the same rule. No second reader has seen that yet. That wait has since been taken out, and the test is as it was.
 
 ## A renamed client's retry
 

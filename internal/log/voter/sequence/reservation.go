@@ -33,7 +33,7 @@ const (
 // any time. Writes wait and are not rejected, because a rejection must hold for every later copy of a proposal.
 //
 // A proposal waits only for reservations that are older than its own, or than itself if it has none. So no two
-// wait for each other, the oldest commits, and none waits for longer than one reservation lasts. The exception is retriesTicket.
+// wait for each other, the oldest commits, and none waits for longer than one reservation lasts.
 type reservation struct {
 	ticket uint64
 	rank   rank
@@ -42,9 +42,7 @@ type reservation struct {
 	wide  []claim
 	reads guardedReads
 	// importing is set for an import's own ticket. That has no claims, since it may last longer than writes should wait.
-	importing bool
-	// awaited counts the writes that have yet to be made again, for retriesTicket.
-	awaited    int
+	importing  bool
 	life, left time.Duration
 	held       []waiting
 	heldBytes  int
@@ -149,7 +147,7 @@ func (rs *reservations) open(p *Prepared) *reservation {
 func (s *Sequencer) admit(p waiting) {
 	blocks := func(r *reservation) bool { return r.covers(p.Prepared) || s.changesSchema(&p.Body) }
 	for _, r := range s.reserved.all {
-		if (r.rank < p.rank || r.ticket == retriesTicket) && blocks(r) {
+		if r.rank < p.rank && blocks(r) {
 			r.held, r.heldBytes = append(r.held, p.kept()), r.heldBytes+p.SizeBytes
 			if r.heldBytes > maxHeldBytes {
 				s.release(r.ticket)
@@ -222,7 +220,7 @@ func (s *Sequencer) age(elapsed time.Duration) {
 	}
 	for _, r := range ended {
 		s.release(r.ticket)
-		if r.ticket != importTicket && r.ticket != retriesTicket && len(s.reserved.lapsed) < maxReservedClaims {
+		if r.ticket != importTicket && len(s.reserved.lapsed) < maxReservedClaims {
 			s.reserved.lapsed[r.ticket] = &reservation{ticket: r.ticket, rank: r.rank, life: r.life, left: lapsedLife}
 		}
 	}

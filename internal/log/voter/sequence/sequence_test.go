@@ -170,7 +170,6 @@ func TestVerdictsMatchThePlainRule(t *testing.T) {
 			if sent = append(sent, p); int(p.ReadAt) > len(log) {
 				t.Fatal("a proposal read an uncommitted revision")
 			}
-			l.sequencer.release(retriesTicket) // No write here is made again, and the rule is not about waiting.
 			b := l.propose(p)
 			want, earlier := []Verdict(nil), slices.Index(log, p)
 			switch {

@@ -150,12 +150,10 @@ func (s *Sequencer) resolve(p waiting) {
 		verdict.Refusal = change.ErrTooOld
 	case p.IsInquiry() || s.conflicts(p.Prepared):
 		verdict.Refusal = change.ErrConflict
-		s.awaitRetry(p.Prepared)
 	case p.Keyed() && s.machine.keys.count+len(s.keyOrder) >= maxKeys:
 		verdict.Refusal = change.ErrKeysFull
 	default:
 		s.admit(p)
-		s.noteRetry(p.Prepared)
 		return
 	}
 	s.batch.Verdicts = append(s.batch.Verdicts, verdict)
