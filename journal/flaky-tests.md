@@ -49,3 +49,7 @@ A timer that is already due runs on the thread that sets or reads it, so two thr
 
 A build that printed the stack of each such timer showed two sources. `httputil.ReverseProxy` sets one to flush each response of unknown length, a hundred at once here, and the merger of probes set one for a probe that need not wait.
 The proxy now flushes by itself, and the merger starts a goroutine. The test is unchanged. Five of six batches of four runs crashed before, and none of 40 such batches after.
+
+One run of `./client` with the detector on many cores later crashed, and its output was lost. The same kind of build found two sources of such timers there: a link's alarm, 2,617 times, and gRPC's own keepalive, 428 times.
+Eight runs of the tests with the most alarms passed, with 32 threads on three cores. A trial test that only kept 100 clients idle crashed inside the detector in four runs of four, and in none of two with one thread.
+So the same fault of Go's is the likely cause, though that is not proved for the lost run. gRPC's timer is not ours to change, so give the simulated tests one processor under the detector, as `.ci/run` does.
