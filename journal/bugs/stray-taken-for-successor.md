@@ -30,7 +30,7 @@ These are real processes: two of `pemba serve`, HAProxy, and a proxy that was se
 A switch in which an endpoint leads to both running clusters for a while needs the clients that met both to be restarted. A restore is not followed through a balancer that still deals some connections to dead machines.
 After a cold start, a node that is frozen or cut off delays a client's move by up to 5 s, and each client makes 16 more connections to an endpoint.
 
-A tester then found three faults in this fix: [a stray that was forgotten](stray-met-over-http-forgotten.md), [a proxy's client that never moved](go-behind-proxy-misses-restore.md), and [censuses that jammed each other](censuses-jam.md). The table is from before those were mended.
+A tester then found three faults in this fix: [a stray that was forgotten](stray-met-over-http-forgotten.md), [a proxy's client that never moved](go-behind-proxy-misses-restore.md), and [censuses that jammed each other](census-storm.md). The table is from before those were mended.
 
 ## What cannot be told apart
 
