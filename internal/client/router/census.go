@@ -2,6 +2,8 @@ package router
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,22 +64,31 @@ func (l *link) awaitCensus(began time.Time) []sighting {
 	return c.sightings
 }
 
-// take hurries after what may be a cold start. Silence counts against a restore, so there it makes one connection
+// take hurries after what may be a cold start. Silence counts against a restore, so there it makes a few connections
 // at a time: all of a cluster's clients come at once, and a node takes only so many handshakes in a second.
+// With single connections or regular pauses, two clients could take turns at a balancer, and each see one cluster.
 func (c *census) take(n *node, isRestore bool, hurry time.Duration) {
 	defer close(c.done)
 	ctx, cancel := context.WithCancel(n.router.ctx)
 	defer cancel()
 	sightings := make([]sighting, censusSize)
-	var asking sync.WaitGroup
-	for i := range sightings {
-		if !isRestore {
-			asking.Go(func() { sightings[i] = n.sight(ctx, hurry) })
-		} else if sightings[i] = n.sight(ctx, greetTimeout); !sightings[i].answered {
+	burstSize, patience := censusSize, hurry
+	if isRestore {
+		burstSize, patience = 4, greetTimeout
+	}
+	var took time.Duration
+	for burst := range slices.Chunk(sightings, burstSize) {
+		pause.For(ctx, rand.N(took+1))
+		began := time.Now()
+		var asking sync.WaitGroup
+		for i := range burst {
+			asking.Go(func() { burst[i] = n.sight(ctx, patience) })
+		}
+		if asking.Wait(); slices.Contains(burst, sighting{}) {
 			break
 		}
+		took = time.Since(began)
 	}
-	asking.Wait()
 	n.router.group.mu.Lock()
 	defer n.router.group.mu.Unlock()
 	if c.ended = time.Now(); ctx.Err() == nil {

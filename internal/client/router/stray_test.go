@@ -151,6 +151,23 @@ func TestAStrayIsRememberedHoweverItWasMet(t *testing.T) {
 	}
 }
 
+// Another client takes one turn between any two moments at which this one connects.
+func TestACensusDoesNotFallInStepWithAnotherClients(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		d := newDrill(t, cluster, restoreOf)
+		d.router.Close()
+		d.other.Network.Delay(testcluster.ClientHost, d.stray.Name, 10*time.Millisecond)
+		d.deal(d.stray, d.live)
+		r := d.open()
+		for range 3000 {
+			time.Sleep(time.Millisecond + time.Nanosecond)
+			d.deal(d.stray, d.live)
+		}
+		d.deal(d.live)
+		d.expect(r, "definition live")
+	})
+}
+
 // The balancer takes five connections in a second, as a node takes only so many handshakes.
 func TestClientsFollowARestoreThatTakesConnectionsSlowly(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
