@@ -13,3 +13,6 @@ State: fixed.
 **Cost.** None. A folder that an earlier release left in that state still needs its file `seal` removed, since it cannot be told from one that has lost acknowledged writes.
 
 **Test.** `TestAJournalWhoseSyncFailedOpensWithoutWhatThatLost` fails without the fix.
+
+**A bug in that fix.** Only the saving of the seal waited for the sync of a new journal's name. Once that was skipped, the sync could outlast the database. `TestAFaultAtAnyWriteOfMovingTheDeltaFromPebbleLosesNothing` then failed once, as it would if its fault were still being recorded in that sync when the store returned.
+Closing a journal now waits for it, and `TestNoSyncOutlastsAJournalOnADiskThatHasFailed` fails without that.

@@ -48,7 +48,7 @@ func (j *journal) Sync() error { return errors.Join(j.listedFile.Sync(), j.seale
 
 func (j *journal) SyncData() error { return errors.Join(j.listedFile.SyncData(), j.sealed()) }
 
-func (j *journal) Close() error { return errors.Join(j.sealed(), j.listedFile.Close()) }
+func (j *journal) Close() error { return errors.Join(j.named(), j.sealed(), j.listedFile.Close()) }
 
 // ReuseForWrite is how Pebble makes a journal of an old one. That one is still listed, so it is kept for the next time,
 // and the one that was kept the last time is used.

@@ -172,3 +172,23 @@ func TestAJournalWhoseSyncFailedOpensWithoutWhatThatLost(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestNoSyncOutlastsAJournalOnADiskThatHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var synced atomic.Bool
+		memory, guard := vfs.NewMem(), disk.NewGuard()
+		must.Do(memory.MkdirAll("db", 0o700))
+		fs := must.Get(guard.Seal(before(memory, func(op errorfs.Op) {
+			if isSync(op) {
+				time.Sleep(time.Second)
+				synced.Store(true)
+			}
+		}), "db", "db/seal"))
+		_ = guard.Check(errorfs.ErrInjected) // It returns that.
+		err := must.Get(fs.Create("db/000001.log", vfs.WriteCategoryUnspecified)).Close()
+		synced.Store(false)
+		if time.Sleep(time.Minute); err == nil || synced.Load() {
+			t.Errorf("Close gave %v, and that the disk was in use after it is %v", err, synced.Load())
+		}
+	})
+}
