@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"testing"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -103,7 +104,7 @@ func TestARenamedClientsRoundsAreNotAppliedAgainAfterARestore(t *testing.T) {
 		first := must.Get(as("app").deleteRound(1, nil)).GetAfterResultCursor()
 		restored, as := startWithClients(t, "", "web")
 		restored.mustRestore(old.backup())
-		if _, err := as("web").deleteRound(1, nil); status.Code(err) != codes.FailedPrecondition {
+		if _, err := as("web").deleteRound(1, nil); status.Code(err) != codes.FailedPrecondition || !strings.Contains(err.Error(), "may have left rows") {
 			t.Errorf("the first round gave %v", err)
 		}
 		if _, err := as("web").deleteRound(2, first); status.Code(err) != codes.FailedPrecondition {

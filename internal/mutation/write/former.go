@@ -29,7 +29,8 @@ func (w *Writer) CheckFormer(ctx context.Context, key IdempotencyKey, present ch
 			case err == nil && receipt.Revision > key.RestoredAt: // That was a client of this cluster.
 			case err == nil:
 				return fault.New(codes.FailedPrecondition, "", "nothing was written: the same request with the same Idempotency-Key was saved under "+
-					"a client key of another name, and the names have changed since this cluster was restored. If this is its retry, it is done. If not, send a new Idempotency-Key")
+					"a client key of another name, and the names have changed since this cluster was restored. If this is its retry, that request is done, "+
+					"but a partial deletion may have left rows. To delete those, or if this is no retry, send a new Idempotency-Key")
 			case errors.Is(err, change.ErrTooOld):
 				return fault.Unavailable("%s: this node is too far behind the log", present.Unwritten())
 			case errors.Is(err, change.ErrKeyReused) && key.hasCursor:
