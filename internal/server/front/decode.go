@@ -4,7 +4,6 @@ import (
 	"context"
 	"iter"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -48,9 +47,6 @@ func (s *stream) decode(message []byte, into proto.Message) error {
 		step = pace.Pacer(s.paced)
 	}
 	sizeBytes := copiesBytes(s.wholeBytes, len(message))
-	if write, isWrite := into.(*v1.WriteRelationshipsRequest); isWrite && len(message) > budget.PieceBytes {
-		return s.decodePacking(message, write, sizeBytes, step)
-	}
 	for fields := range steps(message) {
 		step()
 		sizeBytes += budget.ValueBytes(fields, into.ProtoReflect().Descriptor())
@@ -63,34 +59,6 @@ func (s *stream) decode(message []byte, into proto.Message) error {
 		step()
 		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(fields, into); err != nil {
 			return status.Errorf(codes.InvalidArgument, "the request is not a valid message: %v", err)
-		}
-	}
-	return nil
-}
-
-// decodePacking holds the values of only a few updates at a time. It leaves each context encoded, as its own unknown fields.
-func (s *stream) decodePacking(message []byte, into *v1.WriteRelationshipsRequest, sizeBytes int, step func()) error {
-	into.Reset()
-	for fields := range steps(message) {
-		step()
-		sizeBytes += budget.ValueBytes(fields, into.ProtoReflect().Descriptor())
-		if err := s.request.Resize(s.ctx, sizeBytes); err != nil {
-			return err
-		}
-		before := len(into.Updates)
-		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(fields, into); err != nil {
-			return status.Errorf(codes.InvalidArgument, "the request is not a valid message: %v", err)
-		}
-		for _, u := range into.Updates[before:] {
-			if c := u.GetRelationship().GetOptionalCaveat().GetContext(); c != nil {
-				encoded, err := proto.Marshal(c)
-				if err != nil {
-					return err
-				}
-				c.Reset()
-				c.ProtoReflect().SetUnknown(encoded)
-				sizeBytes -= budget.ValueBytes(encoded, c.ProtoReflect().Descriptor())
-			}
 		}
 	}
 	return nil
