@@ -9,11 +9,9 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -63,11 +61,6 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 				}
 			}
 		}
-		if safeAt == nil {
-			if err := w.measureArrows(ctx, a.snap, plan.Compile(next)); err != nil {
-				return err
-			}
-		}
 		safeAt = a.snap
 		for _, strand := range strands {
 			variant := &change.Variant{Caveat: strand.Form.Caveat, Expiring: strand.Form.Expiration}
@@ -80,28 +73,4 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 		return nil
 	})
 	return receipt.Revision, err
-}
-
-// measureArrows refuses a plan under which one object's relationships of a kind would make its list too long.
-func (w *Writer) measureArrows(ctx context.Context, at *replica.Snapshot, next *plan.Plan) error {
-	for _, k := range next.Kinds {
-		if !k.Walked || !slices.ContainsFunc(at.Plan.Kinds, func(old *plan.Kind) bool { return !old.Walked && old.String() == k.String() }) {
-			continue
-		}
-		var object tuple.Object
-		sizeBytes := 0
-		err := w.each(ctx, at, k.Filter(), pageRows, func(t tuple.Tuple) error {
-			if t.Resource != object {
-				object, sizeBytes = t.Resource, 0
-			}
-			if sizeBytes += list.WalkedBytes(k, t.Payload); sizeBytes > list.MaxBytes {
-				return list.Overfull(object, list.MaxBytes)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
