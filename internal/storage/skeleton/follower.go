@@ -367,7 +367,7 @@ func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread 
 	f.graph.importing, f.lastImport = quick.has(up), revision
 	f.mu.Unlock()
 
-	ctx, cancel := context.WithCancel(f.ctx)
+	ctx, cancel := context.WithDeadline(f.ctx, rows.at.Add(ImportWait))
 	defer cancel()
 	made := map[*plan.Kind]directionSet{}
 	for _, table := range byResourceType(kinds) {
