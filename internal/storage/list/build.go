@@ -44,7 +44,15 @@ type Builder struct {
 }
 
 // Grow makes room for a list of a size. A long one would otherwise leave several times that as garbage.
-func (b *Builder) Grow(sizeBytes int) { b.list = slices.Grow(b.list, sizeBytes) }
+func (b *Builder) Grow(sizeBytes int) { b.list = withCapacity(b.list, sizeBytes) }
+
+// withCapacity is like slices.Grow, which allocates twice in a build with the race detector.
+func withCapacity(b []byte, sizeBytes int) []byte {
+	if cap(b) >= sizeBytes {
+		return b
+	}
+	return append(make([]byte, 0, sizeBytes), b...)
+}
 
 // manyPayloadBytes of a run's payloads are taken to be most of its list.
 const manyPayloadBytes = 1 << 20
@@ -63,7 +71,7 @@ func (b *Builder) Add(e Entry) bool {
 	b.runBytes += entryBytes(e.Payload)
 	if e.Payload != (tuple.Payload{}) {
 		if b.endPayloads(b.count); len(b.payloads) > manyPayloadBytes {
-			b.payloads = slices.Grow(b.payloads, max(0, cap(b.list)-len(b.list)-len(b.payloads)))
+			b.payloads = withCapacity(b.payloads, cap(b.list)-len(b.list))
 		}
 		b.payloads = appendPayload(b.payloads, e.Payload)
 		b.endPayloads(b.count + 1)
