@@ -241,6 +241,31 @@ func TestADeletionThatFailsHoldsUpNoLaterRevocation(t *testing.T) {
 	}
 }
 
+func TestARowThatFailsSlowlyDoesNotTakeEveryDeliverysTurn(t *testing.T) {
+	t.Parallel()
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder("gone", "plan")
+	must.Do(l.Delete(ctx, "gone"))
+	tries := 0
+	slow := s.before(func(request any) error {
+		if _, deletes := request.(*v1.DeleteRelationshipsRequest); !deletes {
+			return nil
+		}
+		tries++
+		time.Sleep(6 * time.Second)
+		return errors.New("its node is down")
+	})
+	_, first := slow.Deliver(ctx)
+	must.Do(l.Move(ctx, "plan", "private"))
+	if token, err := slow.Deliver(ctx); first == nil || err == nil || token == "" || tries != 1 || mayView(ctx, l, "ana", "plan") {
+		t.Errorf("after %d tries of the deletion, the second delivery gave %q, %v", tries, token, err)
+	}
+	must.Get(l.DB.Exec(ctx, "UPDATE outbox SET due = due - interval '30s'"))
+	if must.Get(l.Deliver(ctx)); mayView(ctx, l, "ana", "gone") {
+		t.Error("the deletion was lost")
+	}
+}
+
 func TestAServerThatStallsInADeliveryIsGivenUp(t *testing.T) {
 	t.Parallel()
 	s, ctx := startStores(t), t.Context()

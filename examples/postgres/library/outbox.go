@@ -22,12 +22,17 @@ const (
 	sendTime = time.Hour
 	// roundRows keeps a round of a deletion far shorter than a stall.
 	roundRows = 1000
+	// A change that has taken slowFailure to fail is left alone for restTime, or every delivery would hold the lock as long.
+	slowFailure, restTime = 5 * time.Second, 30 * time.Second
 )
+
+var errResting = errors.New("its change has just failed, and will be tried again later")
 
 // change is a row of the outbox.
 type change struct {
+	position                            int64
 	key, document, oldFolder, newFolder string
-	failedBefore                        bool
+	failedBefore, resting               bool
 }
 
 // Deliver sends Pemba the changes in the outbox, and returns a token that reflects all that were committed before the call.
@@ -42,10 +47,10 @@ func (l Library) Deliver(ctx context.Context) (token client.Token, failures erro
 			if token, err = lock(ctx, tx); err != nil {
 				return err
 			}
-			if c, err = takeNext(ctx, tx, held); err != nil {
+			if c, err = next(ctx, tx, held); err != nil {
 				return err
 			}
-			return l.send(ctx, c, func(saved client.Token) error {
+			return l.try(ctx, tx, c, func(saved client.Token) error {
 				if token, err = l.covering(ctx, token, saved); err == nil {
 					_, err = tx.Exec(ctx, "UPDATE delivered SET token = $1", token)
 				}
@@ -60,13 +65,32 @@ func (l Library) Deliver(ctx context.Context) (token client.Token, failures erro
 		case c.document == "":
 			return "", errors.Join(failures, err)
 		}
-		_, noting := l.DB.Exec(context.WithoutCancel(ctx), "UPDATE outbox SET failed = clock_timestamp() WHERE document = $1", c.document)
-		held, failures = append(held, c.document), errors.Join(failures, fmt.Errorf("document %s: %w", c.document, err), noting)
+		held, failures = append(held, c.document), errors.Join(failures, fmt.Errorf("document %s: %w", c.document, err))
 		// All the rest have failed before too, and each might take as long again. The next delivery begins with another.
-		if code := status.Code(err); c.failedBefore && (code == codes.Unavailable || code == codes.DeadlineExceeded) {
-			return "", failures
+		if code := status.Code(err); c.resting || (c.failedBefore && (code == codes.Unavailable || code == codes.DeadlineExceeded)) {
+			return token, failures
 		}
 	}
+}
+
+// try sends a change and deletes its row. If that fails, it commits when the row is next due.
+func (l Library) try(ctx context.Context, tx pgx.Tx, c change, saved func(client.Token) error) error {
+	if c.resting {
+		return errResting
+	}
+	began := time.Now()
+	failure := l.send(ctx, c, saved)
+	if failure == nil {
+		_, err := tx.Exec(ctx, "DELETE FROM outbox WHERE position = $1", c.position)
+		return err
+	}
+	var rest time.Duration
+	if time.Since(began) > slowFailure {
+		rest = restTime
+	}
+	ctx = context.WithoutCancel(ctx)
+	_, err := tx.Exec(ctx, "UPDATE outbox SET due = clock_timestamp() + $2::interval WHERE position = $1", c.position, rest)
+	return errors.Join(failure, err, tx.Commit(ctx))
 }
 
 // lock waits for this server's turn, and returns the last change's token. A server that then stalls loses its turn.
@@ -99,13 +123,13 @@ func (l Library) covering(ctx context.Context, last, saved client.Token) (client
 	return judged.Token, err
 }
 
-// takeNext takes the first row of some document: the oldest that has never failed, or else the one that failed longest ago.
-func takeNext(ctx context.Context, tx pgx.Tx, exceptOf []string) (c change, err error) {
-	err = tx.QueryRow(ctx, `DELETE FROM outbox WHERE position = (
-			SELECT position FROM outbox o WHERE document <> ALL($1::text[]) AND position = (SELECT min(position) FROM outbox WHERE document = o.document)
-			ORDER BY failed NULLS FIRST, position LIMIT 1)
-		RETURNING idempotency_key, document, coalesce(old_folder::text, ''), coalesce(new_folder::text, ''), failed IS NOT NULL`, exceptOf,
-	).Scan(&c.key, &c.document, &c.oldFolder, &c.newFolder, &c.failedBefore)
+// next returns the first row of some document: the oldest that has never failed, or else the one that is due first.
+func next(ctx context.Context, tx pgx.Tx, exceptOf []string) (c change, err error) {
+	err = tx.QueryRow(ctx, `SELECT position, idempotency_key, document, coalesce(old_folder::text, ''), coalesce(new_folder::text, ''),
+			due IS NOT NULL, coalesce(due > clock_timestamp(), false)
+		FROM outbox o WHERE document <> ALL($1::text[]) AND position = (SELECT min(position) FROM outbox WHERE document = o.document)
+		ORDER BY due NULLS FIRST, position LIMIT 1`, exceptOf,
+	).Scan(&c.position, &c.key, &c.document, &c.oldFolder, &c.newFolder, &c.failedBefore, &c.resting)
 	return c, err
 }
 

@@ -29,9 +29,9 @@ CREATE TABLE outbox (
 	document        object_id NOT NULL,
 	old_folder      object_id,
 	new_folder      object_id,
-	failed          timestamptz
+	due             timestamptz -- It is set once a try has failed.
 );
-CREATE INDEX by_turn ON outbox (failed NULLS FIRST, position);
+CREATE INDEX by_turn ON outbox (due NULLS FIRST, position);
 CREATE INDEX by_document ON outbox (document, position);
 
 -- A change locks its document before it takes a position. So one document's changes are in the order of their commits.
