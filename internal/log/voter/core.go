@@ -33,6 +33,8 @@ type core struct {
 	tickedAt, wokeAt time.Duration
 	// ticksAwake counts the ticks since then. Unlike the uptime, it does not grow while the loop is not running.
 	ticksAwake int
+	// calledUntil is just past the last tick at which a caller had yet to say who it is.
+	calledUntil int
 	// appliedAtTick is a ring of the applied index at the last ticks.
 	appliedAtTick [momentTicks]uint64
 

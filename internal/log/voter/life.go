@@ -29,7 +29,7 @@ const (
 // ask gives package life an event, and does what that decides. It returns the refusal, if there is one.
 func (c *core) ask(e life.Event) (refusal error) {
 	view := life.View{
-		Now: c.uptime(), Listened: time.Duration(c.ticksAwake) * tickInterval,
+		Now: c.uptime(), Listened: time.Duration(c.ticksAwake) * tickInterval, Called: c.ticks < c.calledUntil,
 		Term: max(c.term, c.log.HardState().GetTerm()), Leader: c.leader, Last: c.lastPosition(),
 		History: historyOf(&c.machine.Checkpoint), AppliedIndex: c.appliedIndex, Members: c.members, Unapplied: c.unapplied,
 	}
@@ -85,6 +85,9 @@ func (v *Voter) HearOfMembers(ctx context.Context, cluster [8]byte, index uint64
 }
 
 func (c *core) tickLife() {
+	if c.ungreeted.Load() > 0 || (c.config.Endpoint != nil && c.config.Endpoint.Arriving()) {
+		c.calledUntil = c.ticks + 2
+	}
 	tick := life.Tick{DiskBusy: c.diskBusy, Idle: c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()}
 	tick.MayDemote = c.sequencer != nil && c.leads() && !c.changingMembers() && !c.justWoke() && !c.shortHanded() && c.machine.Format() >= format.Level4
 	for _, s := range c.members.List {

@@ -128,11 +128,14 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 	defer stream.Close()
 	defer context.AfterFunc(v.running, stream.Close)()
 	var greeting life.Hello
-	if frame, err := stream.Recv(); err != nil || decode(frame, &greeting) != nil {
+	v.ungreeted.Add(1)
+	hello, err := stream.Recv()
+	v.ungreeted.Add(-1)
+	if err != nil || decode(hello, &greeting) != nil {
 		return
 	}
 	in := &inbound{stream: stream, incarnation: greeting.Incarnation, cluster: greeting.Cluster}
-	_, err := v.await(ctx, func(c *core, w waiter) { w.answer(0, c.greet(greeting, in)) })
+	_, err = v.await(ctx, func(c *core, w waiter) { w.answer(0, c.greet(greeting, in)) })
 	var refused *life.Refusal
 	if errors.As(err, &refused) && stream.Send(encode(refused)) == nil {
 		stream.Finish()

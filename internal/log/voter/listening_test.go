@@ -16,6 +16,15 @@ func TestALoneVotersOldDiskListensForTheGrownLogHoweverItStarts(t *testing.T) {
 			heal()
 		}
 	}
+	behind := func(delay time.Duration) func(*group, *host) {
+		return func(g *group, h *host) {
+			for _, other := range g.hosts[1:] {
+				g.network.Delay(h.machine(), other.machine(), delay)
+				g.network.Delay(other.machine(), h.machine(), delay)
+			}
+			g.start(h)
+		}
+	}
 	for name, start := range map[string]func(*group, *host){
 		"it waits for its time service": func(g *group, h *host) {
 			g.must(saveAnchor(h.disk, h.disk.PathJoin("log", anchorFile), anchor{Boot: Boot{ID: "earlier", Synchronized: true}}))
@@ -25,15 +34,10 @@ func TestALoneVotersOldDiskListensForTheGrownLogHoweverItStarts(t *testing.T) {
 			}
 			g.start(h)
 		},
-		"it is paused briefly":  pauseAfter(0, 1200*time.Millisecond),
-		"it is paused for long": pauseAfter(100*time.Millisecond, 15*time.Second),
-		"the others are far away": func(g *group, h *host) {
-			for _, other := range g.hosts[1:] {
-				g.network.Delay(h.machine(), other.machine(), 350*time.Millisecond)
-				g.network.Delay(other.machine(), h.machine(), 350*time.Millisecond)
-			}
-			g.start(h)
-		},
+		"it is paused briefly":           pauseAfter(0, 1200*time.Millisecond),
+		"it is paused for long":          pauseAfter(100*time.Millisecond, 15*time.Second),
+		"the others are far away":        behind(350 * time.Millisecond),
+		"their calls are still arriving": behind(600 * time.Millisecond),
 	} {
 		t.Run(name, func(t *testing.T) {
 			withGroup(t, 1, func(g *group) {

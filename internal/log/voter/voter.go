@@ -79,9 +79,11 @@ type Voter struct {
 	limitsHere atomic.Pointer[[]int]
 	// archiveFrom is the first entry that the archive wants.
 	archiveFrom atomic.Uint64
-	trail       trail
-	room        disk.Gauge
-	logIsLarge  atomic.Bool
+	// ungreeted counts the streams from voters that have yet to say who they are.
+	ungreeted  atomic.Int64
+	trail      trail
+	room       disk.Gauge
+	logIsLarge atomic.Bool
 	// majorityLeast is a change.Need. tickRoom sets it, and isShortAlone.
 	majorityLeast atomic.Uint32
 	isShortAlone  atomic.Bool

@@ -46,6 +46,8 @@ type Endpoint struct {
 	running     sync.WaitGroup
 	oldPeerLog  rate.Sometimes
 	format      atomic.Pointer[func() format.Level]
+	// arriving counts the connections that have been accepted, and have yet to ask for a service.
+	arriving atomic.Int64
 
 	mu       sync.Mutex // guards the fields below, and orders additions to running before Close
 	services map[string]func(context.Context, *Stream)
@@ -197,7 +199,9 @@ func (e *Endpoint) welcome(raw net.Conn, greeting *lobby) {
 	}
 	s := e.track(g, false)
 	e.spawn(func() {
+		e.arriving.Add(1)
 		handler := e.greet(s)
+		e.arriving.Add(-1)
 		greeting.leave(g)
 		if handler != nil {
 			handler(s.ctx, s)
@@ -205,6 +209,9 @@ func (e *Endpoint) welcome(raw net.Conn, greeting *lobby) {
 		s.Finish()
 	})
 }
+
+// Arriving reports whether a caller is still opening its connection.
+func (e *Endpoint) Arriving() bool { return e.arriving.Load() > 0 }
 
 // greet returns the handler of the service that a new stream asks for, or nil.
 func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {

@@ -13,6 +13,8 @@ const (
 	// loneGreetingTime is for one that need hear from nobody else. A call takes four round trips, which may be long ones.
 	// Much more, and a short outage of that voter would outlast its nodes' proofs.
 	loneGreetingTime = 1500 * time.Millisecond
+	// calledGreetingTime takes its place while a call is arriving, which shows after two of those trips.
+	calledGreetingTime = 3500 * time.Millisecond
 )
 
 // findings are a survey, and the highest term and position in it.
@@ -184,7 +186,9 @@ func (m *Machine) awaited() (names []string) {
 func (m *Machine) listening() bool {
 	enough := greetingTime
 	if m.membership.OnlyVoter(m.id) {
-		enough = loneGreetingTime
+		if enough = loneGreetingTime; m.view.Called {
+			enough = calledGreetingTime
+		}
 	}
 	return m.config.Reachable && m.view.Members.Index > 0 && m.view.Listened < enough && m.startsCold()
 }
