@@ -43,6 +43,7 @@ type Log struct {
 	cached                      []*raftpb.Entry
 	cachedBytes, maxCachedBytes int
 	lastIndex, lastTerm         uint64
+	terms                       knownTerms
 }
 
 // Open opens or creates the log in dir. It holds up to four times bufferBytes: the newest entries, and three write buffers.
@@ -51,7 +52,7 @@ func Open(fs vfs.FS, dir string, bufferBytes int, logger *slog.Logger) (*Log, er
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{rows: d, maxCachedBytes: bufferBytes, hard: &raftpb.HardState{}}
+	l := &Log{rows: d, maxCachedBytes: bufferBytes, hard: &raftpb.HardState{}, terms: knownTerms{}}
 	if err := l.load(); err != nil {
 		l.Close()
 		return nil, err
@@ -127,6 +128,7 @@ func (l *Log) Cut(at Mark, keepFrom uint64) (Write, bool) {
 	}
 	cut := Write{cutFrom: l.first().Index, cutAt: at.Index, keepFrom: min(keepFrom, at.Index+1)}
 	l.marks = slices.Delete(l.marks, 0, i)
+	clear(l.terms)
 	return cut, true
 }
 
@@ -137,6 +139,9 @@ func (l *Log) Committed(w Write) {
 	}
 	if w.Note != nil {
 		l.note = w.Note
+	}
+	if w.Replace || (len(w.Entries) > 0 && w.Entries[0].GetIndex() <= l.lastIndex) {
+		clear(l.terms)
 	}
 	if w.Replace {
 		l.marks, l.cached, l.cachedBytes = nil, nil, 0
@@ -182,6 +187,9 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	if first := l.first(); index == first.Index {
 		return first.Term, nil
 	}
+	if term, found := l.terms.at(index); found {
+		return term, nil
+	}
 	entries, err := l.Entries(index, index+1, 0)
 	if err != nil {
 		return 0, err
@@ -215,6 +223,9 @@ func (l *Log) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 		return entries, nil
 	}
 	err := l.Scan(from, to, add)
+	for _, e := range entries {
+		l.terms.note(e.GetIndex(), e.GetTerm())
+	}
 	if errors.Is(err, raft.ErrCompacted) {
 		err = l.Check(fmt.Errorf("%w: entries from %d to %d are missing", disk.ErrCorrupt, from, to))
 	}

@@ -153,3 +153,21 @@ func TestAFullDiskGetsBackTheSpaceOfWhatIsCut(t *testing.T) {
 		t.Errorf("after a power cut, the log begins at %d, or lacks entries", first)
 	}
 }
+
+func TestAnEntryIsNotReadAgainForItsTerm(t *testing.T) {
+	const entryBytes = 2 << 20
+	log := must.Get(Open(vfs.NewMem(), "log", 1<<20, slog.New(slog.DiscardHandler)))
+	writes := []Write{{Replace: true, Mark: &Mark{Index: 1, Term: 1}}}
+	for index := uint64(2); index < 5; index++ {
+		writes = append(writes, Write{Entries: []*raftpb.Entry{{Index: new(index), Term: new(index), Data: make([]byte, entryBytes)}}})
+	}
+	for _, w := range writes {
+		must.Get(0, log.Commit(w))
+		log.Committed(w)
+	}
+	must.Get(log.Entries(3, 5, 1<<20))
+	log.Close() // From here on, any read of the disk fails.
+	if term, err := log.Term(3); term != 3 || err != nil {
+		t.Errorf("the term of an entry that has been sent is %d, %v", term, err)
+	}
+}
