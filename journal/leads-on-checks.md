@@ -24,4 +24,4 @@ Testers of the fifth release left leads that they had no time to show. This is w
 ## Not settled
 
 These were each seen once, in large or starved runs that were not repeated: unrelated checks that failed beside a dead node, direct refusals and the tail that grew at the peak, halos and homes that recovered late,
-a wide cell that failed after a load, a starved proxy's refusals, watches through a lagging node, and writes that were refused in a run's seventh minute.
+a wide cell that failed after a load, watches through a lagging node, and writes that were refused in a run's seventh minute.

@@ -10,6 +10,6 @@ State: fixed. It came with [another fix](stray-taken-for-successor.md), so no re
 
 **Fix.** The census of a restore makes [four connections at a time](censuses-in-step.md), and gives each 5 s. It outlives the try that began it, and all keys share it. After a cold start silence does not count, so that census still hurries.
 
-**Cost.** Following a restore takes four rounds of connections, with pauses. The handshakes themselves remain. After a cold start, the tester's 250 clients with TLS took 19 s to move on three shared cores, where the fifth version's took 3 s.
+**Cost.** Following a restore takes four rounds of connections, with pauses. The handshakes themselves remain, so the tester's script, with 250 clients and RSA, still takes 13 s. After a cold start, the tester's 250 clients with TLS took 19 s to move on three shared cores, where the fifth version's took 3 s.
 
 **Test.** `TestClientsFollowARestoreThatTakesConnectionsSlowly` fails without the fix.
