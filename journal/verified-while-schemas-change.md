@@ -21,6 +21,17 @@ Each also verified over 41,000 writes, and read back 15,000 relationships.
 
 The last run was meant to be the one without room. It left none for a halo either, so 29% of its checks took three rounds or more, and it used up its three cores. Nearly all of its failures passed their deadline of 3 s and were not refused, which is the known queueing of an overloaded cell.
 
+## Repeated after later fixes
+
+The first two were repeated after the changes to the reading of long lists and to overloaded streams. They ran side by side for 100 s on three cores, with other work there.
+
+| `--memory` | Checks a second | Schemas | Failed | Answers verified | Wrong |
+|---|---|---|---|---|---|
+| 256 MiB | 1,000 | 22 | 3 | 104,591 | 0 |
+| 8 MiB | 300 | 19 | 0 | 31,534 | 0 |
+
+The three failures passed their deadline of 3 s at one node. We did not find why.
+
 ## What they do not show
 
 No node was killed, no schema changed what a permission means, and no run is known to have had homes. The simulation covers the first two. The rates are those that three cores allow, and say nothing of speed.

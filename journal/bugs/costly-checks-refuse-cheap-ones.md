@@ -12,4 +12,4 @@ State: fixed. Caused by [the fix for a cell that queues](overloaded-cell-queues.
 
 **Cost.** A key's long passes are taken off each of its streams, so with both kinds of load a stream is left unread later than it could be. An overload of long passes alone queues, as in de224f49.
 
-**Test.** `TestACheapCheckPassesAStreamsCostlyOnesOnANodeWithNoTime` fails without the fix.
+**Test.** `TestACheapCheckPassesAStreamsCostlyOnesOnANodeWithNoTime` fails without the fix. The tester's script passes, with all 9,650 trivial checks answered.

@@ -25,7 +25,10 @@ To have every such stream conflict with all other imports would need nothing of 
 
 `TestAMeasuredWriteTurnsFromAnOwnerThatIsSilent` bounds what the measuring costs beside a lost node.
 
-**What remains.** A schema can add an arrow over a relation in which one object has more than 384 MiB. To refuse it, every schema that adds an arrow would have to read the whole relation, and hold writes to it meanwhile. The margin of 128 MiB can also be used up by over 500 writes or imports of nearly 256 KiB in flight to one object, or by 128 MiB of writes to it between the verification of a large import of it and the commit. Neither was tried. Nothing is refused for writes until the cluster's format is 3.
+**What remains.** A schema can add an arrow over a relation in which one object has more than 384 MiB. To refuse it, every schema that adds an arrow would have to read the whole relation, and hold writes to it meanwhile. The margin of 128 MiB can also be used up by over 500 writes or imports of nearly 256 KiB in flight to one object, or by 128 MiB of writes to it between the verification of a large import of it and the commit. Of 3,000 such writes that were sent at once to one real node, 171 were saved, which took the object about 23 MiB past its limit, and its checks went on. Many nodes at once, and the second race, were not tried. Nothing is refused for writes until the cluster's format is 3.
+
+**Tried, for the arrow.** "write: measure the objects under a new arrow", which the next commit reverts, read each relation that a schema begins to walk. On a real node it refused an arrow over an object of 404 MiB.
+But an ordinary arrow over a million relationships then took 1.2 s, against under 0.1 s. At that rate it would take 20 minutes for each billion, which passes any client's deadline. So it would keep every large data set from adding an arrow, to guard against one object whose checks fail safely. Writes during the read would also escape it.
 
 **Cost.** A write that is measured waits for an owner, and fails if none answers. Large writes to one object go one at a time. A stream's verification reads its share once more. A merge may hold a list half as large again as before. A TOUCH of rows that exist is refused like an addition, once the object is full.
 

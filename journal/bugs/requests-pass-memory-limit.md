@@ -26,7 +26,13 @@ The bound leaves one call 160 MiB on the smallest node, which broke the promise 
 
 Those that fit peaked at 229 MB or less, with empty caches, and with `GOMEMLIMIT` standing in for the cgroup. Twelve of them, sent in loops two of each at once for 30 s, peaked at 461 and 465 MB in a build that was told that its limit is 512 MiB, and most were refused. With `GOMEMLIMIT` alone, which leaves the voter's memory sized for the machine, that load reached 631 MB. It was not run in a real cgroup.
 
-**What remains.** The last two rows need about what they are charged, so admitting them could kill a node whose caches are full. They would have to be decoded an item at a time, but a key's scope is judged on the whole request, and a bulk check's reply repeats its items. That was not attempted. Giving one call 256 MiB would leave a node in 512 MiB less than its least caches. By the code, the deprecated BulkCheckPermission is also refused there from about 9 MiB, and a DiffSchema may be when both schemas are near the limits.
+**What remains.** The last two rows need about what they are charged, so admitting them could kill a node whose caches are full. They would have to be decoded an item at a time, but a key's scope is judged on the whole request, and a bulk check's reply repeats its items. Giving one call 256 MiB would leave a node in 512 MiB less than its least caches. By the code, the deprecated BulkCheckPermission is also refused there from about 9 MiB, and a DiffSchema may be when both schemas are near the limits.
+
+A change that writes 15 MiB and deletes 99,000 rows is refused there too.
+
+**Tried since.** "front: leave the contexts of a large write encoded", which the next commit reverts, decoded a gRPC write an update at a time. On a real node in 460 MiB it saved writes of 13 to 16 MB with booleans, short strings, empty objects and numbers, and the rows that were read back were whole.
+But those four, each sent alone and then deleted, took the process to 249, 371, 410 and 503 MiB, and a JSON write of the last one's rows to 566. So in a cgroup it could trade a refusal for a kill. That was one run, and we did not find what held the rest.
+An encoded context also looks empty to any reader that does not know, which could store a ban without its arguments. JSON and bulk checks were still refused.
 
 **Cost.** Caches may have 65% of a large limit, not 72%, and 110 MiB of a `pemba serve` in 512 MiB, not 220. The smallest node keeps about 1,000 connections of HTTP/2, or 680 with TLS, and while they are open it has less room for calls. A large JSON import is scanned once more, and a JSON reply of over 1 MiB is encoded once more. Neither was timed.
 

@@ -16,6 +16,9 @@ overloaded.
 
 **A second fix.** An import that was too large to name its lists did not name its kinds either, so all links were done without if it took over 5 s to read. Its record now names the kinds of its inner objects however many those are. An earlier release takes that form for no names at all, as before.
 
+**Tried since.** "skeleton: keep an import's kinds however long it takes to read", which the next commit reverts, took away the 5 s after which those kinds are given up. The log's later records then wait behind the import, so the skeleton serves no kind at any fresh snapshot.
+`TestASlowImportLeavesTheRestInUse` and `TestAnImportThatIsSlowToReadCostsOnlyItsOwnKinds` failed, and the expected failure below stayed. The links must be read before the commit, as [a busy node does](../import-ahead.md), or else be walked until they have been.
+
 **Cost.** Still open: the imported kinds themselves are walked if reading them takes over 5 s, and so are all kinds if a node of an earlier release took part in the import. Also, a lone node serves before it has a skeleton, and an arrow that every busy check needs is walked until its links have been read.
 
 **Test.** `TestASchemaThatNeedsOtherLinksLeavesTheRestInUse` and `TestAnImportThatIsSlowToReadCostsOnlyItsOwnKinds` hold the fix, and `TestRandomCasesMatchTheReferenceWhileLinksAreLacking` holds
