@@ -9,7 +9,7 @@ A then proposed to demote C, after which even stopping E did not help.
 
 **Cause.** A hung voter answers pings, so A heard a majority and stayed. The followers dismiss a leader only if a majority would do better without it, and the leader yields to no cheaper voter while its commits are late.
 
-**Fix.** Each voter reports whether it reaches a majority whose disks answer. A leader that does not hands over to one that does, and proposes no demotion meanwhile. Any handover prefers such a voter.
+**Fix.** Each voter reports whether it reaches a majority whose disks answer. A leader that does not hands over to one that does. Any handover prefers such a voter.
 
 **Cost.** One more field in a report. A voter of de224f49 does not send it, and is taken to have a majority.
 

@@ -89,7 +89,7 @@ func (c *core) tickLife() {
 		c.calledUntil = c.ticks + 2
 	}
 	tick := life.Tick{DiskBusy: c.diskBusy, Idle: c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()}
-	tick.MayDemote = c.sequencer != nil && c.leads() && !c.changingMembers() && !c.justWoke() && !c.shortHanded() && c.machine.Format() >= format.Level4
+	tick.MayDemote = c.sequencer != nil && c.leads() && !c.changingMembers() && !c.justWoke() && c.machine.Format() >= format.Level4
 	for _, s := range c.members.List {
 		switch id := s.ID(); {
 		case !tick.MayDemote:

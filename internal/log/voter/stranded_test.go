@@ -21,3 +21,18 @@ func TestALeaderWhoseMajorityNeedsAHungVoterGivesWayToOneThatHasAnother(t *testi
 		}
 	})
 }
+
+func TestADemotedVoterGetsItsVoteBackBesideAVerySlowDisk(t *testing.T) {
+	withFrailGroup(t, 3, func(g frailGroup) {
+		time.Sleep(10 * time.Second)
+		leader, others := g.split()
+		g.kill(others[1])
+		time.Sleep(45 * time.Second)
+		g.disks[others[0]].syncTime.Store(int64(12 * time.Second))
+		time.Sleep(15 * time.Second)
+		g.start(others[1])
+		time.Sleep(2 * time.Minute)
+		_, err := leader.Propose(g.within(2*time.Second), touch(leader, "quick"))
+		g.must(err)
+	})
+}
