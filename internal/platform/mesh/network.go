@@ -50,7 +50,7 @@ func raw(conn net.Conn, err error) (net.Conn, error) {
 // Dial connects to addr.
 func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1}
-	return raw(dialer.DialContext(ctx, "tcp", addr))
+	return raw(insist(ctx, func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", addr) }))
 }
 
 const (
