@@ -16,6 +16,7 @@ State: fixed for comparisons with a context's values.
 | Fail every check of such a row, or each with any large string | A stored limit such as 10^18 is exact, and has always given right answers |
 
 **Cost.** The import passes, and the fault shows only as a failed check, whose message says to write the row again. A string that equals an exact limit such as 10^18 fails too.
-Arithmetic on the stored number, or a comparison with a literal, still uses the double that was imported.
+A second reader (a model) showed the same with a literal, so the digits in the condition's own text now count too.
+Arithmetic on the stored number, or `int()` of one under `any`, still uses the double. `TestArithmeticUsesNoRoundedNumber` is expected to fail. What is left to try is to refuse, in text, digits that are not exactly their double.
 
 **Test.** `TestAStoredNumberIsNotComparedWithDigitsThatRoundToIt` fails without the fix.

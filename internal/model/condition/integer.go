@@ -63,7 +63,7 @@ func (c *Compiled) hasIntegers(request map[string]any) bool {
 	})
 }
 
-// isSpeltIn reports whether some digits in an argument round to one of a stored value's large numbers, and so may be
+// isSpeltIn reports whether some digits in an argument or the condition round to one of a stored value's large numbers, and so may be
 // the integer that was meant. Rounding keeps order, so any other compares with the number as it would with that integer.
 func (c *Compiled) isSpeltIn(stored any, request map[string]any, fields map[string]*structpb.Value) (spelt bool) {
 	large := map[float64]bool{}
@@ -74,7 +74,7 @@ func (c *Compiled) isSpeltIn(stored any, request map[string]any, fields map[stri
 			spelt = spelt || large[math.Abs(n)] || hasDigitsOf(large, text)
 		})
 	}
-	return spelt
+	return spelt || hasDigitsOf(large, c.source)
 }
 
 // hasDigitsOf looks at every stretch of digits, since a condition may join a number to any text.

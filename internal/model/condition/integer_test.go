@@ -3,6 +3,8 @@ package condition_test
 import (
 	"strings"
 	"testing"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 func TestAStoredNumberIsNotComparedWithDigitsThatRoundToIt(t *testing.T) {
@@ -19,6 +21,7 @@ func TestAStoredNumberIsNotComparedWithDigitsThatRoundToIt(t *testing.T) {
 		{"x int, y string", `"steam:1" + string(x) + "0" != y`, `{"x": 76561197960287940}`, `{"y": "steam:1765611979602879400"}`, true},
 		{"x int, y string", `"steam:" + string(x) != y`, `{"x": -76561197960287940}`, `{"y": "steam:-76561197960287940"}`, true},
 		{"x int, y string", `"steam:" + string(x) != y`, `{"x": 76561197960287940}`, `{"y": "steam:76561197960287999"}`, false},
+		{"x int", "x != 76561197960287940", `{"x": 76561197960287940}`, `{}`, true},
 		{"x list<int>, y int", "y in x", `{"x": [1, 76561197960287940]}`, `{"y": "1"}`, false},
 		{"x int, y int", "y < x", `{"x": 1800000000000000000}`, `{"y": "1799999999999990001"}`, false},
 	} {
@@ -27,4 +30,13 @@ func TestAStoredNumberIsNotComparedWithDigitsThatRoundToIt(t *testing.T) {
 			t.Errorf("%s with %s and %s gives %v, %v", c.expression, c.stored, c.request, outcome, err)
 		}
 	}
+}
+
+func TestArithmeticUsesNoRoundedNumber(t *testing.T) {
+	knownbug.Expect(t, "import-rounds-large-int", "the rounded number was used", func(t *testing.T) {
+		outcome, err := compile(t, "x int", "x % 10 == 0").Eval(contexts(t, `{"x": 76561197960287940}`, `{}`))
+		if err == nil && !outcome.Holds {
+			t.Error("the rounded number was used")
+		}
+	})
 }
