@@ -86,6 +86,8 @@ type check struct {
 	consistency *v1.Consistency
 	query       reference.Query
 	result      reference.Result
+	// mayBeCut is set if the test itself ends the client's connections, so that only an answer is judged.
+	mayBeCut bool
 }
 
 // clientRecord is all that the clients sent and got.
@@ -327,7 +329,9 @@ func (w *world) check(op *check, client *testcluster.Client, timeout time.Durati
 	})
 	w.record.mu.Lock()
 	defer w.record.mu.Unlock()
-	w.record.checks = append(w.record.checks, op)
+	if !op.mayBeCut || !refusal(op.err) {
+		w.record.checks = append(w.record.checks, op)
+	}
 }
 
 // randomTuple draws from so few objects that cycles, bans and rival writes arise by themselves.

@@ -53,6 +53,9 @@ func (w *world) startClientsOfEveryWay(ctx context.Context, running *sync.WaitGr
 			w.check(&check{query: randomQuery(random), consistency: pick(random, nil, wire.AtLeast(w.record.token(random, 1)))}, pick(random, byAuthZEN...), callTimeout)
 		},
 		func(random *rand.Rand, _ int) { w.auditSomething(random, pick(random, w.clients...)) },
+		func(random *rand.Rand, _ int) {
+			w.check(&check{query: randomQuery(random), consistency: w.randomConsistency(random), mayBeCut: true}, retrying, callTimeout)
+		},
 	} {
 		random := rand.New(rand.NewPCG(w.seed, 1<<34+uint64(i)))
 		running.Go(func() {
