@@ -106,10 +106,10 @@ Independent testers (models) read most of these. The last column is their verdic
 | `TestAVoterThatDoesNotKnowOfItsVoteCommitsNothing` | Its emptied voter starts at its own address | A first form, with an override, was weaker. This one replaced it, and has had no second reader |
 | `TestNoCutOfTheFileMakesANewKey`, `TestTheHeaderOfAssumedRelationships` | They expect the new refusals | Stricter |
 | `TestAddingAVoterSaysIfThereWasNoneToReplace` | It asserted the fault. `TestOnlyTheRepeatOfASwapSucceedsWithoutAVoterToReplace` replaces it | None was called weaker |
-| The witness of `pemba chaos` | If both watchers have lost the log, the run still fails, but only what the log covers is judged | Not read |
+| The witness of `pemba chaos` | If both watchers have lost the log, the run still fails, but only what the log covers is judged | As strict, or stricter |
 | `TestAGroupGoesBackToAnUnrelatedClusterOnlyOnceItsOwnHasStopped` | It asserted the move that was the fault. `TestAGroupGoesBackFromACopyOnlyOnceThatHasStopped` has the same steps with a copy | It was first deleted, which a mutant showed to leave a guard untested. This form is the one that the reader asked for |
 | The damage in `TestSavedSkeletonSeeds` | It renamed teams, and so left a file that had none whole, and then required that it be refused. It now renames objects of another type in that case, and fails if it changes nothing | As strict |
-| `TestAStreamThatIsCutBetweenLinesIsAShorterStream`, `TestAStoredDeadArrowExcludesNobodyUntilItIsCorrected` | They asserted faults, and are expected failures again | Not read |
+| `TestAStreamThatIsCutBetweenLinesIsAShorterStream`, `TestAStoredDeadArrowExcludesNobodyUntilItIsCorrected` | They asserted faults, and are expected failures again | As strict, or stricter |
 
 ## Later changes of the same kind
 
@@ -176,9 +176,7 @@ These required a client to leave a cluster that still answered, which is [a faul
 A stop ends a watch by itself, so `TestAMoveEndsTheStreamsOfAClusterThatHasFallenSilent` now shows that a move does.
 
 Two strangers now [pledge before they join](bugs/two-rebooted-voters-wait.md), so the script of `TestTwoStrangersGoOnOnlyIfNoPredecessorCanRejoinThem` has two more pings. A peer's false word no longer loses a write with one lost disk, so that half of the test begins after a power cut, with two.
-The search without the flaw runs from both beginnings. No second reader has seen that yet.
-
-`TestVerdictsMatchThePlainRule` makes no rejected write again, and lets no time pass. It now ends [the wait for those writes](bugs/nearly-late-leader-holds-write.md) before each proposal, and compares the same proposals with the same rule. No second reader has seen that yet. That wait has since been taken out, and the test is as it was.
+The search without the flaw runs from both beginnings. A second reader (a model) found it stricter on the real code.
 
 ## A renamed client's retry
 
@@ -187,3 +185,15 @@ These required the retry of a renamed client to succeed after a restore, though 
 | Test | Change |
 |---|---|
 | `TestAKeyHoldsThoughItsClientHasAnotherNameAfterARestore`, `TestARenamedClientsRoundsAreNotAppliedAgainAfterARestore`, `TestRoundsFromBeforeTheUpgradeAreNotAppliedAgainAfterARestore` | That retry must get `FAILED_PRECONDITION`. It must still change nothing |
+
+## Other changes that came with those fixes
+
+A second reader (a model) compared these, and those of the last three sections, with their earlier forms. Each was as strict or stricter, but for what is noted. The tests of a renamed client now allow a refusal on purpose, and so do those of a step back of over 3.5 s.
+
+| Test | Change |
+|---|---|
+| `TestWaySeeds` | It blamed the leader's death for a check whose connections it had cut itself. The first change made no checks on such connections, which the reader called weaker. It makes them again, as the reader asked, and excuses only their refusals |
+| The lone voter's tests that use `onOneBoot` | They let the boot end before the clock is stepped. An earlier step is the known wrong clock at a boot |
+| The tests of the largest change beside watchers, and of a cover's checks of each folder | They asserted a charge and a count that are gone. Their successors compare each update, and count steps |
+| `TestARoutingKeyDoesNotGiveWholeIDs`, and the tests of a second restore, the cover's cache and a stray restore | They are no longer expected to fail |
+| The witness's calls over HTTP | Slightly looser: any 503 counts as `UNAVAILABLE`, since that of a stopping node is not JSON |

@@ -11,7 +11,7 @@ The log answered by reading that whole entry from disk, on the loop that also se
 
 **Fix.** The log remembers, for each term, the first and last entry that it has read. It forgets them when entries are overwritten or cut.
 
-Each build had one run of `pemba chaos --seed 12 --tuples 10000`, with `large-writes` and `empty-voter` three times each, on five cores of a busy machine.
+Each build had one run of `pemba chaos --seed 12 --tuples 10000`, with `large-writes` and `empty-voter` three times each, on five cores of a busy machine. The earlier build also lacked some other fixes to the voters.
 
 | | Before | After |
 |---|---|---|

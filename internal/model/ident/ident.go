@@ -1,7 +1,7 @@
 // Package ident gives each object a fixed-size identity, and with it a slot.
 //
-// An ID is a 128-bit SipHash of the object's name under the cluster's secret, so clients can
-// neither make two names collide nor aim names at one slot. Its slot comes from a second hash, whose key a router may be given.
+// An ID is a 128-bit SipHash of the object's name under the cluster's secret, so clients
+// cannot make two names collide. Its slot comes from a second hash, whose key a router may be given.
 package ident
 
 import (
