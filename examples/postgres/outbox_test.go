@@ -26,6 +26,7 @@ import (
 
 	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/examples/postgres/library"
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -241,20 +242,24 @@ func TestADeletionThatFailsHoldsUpNoLaterRevocation(t *testing.T) {
 	}
 }
 
+func (s stores) failingDeletionsSlowly(tries *int) library.Library {
+	return s.before(func(request any) error {
+		if _, deletes := request.(*v1.DeleteRelationshipsRequest); !deletes {
+			return nil
+		}
+		*tries++
+		time.Sleep(6 * time.Second)
+		return errors.New("its node is down")
+	})
+}
+
 func TestARowThatFailsSlowlyDoesNotTakeEveryDeliverysTurn(t *testing.T) {
 	t.Parallel()
 	s, ctx := startStores(t), t.Context()
 	l := s.withOpenFolder("gone", "plan")
 	must.Do(l.Delete(ctx, "gone"))
 	tries := 0
-	slow := s.before(func(request any) error {
-		if _, deletes := request.(*v1.DeleteRelationshipsRequest); !deletes {
-			return nil
-		}
-		tries++
-		time.Sleep(6 * time.Second)
-		return errors.New("its node is down")
-	})
+	slow := s.failingDeletionsSlowly(&tries)
 	_, first := slow.Deliver(ctx)
 	must.Do(l.Move(ctx, "plan", "private"))
 	if token, err := slow.Deliver(ctx); first == nil || err == nil || token == "" || tries != 1 || mayView(ctx, l, "ana", "plan") {
@@ -399,4 +404,25 @@ func TestTheCheckOfTwoTokensWaitsOutAQuotaToo(t *testing.T) {
 	if _, err := l.Deliver(ctx); err != nil {
 		t.Error(err)
 	}
+}
+
+func TestManyRowsThatFailSlowlyDoNotTakeEveryDeliverysTurn(t *testing.T) {
+	t.Parallel()
+	findPrograms(t)
+	knownbug.Expect(t, "outbox-failing-row-takes-every-turn", "every delivery waited", func(t *testing.T) {
+		s, ctx, gone := startStores(t), t.Context(), strings.Fields("a b c d e f g h")
+		l := s.withOpenFolder(gone...)
+		for _, id := range gone {
+			must.Do(l.Delete(ctx, id))
+		}
+		tries := 0
+		slow := s.failingDeletionsSlowly(&tries)
+		for range 4 {
+			before := tries
+			if _, _ = slow.Deliver(ctx); tries == before {
+				return
+			}
+		}
+		t.Error("every delivery waited for a failing row")
+	})
 }

@@ -1,6 +1,6 @@
 # One row that failed slowly cost every delivery 10 s of the outbox's lock
 
-State: fixed. It is what [another fix](outbox-deletion-blocks-moves.md) left.
+State: fixed for up to three such rows. It is what [another fix](outbox-deletion-blocks-moves.md) left.
 
 **Found by** an independent tester (a model), working on that fix.
 
@@ -12,4 +12,4 @@ State: fixed. It is what [another fix](outbox-deletion-blocks-moves.md) left.
 
 **Cost.** Such a row arrives up to 30 s after Pemba could have taken it. Each still holds the lock for a quarter of the time, so four or more bring the delays back.
 
-**Test.** `TestARowThatFailsSlowlyDoesNotTakeEveryDeliverysTurn` fails without the fix.
+**Test.** `TestARowThatFailsSlowlyDoesNotTakeEveryDeliverysTurn` fails without the fix. `TestManyRowsThatFailSlowlyDoNotTakeEveryDeliverysTurn` is expected to fail.
