@@ -14,3 +14,15 @@ One that strikes most voters, or every region, excuses all. That is looser than 
 |---|---|
 | Seed 1, 11 minutes, 55 faults | A refusal by the Go client, which was a failed precondition after a try of unknown outcome. That no longer counts. Also a change of leader in `flood`, which was an orderly handover to a voter that was 20 ms better. That older check is unchanged, and may fire again |
 | Seed 3, 17 minutes, 65 faults | A read that had only the last 40 ms of a write's deadline. That no longer counts. Also a fully consistent check that was refused in `reseat-leader`, sent 5.1 s after the strike. Its node's reads had just been taking 6 s, so it may have been starved, but that is not shown |
+
+Three later runs had the same five cores, and again no wrong answer or lost write.
+
+| Run | What it reported |
+|---|---|
+| Seed 11, 25 minutes, 101 faults, at 7b395a19 | Nothing |
+| Seed 12, 35 minutes, 130 faults, at daa7ce6d | 1,207 refusals and two long pauses. Those that it listed came as [emptied voters were refilled](bugs/refill-unseats-leaders.md), first in `reseat-leader`. So seed 3's refusal was probably that fault, and starvation a wrong guess |
+| Seed 12, 20 minutes, 81 faults, at c235ea2c, with that fixed | Nothing |
+
+Short runs of `large-writes` also reported two orderly handovers, which followed such refills. Two clusters at once on those cores both stopped serving in `large-writes`, which was not traced.
+
+**The simulation** now takes HTTP, AuthZEN, the Go client's retries and the audit trail, in `TestWaySeeds`. At first it passed with the client's idempotency keys taken out, since its faults seldom left a write in doubt. With that client's connections cut every 3 s, all four seeds caught it.
