@@ -13,3 +13,6 @@ State: fixed.
 **Cost.** A stalled server delays deliveries by 15 s. A call to Pemba that takes longer makes its `Deliver` fail, and the next one repeats it.
 
 **Test.** `TestAServerThatStallsInADeliveryIsGivenUp` fails without the fix.
+
+The tester's script knows that a server is inside `Deliver` by its last statement, a `DELETE`. That now follows the call to Pemba, so the script cannot set itself up. A copy that also accepts the `SELECT` passes, and shows the bug on de224f49.
+Deleting first, under a savepoint, was tried. It lost the row when the call was cancelled, since the savepoint was then not rolled back.
