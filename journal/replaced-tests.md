@@ -197,3 +197,5 @@ A second reader (a model) compared these, and those of the last three sections, 
 | The tests of the largest change beside watchers, and of a cover's checks of each folder | They asserted a charge and a count that are gone. Their successors compare each update, and count steps |
 | `TestARoutingKeyDoesNotGiveWholeIDs`, and the tests of a second restore, the cover's cache and a stray restore | They are no longer expected to fail |
 | The witness's calls over HTTP | Slightly looser: any 503 counts as `UNAVAILABLE`, since that of a stopping node is not JSON |
+
+`TestNodesKeepALoneVotersOldDiskFromLeadingAGrownLog` required a cut-off old disk to lead within 3 s, so that it could then be stopped. Such a voter now [listens for up to 3.5 s](bugs/far-voters-unheard.md), so that case waits 4 s. Its assertions are unchanged.

@@ -84,7 +84,9 @@ func TestNodesKeepALoneVotersOldDiskFromLeadingAGrownLog(t *testing.T) {
 					c.network.Cut(n.name, "us-east")
 				}
 				old := c.startVoter(members[0], members[:1], copied)
-				time.Sleep(3 * time.Second)
+				if time.Sleep(3 * time.Second); late {
+					time.Sleep(time.Second) // A call that a cut has stalled keeps it listening for 3.5 s.
+				}
 				if old.Status().Serving != late {
 					t.Fatalf("the old disk says: %+v", old.Status())
 				}
