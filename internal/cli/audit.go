@@ -29,8 +29,14 @@ func newAuditCommand() *cobra.Command {
 		Example: "  pemba audit --since 2h --object document:plan\n  pemba audit --subject user:ana\n  pemba audit --by billing --json",
 		Args:    cobra.MaximumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			changes := 0
+			changes, doubted := 0, false
 			err := f.call(cmd, trail.ListMethod, args, func(e *trail.Entry) {
+				if e.TimeInDoubt && !doubted {
+					fmt.Fprintf(cmd.ErrOrStderr(), "From %s on, the times may be too early, since the voters' clocks were in doubt.\n", e.Token)
+				} else if doubted && !e.TimeInDoubt {
+					fmt.Fprintf(cmd.ErrOrStderr(), "From %s on, the times are not in doubt.\n", e.Time.Format(trailTime))
+				}
+				doubted = e.TimeInDoubt
 				switch {
 				case e.Kind != trail.Gap:
 					changes++

@@ -1,16 +1,22 @@
-# A write that is made while the time is in doubt bears an early time
+# A write that was made while the time was in doubt was selected by its early time
 
-State: open. No check is answered wrongly.
+State: fixed from format 5 on. Earlier records have no mark, and nothing can supply one. No check was answered wrongly.
 
 **Found by** an independent tester (a model), whose checker compared the audit trail's times with the true ones.
 
 **How it showed.** All five voters were killed. Three were started, one with a clock that was an hour slow, and `pemba voter override` was run. Nodes refused checks, since [the time was disputed](../log-time.md), but 29 writes were saved with times about 5.3 s early.
 
-**Cause.** In a dispute the log's time goes on from its last record, so it lacks the length of the outage. A lone voter's does likewise until a true step is accepted. The audit trail shows that time, so `--since` and `--until` can put such a write in the wrong period, and so can a backup as of a time.
+**Cause.** In a dispute the log's time goes on from its last record, so it lacks the length of the outage. A lone voter's does likewise until a true step is accepted. `--since`, `--until` and `--as-of` took that time for the true one.
 
-**Test.** `TestAWriteBearsTheTrueTimeThoughThatIsDisputed` is expected to fail.
+**A wrong guess.** We first argued that no fix is possible, since nobody knows the true time: an outage of an hour with one slow clock reads the same as a short one with two fast clocks. A second reader (a model) saw that this holds for the record's time, and not for the selection.
 
-## Why no fix is possible
+**Fix.** A record that is made in doubt also bears the latest time at which it may have been made. For a lone voter's step ahead that is by the stepped clock, and otherwise there is no such limit. Any later record's limit, or its undoubted time, bounds the earlier ones too.
+`change.Boundary` refuses a time that a change may lie on either side of. The audit trail, an inherited trail, undo, a backup as of a time and a restore all use it. The trail marks those changes.
 
-In one history the voters were down for an hour, and one clock of the three is an hour slow. In another they were down for a moment, and two clocks of the five are an hour fast. Most clocks are right in both, and the three read the same. Whichever time the write is given is wrong in one of them, and the later one would expire bans for good.
-To refuse writes would suit both. It would also refuse every revocation, even under a schema with no expiry, where the promises let no clock stop the service. Dating the write again later would change a snapshot that has been read.
+**Options that lost,** by reasoning. To refuse writes in doubt would refuse revocations. To date them again would change a snapshot that has been read. A bare flag would refuse every time for as long as a paused machine's step of ten seconds is not accepted, which can be weeks under a schema with no expiry.
+
+**Cost.** A doubted record takes 9 more bytes. Each end of a period costs two more calls to a voter, and more inside a doubt. An inherited trail has only changes, so there the refusal lasts until the next undoubted change, or the restore.
+
+**Limits.** A base has no mark of its own, so a backup's first base is judged by the record after it. Undo's five minutes between the rounds of a deletion still go by the times that they bear.
+
+**Tests.** `TestNoTimeMisplacesAWriteFromBeforeAStepWasAccepted`, `TestNoTimeMisplacesAWriteFromWhileAClockWasSetBack`, `TestABaseThatWasTakenInDoubtDoesNotPassForAnEarlierMoment` and `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` fail without the mark.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -105,7 +106,7 @@ func openContinuous(dir string, until Until) (*Moment, error) {
 		return nil, fmt.Errorf("%s has no files of changes. The base %s can be restored by itself", dir, m.base.dir)
 	}
 	m.files, m.Rows = c, -1
-	s := &search{Moment: m, until: until, last: m.base.position()}
+	s := &search{Moment: m, until: until, last: m.base.position(), boundary: change.Boundary{At: tuple.TimeOf(until.Time)}}
 	if err := s.run(); err != nil {
 		return nil, errors.Join(c.damageAfter(m.base.revision), err)
 	}
@@ -117,8 +118,8 @@ func openContinuous(dir string, until Until) (*Moment, error) {
 	}
 	if now := time.Now().UTC(); until == (Until{}) && m.Time.After(now.Add(maxTimeAhead)) {
 		return nil, fmt.Errorf("the backup ends at %s, which is in the future, and lacks the grants and bans that expire by then. "+
-			"If this machine's clock is right, the cluster's was wrong. Restore with --until %s to end before that, or with --until %[1]s to keep the later writes, and then write what is lacking again",
-			m.Time.UTC().Format(time.RFC3339Nano), now.Format(time.RFC3339))
+			"If this machine's clock is right, the cluster's was wrong. Restore with --until %s to end before that, or with --until %s to keep the later writes, and then write what is lacking again",
+			m.Time.UTC().Format(time.RFC3339Nano), now.Format(time.RFC3339), s.last.Token)
 	}
 	return m, nil
 }

@@ -34,6 +34,9 @@ type search struct {
 	unbrokenSince tuple.Time
 	// tallies has one for each file that has been read.
 	tallies []tally
+	// boundary is at the time that was asked for, if any. It has had the changes through the revision noted.
+	boundary change.Boundary
+	noted    tuple.Revision
 }
 
 // tally counts what a file would add to a restored cluster's trail.
@@ -126,6 +129,9 @@ func (t *tally) count(c *trail.Change) {
 // take moves the moment past a change, or returns errReached.
 func (s *search) take(c *trail.Change) (err error) {
 	revision := c.Revision()
+	if revision > s.read { // The Tick that begins a file only repeats a position.
+		s.noteTime(c)
+	}
 	if revision > s.end {
 		if len(c.Lineage) > 0 {
 			if s.lineage, err = token.Lineage(c.Lineage).Then(c.Token); err != nil {
@@ -159,6 +165,17 @@ func (s *search) take(c *trail.Change) (err error) {
 	return nil
 }
 
+func (s *search) noteTime(c *trail.Change) {
+	if s.until.Time.IsZero() {
+		return
+	}
+	if s.noted < s.read {
+		s.boundary.NoteUnknown(min(c.Time, tuple.TimeOf(s.base.Time)), c.Latest)
+	}
+	s.boundary.Note(c.Kind, c.Time, c.Latest)
+	s.noted = c.Revision()
+}
+
 // followedSince returns the time from which the moment has every change.
 func (s *search) followedSince() time.Time {
 	if s.read < s.base.revision || s.unbrokenSince == 0 {
@@ -186,6 +203,9 @@ func (s *search) settle() error {
 	} else if asked > s.end || s.until.Time.After(s.Time) {
 		return fmt.Errorf("the backup does not reach that far: it ends at %s, with the token %s; leave out --until to restore all of it",
 			timeText(&s.last), s.last.Token)
+	}
+	if err := s.boundary.Check("To restore that change and all before it, pass --until " + s.last.Token + ". Or give another token, or a time before the doubt began"); err != nil {
+		return err
 	}
 	s.lineage = s.lineage.Through(through)
 	if !s.lineage.Holds(s.last.Token) {

@@ -75,12 +75,6 @@ func TestAReplacementThatWasGivenUpMakesNoStrangerOfOneOfFour(t *testing.T) {
 	})
 }
 
-func TestAWriteBearsTheTrueTimeThoughThatIsDisputed(t *testing.T) {
-	knownbug.Expect(t, "doubted-time-dates-writes-early", "disputed bears a time -1m", func(t *testing.T) {
-		withDispute(t, 0, func(g *group, alive []*host) { g.wantTrueTime(alive[0], "disputed") })
-	})
-}
-
 func TestABareMajorityVouchesForItsTimeThoughAMachineBootsWithAFastClock(t *testing.T) {
 	knownbug.Expect(t, "frozen-voter-holds-time-back", "the voters' clocks disagree", func(t *testing.T) {
 		withOutage(t, 3, func(g *group, alive, _ []*host) {

@@ -147,6 +147,7 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, off Offset, needsRecor
 	before, first := s.Revision(), c.batchedAt.IsZero()
 	c.endTermAtGap()
 	s.DoubtTime(off.TooLarge())
+	s.BoundTime(off.latest(now))
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
 	c.batchedAt, c.batched = began, 0
 	if before == 0 {

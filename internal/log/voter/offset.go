@@ -3,6 +3,9 @@ package voter
 import (
 	"fmt"
 	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // maxOffset is the staleness that is promised for an expiry. Sound clocks differ by far less.
@@ -23,6 +26,17 @@ func (o Offset) size() int64 { return max(int64(o), -int64(o)) }
 
 // TooLarge reports whether expiry cannot be judged.
 func (o Offset) TooLarge() bool { return o.size() > maxOffset.Microseconds() }
+
+// latest returns the change.Record.Latest for a record that is made at a time with this offset.
+func (o Offset) latest(now tuple.Time) tuple.Time {
+	switch {
+	case !o.TooLarge():
+		return 0
+	case o > 0, o == Disputed:
+		return change.Forever
+	}
+	return now - tuple.Time(o) + micros(maxStepBack) // The offset is a sum of steps, of which some may have gone back.
+}
 
 // Behind returns how far the log's time may be behind, if that is little enough to allow for.
 func (o Offset) Behind() time.Duration {

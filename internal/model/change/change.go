@@ -61,6 +61,9 @@ func (b *Body) Filters() []tuple.Filter {
 type Record struct {
 	Revision tuple.Revision
 	Time     tuple.Time
+	// Latest is zero unless the voters' clocks were in doubt. The record may then have been made at any time from Time
+	// until Latest, which may be Forever. It needs format.Level5.
+	Latest tuple.Time
 	// Terms is set in the Tick that begins a leader's term, and is for token.Terms.Then. At format.Level4 it lists them all.
 	Terms token.Terms
 	Body

@@ -18,6 +18,7 @@ import (
 // A record with an Author has authoredVersion, and a proposal with any field of format.Level2 has fullVersion.
 // One that sends Expiries has expiringVersion. A record with Terms, which has no Author, has termsVersion.
 // A Genesis with a slot key has slotKeyVersion and that key before its other version.
+// Any other record that has a Latest has doubtedVersion and that time there.
 const (
 	version         = 1
 	keyedVersion    = 2
@@ -27,6 +28,7 @@ const (
 	authoredVersion = 2
 	termsVersion    = 3
 	slotKeyVersion  = 4
+	doubtedVersion  = 5
 )
 
 // MaxProposalBytes is the size of the largest encoded proposal that the log takes.
@@ -41,6 +43,8 @@ func AppendRecord(b []byte, r *Record) []byte {
 	b = append(b, 0, 0, 0, 0)
 	if r.Kind == Genesis && r.Cluster.HasSlotKey() {
 		b = append(append(b, slotKeyVersion), r.Cluster.SlotKey[:]...)
+	} else if r.Latest != 0 {
+		b = appendTime(append(b, doubtedVersion), r.Latest)
 	}
 	switch {
 	case len(r.Terms) > 0:
@@ -119,16 +123,20 @@ func countRecords(b []byte, most int) (count int, rest []byte, _ error) {
 func (d *decoder) records(records []Record) ([]Record, error) {
 	for i := range records {
 		d.Fixed(lengthBytes)
-		v, err := d.version(slotKeyVersion)
+		r := &records[i]
+		v, err := d.version(doubtedVersion)
 		var slotKey string
-		if v == slotKeyVersion {
+		switch v {
+		case slotKeyVersion:
 			slotKey = d.Fixed(uint64(len(ident.Cluster{}.SlotKey)))
+			v, err = d.version(termsVersion)
+		case doubtedVersion:
+			r.Latest = tuple.Time(d.Uint64())
 			v, err = d.version(termsVersion)
 		}
 		if err != nil {
 			return nil, err
 		}
-		r := &records[i]
 		switch v {
 		case termsVersion:
 			r.Terms = token.ReadTerms(&d.Decoder)

@@ -39,6 +39,8 @@ func run() (records []Record, encoded []byte) {
 		records = append(records, Record{Revision: tuple.Revision(i + 300), Time: 1 << 50, Body: body})
 		encoded = AppendRecord(encoded, &records[i])
 	}
+	doubted := Record{Revision: 399, Time: 5, Latest: Forever, Body: Body{Kind: Schema, Text: "x", Author: "ana"}}
+	records, encoded = append(records, doubted), AppendRecord(encoded, &doubted)
 	first := Record{Revision: 400, Terms: token.Terms{{First: 3, Number: 90, Merged: true}, {First: 400, Epoch: 1 << 31, Number: 91}}, Body: Body{Kind: Tick}}
 	genesis := Record{Revision: 1, Terms: first.Terms, Body: Body{Kind: Genesis, Cluster: &ident.Cluster{HashKey: [16]byte{2}, SlotKey: [16]byte{15: 4}}}}
 	return append(records, first, genesis), AppendRecord(AppendRecord(encoded, &first), &genesis)

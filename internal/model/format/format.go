@@ -60,6 +60,7 @@ const (
 	//   - the assumed relationships of a check that is handed over.
 	//   - terms that are never merged, in leaders' first records and in checkpoints.
 	//   - a write's claim to crowd an object.
+	//   - the latest time at which a record may have been made, if its own is in doubt.
 	//   - the mark of an earlier record, in a node's probe.
 	//   - the revision that ended a restore, beside those names.
 	//   - the call by which a node reads the rows of many imports in one pass.

@@ -103,6 +103,9 @@ var errDone = errors.New("the selection ends here")
 // List visits the selected changes in order, up to a snapshot.
 func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, visit func(Change) error) error {
 	after, whole, err := t.start(ctx, s)
+	if err == nil {
+		err = t.checkPeriod(ctx, head, &s)
+	}
 	if err != nil {
 		return err
 	}

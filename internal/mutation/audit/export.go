@@ -35,6 +35,8 @@ type exporter struct {
 	sizeBytes int
 	sentAt    time.Time
 	ahead     ahead
+	// doubted says that the time of the last record was in doubt.
+	doubted bool
 }
 
 // Export sends the changes after a token, up to a snapshot or less, for a backup. It ends with a whole change.
@@ -78,7 +80,9 @@ func (t *Trail) Export(ctx context.Context, after token.Stamp, head *replica.Sna
 }
 
 func (e *exporter) add(ctx context.Context, r *change.Record, key *trail.Key, last bool) (err error) {
-	c := trail.Change{Time: r.Time, Kind: r.Kind, Author: r.Author, Metadata: r.Metadata}
+	c := trail.Change{Time: r.Time, Latest: r.Latest, Kind: r.Kind, Author: r.Author, Metadata: r.Metadata}
+	wasDoubted := e.doubted
+	e.doubted = r.Latest != 0
 	switch r.Kind {
 	case change.Write, change.Import:
 		if r.Filter != nil {
@@ -93,7 +97,7 @@ func (e *exporter) add(ctx context.Context, r *change.Record, key *trail.Key, la
 			return err
 		}
 	default:
-		if !last {
+		if !last && e.doubted == wasDoubted {
 			return nil
 		}
 		c.Kind = change.Tick

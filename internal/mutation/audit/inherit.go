@@ -153,13 +153,13 @@ func (t *Trail) listInherited(ctx context.Context, after tuple.Revision, head *r
 	if head.Lineage == "" {
 		return 0, nil
 	}
-	h := heritage{selection: s, visit: visit}
+	h := heritage{selection: s, visit: visit, ends: s.boundaries()}
 	err := t.replay(ctx, after, head.Revision, func(r *change.Record) error {
 		switch {
 		case isInherited(r):
 			err := h.list(r)
 			if h.begun {
-				last = r.Revision
+				last, h.restored = r.Revision, max(r.Time, r.Latest)
 			}
 			return err
 		case r.Kind == change.Write, r.Kind == change.Import:
@@ -173,7 +173,7 @@ func (t *Trail) listInherited(ctx context.Context, after tuple.Revision, head *r
 	case last == 0 && s.namesInherited():
 		return 0, errForgotten()
 	}
-	return last, nil
+	return last, h.checkPeriod()
 }
 
 // heritage lists inherited changes.
@@ -183,6 +183,18 @@ type heritage struct {
 	// listed is the last whole change that has been seen. A restore that was resumed has sent some twice.
 	listed tuple.Revision
 	begun  bool
+	// ends are those of the selection's period. Every inherited change was made before the time restored.
+	ends     []*change.Boundary
+	restored tuple.Time
+}
+
+func (h *heritage) checkPeriod() error {
+	for _, b := range h.ends {
+		if err := b.Check(periodAdvice); err != nil && b.At < h.restored {
+			return err
+		}
+	}
+	return nil
 }
 
 func (h *heritage) list(r *change.Record) error {
@@ -211,6 +223,9 @@ func (h *heritage) offer(c *trail.Change) error {
 	}
 	if !c.More {
 		h.listed = revision
+	}
+	for _, b := range h.ends {
+		b.Note(c.Kind, c.Time, c.Latest)
 	}
 	if !s.picksInherited(c) {
 		return nil

@@ -32,7 +32,7 @@ func (u *Undo) follow(ctx context.Context, to *replica.Snapshot) error {
 		case isInherited(r) && !isLack(r):
 			return errInherited()
 		case r.Kind == change.Schema && picked:
-			u.Schemas = append(u.Schemas, change.Record{Revision: r.Revision, Time: r.Time, Body: change.Body{Kind: r.Kind, Author: strings.Clone(r.Author)}})
+			u.Schemas = append(u.Schemas, change.Record{Revision: r.Revision, Time: r.Time, Latest: r.Latest, Body: change.Body{Kind: r.Kind, Author: strings.Clone(r.Author)}})
 			return nil
 		case !u.decides(r, picked):
 			return nil

@@ -132,6 +132,9 @@ func (t *Trail) Prepare(ctx context.Context, head *replica.Snapshot, s Selection
 	if err == nil && !whole {
 		err = errForgotten()
 	}
+	if err == nil {
+		err = t.checkPeriod(ctx, head, &s)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,8 @@ type Chunk struct {
 
 // Change is a record of the log without the cluster's secrets, or a part of one.
 //
-// Records that change nothing are left out, but for the last of each read of the log, which is a Tick.
+// Records that change nothing are left out, but for the last of each read of the log, and those with which a doubt of
+// the time begins or ends. Each is a Tick.
 type Change struct {
 	Token string      `cbor:"1,keyasint"`
 	Time  tuple.Time  `cbor:"2,keyasint"`
@@ -74,6 +75,8 @@ type Change struct {
 	Load loading.ID `cbor:"13,keyasint,omitzero"`
 	// LacksLoads, among a snapshot's keys, says that its node did not know the names of all earlier loads.
 	LacksLoads bool `cbor:"14,keyasint,omitempty"`
+	// Latest is that of a change.Record.
+	Latest tuple.Time `cbor:"15,keyasint,omitempty"`
 }
 
 // Key is what the log remembers of a request, to answer a repeat of it.
@@ -95,7 +98,7 @@ func (c *Change) SizeBytes() int {
 
 // Record returns the change as a record, without a schema's text.
 func (c *Change) Record() (change.Record, error) {
-	r := change.Record{Revision: c.Revision(), Time: c.Time, Body: change.Body{Kind: c.Kind, Author: c.Author, Metadata: c.Metadata}}
+	r := change.Record{Revision: c.Revision(), Time: c.Time, Latest: c.Latest, Body: change.Body{Kind: c.Kind, Author: c.Author, Metadata: c.Metadata}}
 	d := tuple.NewDecoder(string(c.Filter) + string(c.Updates))
 	if len(c.Filter) > 0 {
 		r.Filter = new(d.Filter())

@@ -181,7 +181,7 @@ func (c *auditCall) checkUnmatched() error {
 }
 
 func (c *auditCall) entryOf(r *change.Record) (trail.Entry, error) {
-	entry := trail.Entry{Kind: trail.Write, Time: r.Time.UTC(), Key: r.Author}
+	entry := trail.Entry{Kind: trail.Write, Time: r.Time.UTC(), TimeInDoubt: r.Latest != 0, Key: r.Author}
 	if r.Revision != 0 {
 		entry.Token = c.token(r.Revision).GetToken()
 	}

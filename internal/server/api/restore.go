@@ -75,7 +75,12 @@ func (s *Server) snapshotToBackUp(ctx context.Context, request loading.Backup) (
 	case err != nil:
 		return nil, err
 	case !request.AsOf.IsZero():
-		return s.Replica.AsOf(ctx, present.Timeless(), tuple.TimeOf(request.AsOf))
+		asOf := tuple.TimeOf(request.AsOf)
+		snap, err := s.Replica.AsOf(ctx, present.Timeless(), asOf)
+		if err != nil {
+			return nil, err
+		}
+		return snap, s.trail.CheckAsOf(ctx, snap, asOf)
 	}
 	return present.Rows()
 }

@@ -18,10 +18,15 @@ import (
 // IngestTimeline has supplied them.
 
 // encodeTimes writes the number of records, then each one's time as the step from the one before.
+// If any is in doubt, each one's Latest follows.
 func encodeTimes(records []change.Record) []byte {
-	b, previous := uvarint(uint64(len(records))), tuple.Time(0)
+	b, previous, doubted := uvarint(uint64(len(records))), tuple.Time(0), false
 	for i := range records {
 		b, previous = binary.AppendUvarint(b, uint64(records[i].Time-previous)), records[i].Time
+		doubted = doubted || records[i].Latest != 0
+	}
+	for i := 0; doubted && i < len(records); i++ {
+		b = binary.AppendUvarint(b, uint64(records[i].Latest))
 	}
 	return b
 }
@@ -61,6 +66,28 @@ func (s *Store) TimeAt(at tuple.Revision) (tuple.Time, error) {
 		return 0, fmt.Errorf("%w: this node has no record of revision %d", ErrCompacted, at)
 	}
 	return time, nil
+}
+
+// LatestAt returns the change.Record.Latest of a revision on the timeline.
+func (s *Store) LatestAt(at tuple.Revision) (latest tuple.Time, _ error) {
+	err := s.iterate(within(times.key(uint64(at)), times.end()), func(it *pebble.Iterator) {
+		// Of the batches that overlap, that of a checkpoint does not know.
+		for valid := it.First(); valid && latest == 0; valid = it.Next() {
+			d := tuple.NewDecoder(string(it.Value()))
+			count := d.Uvarint()
+			after := tuple.Revision(numberOf(it.Key()) - count)
+			if after >= at+maxOverlap {
+				return
+			}
+			if after < at {
+				for range count + uint64(at-after) - 1 {
+					d.Uvarint()
+				}
+				latest = tuple.Time(d.Uvarint()) // It is zero past the end.
+			}
+		}
+	})
+	return latest, err
 }
 
 // HasTimeline reports whether every revision that is kept is on the timeline, and every load. A copy that was cut short leaves a hole.

@@ -38,6 +38,8 @@ type Sequencer struct {
 	begun bool
 	// timeInDoubt is set while that may be far from the true time.
 	timeInDoubt bool
+	// latest is the records' change.Record.Latest.
+	latest tuple.Time
 	// owedEpoch, if set, is to begin with the next placement whose format allows it. It doubts so many records.
 	owedEpoch token.EpochID
 	doubted   uint32
@@ -61,6 +63,9 @@ func (s *Sequencer) Revision() tuple.Revision { return s.state.Revision }
 
 // DoubtTime says whether the time of the batches that follow may be wrong. They then commit nothing that depends on an expiry.
 func (s *Sequencer) DoubtTime(inDoubt bool) { s.timeInDoubt = inDoubt }
+
+// BoundTime gives the records of the batches that follow their Latest, if the format allows it.
+func (s *Sequencer) BoundTime(latest tuple.Time) { s.latest = latest }
 
 // Begin starts a batch whose records bear the given time, unless the log's time is already later.
 // Elapsed is how long ago this sequencer began the batch before, by a monotonic clock.
@@ -238,6 +243,9 @@ func (s *Sequencer) addWithTerms(p *Prepared, terms token.Terms) {
 		invariants.Assert(!s.timeInDoubt || !p.DependsOnExpiry(), "a proposal that depends on an expiry is given a time that is in doubt")
 	}
 	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Terms: terms, Body: p.Body}
+	if s.state.Format() >= format.Level5 {
+		r.Latest = s.latest
+	}
 	if s.changesSchema(&r.Body) {
 		s.schemaChanged = r.Revision
 	}
