@@ -33,10 +33,10 @@ func TestNumbersInAContextArriveAsTheyWereGiven(t *testing.T) {
 		rounded := must.Get(wire.Relationship(tuple.MustParse(`old:0#member@user:ana[except:{"blocked":1541815603606036500}]`)))
 		_ = rows.Send(&v1.ImportBulkRelationshipsRequest{Relationships: []*v1.Relationship{rounded}})
 		must.Get(rows.CloseAndRecv())
-		for v, code := range map[int64]codes.Code{id: codes.InvalidArgument, 1: codes.OK} {
+		for _, v := range []int64{id, 1} {
 			check := view(0)
 			check.Resource.Type, check.Permission, check.Context, check.FullyConsistent = "old", "member", map[string]any{"v": v}, true
-			if result, err := c.Check(t.Context(), check); status.Code(err) != code {
+			if result, err := c.Check(t.Context(), check); status.Code(err) != codes.InvalidArgument {
 				t.Errorf("%d against a rounded number: %v, %v", v, result.Allowed, err)
 			}
 		}

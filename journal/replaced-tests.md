@@ -201,3 +201,5 @@ A second reader (a model) compared these, and those of the last three sections, 
 `TestNodesKeepALoneVotersOldDiskFromLeadingAGrownLog` required a cut-off old disk to lead within 3 s, so that it could then be stopped. Such a voter now [listens for up to 3.5 s](bugs/far-voters-unheard.md), so that case waits 4 s. Its assertions are unchanged.
 
 `TestAWriteBearsTheTrueTimeThoughThatIsDisputed` was an expected failure that asked for a time which nobody knows. `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` has the same fault, and asks for [a span that holds it](bugs/doubted-time-dates-writes-early.md).
+
+`TestAStoredNumberIsNotComparedWithDigitsThatRoundToIt` and the expected failure `TestArithmeticUsesNoRoundedNumber` became `TestNoConditionReadsAStoredNumberThatMayHaveBeenRounded`, with all their cases. Three of those, and one of `TestNumbersInAContextArriveAsTheyWereGiven`, wanted an answer from [a number that may have been rounded](bugs/import-rounds-large-int.md), and now want the refusal.

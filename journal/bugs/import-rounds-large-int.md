@@ -1,6 +1,6 @@
 # An imported id was rounded, so a ban missed
 
-State: fixed for comparisons with a context's values.
+State: fixed.
 
 **Found by** an independent tester (a model), working on the operator's tools.
 
@@ -8,15 +8,20 @@ State: fixed for comparisons with a context's values.
 
 **Cause.** [An earlier fix](go-int64-context.md) fails a check that brings an exact integer to a stored number that may be rounded. It knew only the Go client's form of an exact integer, and not the strings that the manual tells others to send.
 
-**Fix.** The check also fails if any string in the request's or the relationship's context rounds to such a number. Rounding keeps order, so every other integer compares as it would have.
+**What failed.** The first fix failed a check only if some string in a context rounded to the stored number. Readers then showed the same with a literal, [a map's key and a longer string](rounded-int-in-map-key.md), and each got its own guard. `x % 10 == 0` was still wrong, and so was any number under `any`.
+
+**Fix.** One rule replaces those guards (`condition/rounded.go`). An evaluation fails if it can read a double from 2^53 up, stored or sent, under an `int`, a `uint` or `any`. So it does not matter who rounded the number, or by which road it came. A write and `pemba validate` refuse a row by the same rule.
+
+A gateway may put a time in nanoseconds among a `map<any>`'s fields, so a field that the expression cannot reach does not count. That is decided from the expression's text: `v.name` reaches one field, and `v[k]` or `isSubtreeOf(v)` reaches all.
 
 | Option | Why not |
 |---|---|
 | Refuse the number in an import | Exports of Pemba and of SpiceDB print stored doubles just so, and must still load. It would also leave the rows that are stored already |
-| Fail every check of such a row, or each with any large string | A stored limit such as 10^18 is exact, and has always given right answers |
+| Keep an imported file's digits exactly | An export prints a stored 2^60 as 1152921504606847000, and a rounded id as its neighbour. Either would come back as an exact integer that nobody sent |
+| Trust a round number, such as 10^18 | 76561197960288003 rounds to one that ends in three zeros |
+| Fail only when the evaluation touches the number | CEL compares two maps in any order and stops at a difference, so one snapshot would have an answer or an error by chance |
 
-**Cost.** The import passes, and the fault shows only as a failed check, whose message says to write the row again. A string that equals an exact limit such as 10^18 fails too.
-A second reader (a model) showed the same with a literal, so the digits in the condition's own text now count too.
-Arithmetic on the stored number, or `int()` of one under `any`, still uses the double. `TestArithmeticUsesNoRoundedNumber` is expected to fail. What is left to try is to refuse, in text, digits that are not exactly their double.
+**Cost.** A stored limit such as 10^18 gave right answers, and now fails its checks until it is written as a string. The fifth version's changelog asked for that already. A true double from 2^53 up must be a string under `any`.
+The import passes, and the fault shows only as a failed check, whose message says to write the row again. [2^63 and 2^64](int-from-2-63-accepted.md) still mean the largest `int` and `uint`.
 
-**Test.** `TestAStoredNumberIsNotComparedWithDigitsThatRoundToIt` fails without the fix.
+**Tests.** `TestNoConditionReadsAStoredNumberThatMayHaveBeenRounded` and `TestALargeNumberIsRefusedWhereverAConditionCanReadIt` fail without the fix.

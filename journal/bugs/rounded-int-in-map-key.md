@@ -8,8 +8,6 @@ State: fixed. It was left by [the fix for imported ids](import-rounds-large-int.
 
 **Cause.** The search for the number's digits skipped keys, and parsed only whole strings.
 
-**Fix.** It looks at keys too, and at every stretch of digits in a string, whatever its sign.
+**Fix.** At first it looked at keys too, and at every stretch of digits in a string. That search is gone, since [no caveat now reads such a number](import-rounds-large-int.md).
 
-**Cost.** A check of a row with a number from 2^53 up also fails if a longer number happens to contain its digits. A number in a parameter of type `any` is a double, and `int()` of it is still that double's value.
-
-**Test.** Three new cases of `TestAStoredNumberIsNotComparedWithDigitsThatRoundToIt` fail without the fix.
+**Test.** Three cases of `TestNoConditionReadsAStoredNumberThatMayHaveBeenRounded`.

@@ -25,7 +25,7 @@ func (s *Scenario) Evaluator(now tuple.Time) (reference.Evaluator, error) {
 	}
 	updates, seen := s.Updates(), map[tuple.Key]bool{}
 	for _, u := range updates {
-		if err := compiled.CheckUpdate(u); err != nil {
+		if err := compiled.CheckNewUpdate(u); err != nil {
 			return reference.Evaluator{}, fmt.Errorf("relationship %s: %w", u.Tuple, err)
 		}
 		if seen[u.Key] {

@@ -32,6 +32,7 @@ type program struct {
 	unknowns []ref.Val // what stands for each parameter when it is missing
 	indexes  []index
 	work     workTable
+	reach    map[string]*reach
 }
 
 // SyntaxError is a mistake in an expression, at a line and column counted from 1.
@@ -142,7 +143,7 @@ func (c *Compiled) prepare() (*program, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &program{work: newWorkTable(tree.NativeRep(), c.parameters), indexes: indexesOf(tree.NativeRep(), c.parameters)}
+	p := &program{work: newWorkTable(tree.NativeRep(), c.parameters), indexes: indexesOf(tree.NativeRep(), c.parameters), reach: reachOf(tree.NativeRep())}
 	for i, parameter := range c.parameters {
 		p.unknowns = append(p.unknowns, types.NewUnknown(int64(i), types.NewAttributeTrail(parameter.Name)))
 	}

@@ -108,9 +108,8 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 			*budget -= min(*budget, size/sizePerWork) // Measuring was work too.
 			return Outcome{}, ErrCostly
 		}
-		args.values[i], err = p.Type.convert(value)
-		if rounded := p.Type.checkExact(value); err == nil && rounded != nil && (!isStored || c.hasIntegers(request) || c.isSpeltIn(value, request, fields)) {
-			err = rounded
+		if args.values[i], err = p.Type.convert(value); err == nil {
+			err = program.reach[p.Name].checkExact(p.Type, value)
 		}
 		if err != nil && isStored { // The caller's key may not read the relationship, so its value is not quoted.
 			err = errors.New("a relationship's stored value is not exactly of this type; write it again, with a large integer as a string")

@@ -81,6 +81,14 @@ func (s *Schema) CheckUpdate(u tuple.Update) error {
 	return s.Caveat(u.Caveat).Compiled.CheckStored(u.Context)
 }
 
+// CheckNewUpdate is CheckUpdate for one that has not been stored before, and so may hold no number that its caveat would refuse as rounded.
+func (s *Schema) CheckNewUpdate(u tuple.Update) error {
+	if err := s.CheckUpdate(u); err != nil || u.Caveat == "" || u.Delete {
+		return err
+	}
+	return s.Caveat(u.Caveat).Compiled.CheckExact(u.Context)
+}
+
 func formOf(t tuple.Tuple) Allowed {
 	return Allowed{
 		Type: t.Subject.Type, Relation: t.Subject.Relation, Wildcard: t.Subject.ID == tuple.Wildcard,

@@ -53,14 +53,13 @@ func (w *Writer) prepare(ctx context.Context, a *attempt, req *Request) error {
 	if err := req.Admit.check(a.snap.Schema); err != nil {
 		return err
 	}
+	check := a.snap.Schema.CheckUpdate
+	if req.Exact {
+		check = a.snap.Schema.CheckNewUpdate
+	}
 	for _, u := range req.Updates {
-		if err := a.snap.Schema.CheckUpdate(u); err != nil {
+		if err := check(u); err != nil {
 			return err
-		}
-		if req.Exact && u.Caveat != "" && !u.Delete {
-			if err := a.snap.Schema.Caveat(u.Caveat).Compiled.CheckExact(u.Context); err != nil {
-				return err
-			}
 		}
 	}
 	if err := w.require(ctx, a, req.Preconditions); err != nil {
