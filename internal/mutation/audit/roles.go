@@ -19,7 +19,7 @@ type role struct {
 
 func (r role) key() tuple.Key { return r.Key }
 
-// findRoles notes the roles of each row that may be put back. Those that the selected writes named are judged as replacements.
+// findRoles notes the roles of each row that may be put back.
 func (u *Undo) findRoles(ctx context.Context) error {
 	var page []*row
 	var at tuple.Revision
@@ -36,7 +36,7 @@ func (u *Undo) findRoles(ctx context.Context) error {
 			roles = append(roles, u.possibleRoles(r, then.Schema)...) // A later schema may have retired them.
 		}
 		err = eachState(ctx, u, then, roles, func(found role, state replica.Found) {
-			if found.expires = state.Payload.Expires; found.expires > found.of.namedAt {
+			if found.expires = state.Payload.Expires; found.expires > found.of.namedAt && !u.tookOver(found, at) {
 				found.of.roles = append(found.of.roles, found)
 				u.sizeBytes += rowBytes
 			}
@@ -50,7 +50,7 @@ func (u *Undo) findRoles(ctx context.Context) error {
 		}
 		then := r.base
 		if u.selection.Filter.Relation != "" { // A role may have come since, unnoted.
-			then = r.leftAt
+			then = r.firstAt
 		}
 		if then != at || len(page) >= getRows {
 			if err := read(); err != nil {
@@ -60,6 +60,19 @@ func (u *Undo) findRoles(ctx context.Context) error {
 		at, page = then, append(page, r)
 	}
 	return read()
+}
+
+// tookOver reports whether the selected writes made a role what it was at a revision, or named it before its expiry.
+// It is then judged as a replacement, or never expired.
+func (u *Undo) tookOver(r role, at tuple.Revision) bool {
+	switch named := u.byKey[r.Key]; {
+	case named == nil:
+		return false
+	case named.firstAt <= at:
+		return named.superseded == 0
+	default:
+		return named.namedAt < r.expires
+	}
 }
 
 func (u *Undo) possibleRoles(r *row, s *schema.Schema) (roles []role) {
@@ -72,7 +85,7 @@ func (u *Undo) possibleRoles(r *row, s *schema.Schema) (roles []role) {
 	}
 	for _, relation := range definition.Relations {
 		k := r.Key
-		if k.Relation = relation.Name; slices.ContainsFunc(relation.Allowed, mayExpire) && u.byKey[k] == nil && u.outside.byKey[k] == nil {
+		if k.Relation = relation.Name; slices.ContainsFunc(relation.Allowed, mayExpire) && k != r.Key && u.outside.byKey[k] == nil {
 			roles = append(roles, role{Key: k, of: r})
 		}
 	}

@@ -82,7 +82,7 @@ func (u *Undo) note(ctx context.Context, r *change.Record, round *deletion, upda
 		update = copyOf(update)
 		noted := u.byKey[update.Key]
 		if noted == nil {
-			noted = &row{Key: update.Key, base: r.Revision - 1, namedAt: r.Time}
+			noted = &row{Key: update.Key, base: r.Revision - 1, firstAt: r.Revision, namedAt: r.Time}
 			if len(u.rows) > 0 && u.selection.Author == "" {
 				noted.base = u.rows[0].base // Nothing in between has named it.
 			}
@@ -99,9 +99,11 @@ func (u *Undo) note(ctx context.Context, r *change.Record, round *deletion, upda
 			noted.earlier = append(noted.earlier, noted.left.Payload)
 			u.sizeBytes += budget.Copies * (update.SizeBytes() + len(noted.left.Payload.Context))
 		}
-		noted.left, noted.leftAt, noted.deletion = replica.Found{}, r.Revision, round
+		noted.leftAt, noted.deletion = r.Revision, round
 		if grants(r, &update) {
 			noted.left, noted.set = replica.Found{Exists: true, Payload: update.Payload}, true
+		} else if !noted.left.Payload.ExpiredAt(r.Time) { // Otherwise it was lost to its expiry, and that stands.
+			noted.left = replica.Found{}
 		}
 	}
 	return u.held.Resize(ctx, u.sizeBytes)

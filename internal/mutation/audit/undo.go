@@ -110,8 +110,9 @@ type row struct {
 	deletion *deletion
 	// superseded is a revision that has since decided about it, and demoted one that has removed or limited another role of its subject on its object.
 	superseded, demoted tuple.Revision
-	// roles are those that it had at namedAt, the time of the first selected change to it.
+	// roles are those that it had at namedAt, the time of the first selected change to it, whose revision is firstAt.
 	roles   []role
+	firstAt tuple.Revision
 	namedAt tuple.Time
 }
 

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -445,6 +446,71 @@ func TestAnUndoBringsBackNoGrantOnceAnEarlierRoleHasExpired(t *testing.T) {
 			c.MustWrite(testcluster.Touch(editor))
 			expectTrail(t, c, trail.UndoMethod, tidied, "undo +"+sharedPlan)
 		}
+	})
+}
+
+func TestAnExpiredRoleCountsInAnUndoThoughASelectedWriteChangedNothingBesideIt(t *testing.T) {
+	const editor = "doc:plan#editor@user:ana"
+	for name, test := range map[string]struct {
+		swapped, whileLive bool
+		deleted, object    string
+	}{
+		"its row is tidied away":             {deleted: editor},
+		"a replacement's row is tidied away": {deleted: editor, swapped: true},
+		"the removal is repeated":            {deleted: sharedPlan, object: "doc#viewer"},
+		"it never expired":                   {deleted: editor, whileLive: true},
+		"the replacement never expired":      {deleted: editor, whileLive: true, swapped: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+				earlier, selected := testcluster.Touch(sharedPlan), testcluster.Delete(sharedPlan)
+				if test.swapped {
+					selected = append(selected, forAMinute(editor)...)
+				} else {
+					earlier = append(earlier, forAMinute(editor)...)
+				}
+				c.MustWrite(earlier)
+				request := trail.Request{First: c.MustWrite(selected).GetToken(), Object: test.object, Apply: true}
+				if !test.whileLive {
+					time.Sleep(2 * time.Minute)
+				}
+				request.Last = c.MustWrite(testcluster.Delete(test.deleted)).GetToken()
+				if time.Sleep(2 * time.Minute); test.whileLive {
+					expectTrail(t, c, trail.UndoMethod, request, "undo +"+sharedPlan)
+				} else {
+					expectRefusal(t, c, request, sharedPlan)
+				}
+			})
+		})
+	}
+}
+
+func forAMinute(relationship string) []tuple.Update {
+	return testcluster.Touch(relationship + "[expiration:" + time.Now().Add(time.Minute).UTC().Format(time.RFC3339) + "]")
+}
+
+func TestAnExpiredRoleCountsInAnUndoThoughTheKeyHadDeletedItBeforeItCame(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		const editor = "doc:plan#editor@user:ana"
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		request := trail.Request{First: c.MustWrite(testcluster.Delete(editor)).GetToken(), Key: "default", Apply: true}
+		n := cluster.Nodes[0].Node
+		must(n.Feed.Commit(t.Context(), change.Proposal{
+			ReadAt: n.Replica.Head().Revision, Body: change.Body{Kind: change.Write, Author: "another", Updates: forAMinute(editor)},
+		}))
+		request.Last = c.MustWrite(testcluster.Delete(sharedPlan)).GetToken()
+		time.Sleep(2 * time.Minute)
+		expectRefusal(t, c, request, sharedPlan)
+	})
+}
+
+func TestAWrongExpiryIsUndoneThoughItsRowWasThenTidiedAway(t *testing.T) {
+	withFolders(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWrite(testcluster.Touch(sharedPlan))
+		request := only(c.MustWrite(forAMinute(sharedPlan)).GetToken())
+		time.Sleep(2 * time.Minute)
+		request.Last = c.MustWrite(testcluster.Delete(sharedPlan)).GetToken()
+		expectTrail(t, c, trail.UndoMethod, request, "undo +"+sharedPlan)
 	})
 }
 
