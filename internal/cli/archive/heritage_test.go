@@ -327,6 +327,25 @@ func TestANewClientsRevocationIsNotTakenForAGoneOnesRetry(t *testing.T) {
 	})
 }
 
+func TestARestoreIsResumedThoughTheParserMendsItsSchema(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		f.client.MustWriteSchema("definition user {}\r\ndefinition doc { relation viewer: user }")
+		must.Get(f.client.Write(f.keyed("revoke"), testcluster.Delete(eve)))
+		f.settle()
+		restored := start(f.T, "")
+		nodes := slices.Clone(restored.Nodes)
+		restored.onCommit(func(func() error) error { return status.Error(codes.Internal, "killed") })
+		if _, err := restored.restore(f.dir); err == nil {
+			f.Fatal("the restore was not stopped")
+		}
+		restored.Nodes, restored.Resume = nodes, true
+		if _, err := restored.restore(f.dir); err != nil {
+			f.Fatal(err)
+		}
+		restored.want(viewers(20))
+	})
+}
+
 func TestAnAbandonedRestoreIsNotReplacedThoughItsTrailIsGone(t *testing.T) {
 	for _, level := range []format.Level{format.Level4, format.Level5} {
 		t.Run(fmt.Sprint("at format ", level), func(t *testing.T) {

@@ -55,7 +55,7 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 			return err
 		case unsafe != nil && snap.Format < format.Level5 && (snap.Restoring || snap.SchemaRevision == 0):
 			return unsafe
-		case snap.Restoring && snap.Lineage == backup && snap.Schema.Text == schemaText:
+		case snap.Restoring && snap.Lineage == backup && snap.Schema.Text == restored.Text:
 			if clients == "" || snap.Heir.Clients != "" || snap.Format < format.Level5 {
 				return nil
 			}
