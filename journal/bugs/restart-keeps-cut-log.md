@@ -1,6 +1,6 @@
 # A log that was cut just after a restart kept its space
 
-State: fixed for this cause. [Three voters](trimmed-log-keeps-space.md) still show the symptom.
+State: fixed. The symptom had [a second cause](trimmed-log-keeps-space.md).
 
 **Found by** an independent tester (a model), trying to break [the fix of a full disk](keyed-flood-frees-no-space.md).
 

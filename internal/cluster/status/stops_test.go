@@ -15,7 +15,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -178,27 +177,25 @@ func (d emptyingDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func TestAVoterJustAboveItsFloorRefusesNoWriteThatAMajorityHasRoomFor(t *testing.T) {
-	knownbug.Expect(t, "nearly-short-voter-refuses", "with more room, a write was refused", func(t *testing.T) {
-		simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
-			const belowFloor, aboveFloor, stepBytes = 101 << 20, 105 << 20, 256 << 10
-			beside, short, freeBytes := cluster.Nodes[2].Client(), cluster.Voters[2], new(atomic.Uint64)
-			beside.MustWriteSchema("definition user {} definition doc { relation viewer: user }")
-			var grants []string
-			for i := range 400 {
-				grants = append(grants, fmt.Sprintf("doc:%0900d#viewer@user:b", i))
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		const belowFloor, aboveFloor, stepBytes = 101 << 20, 105 << 20, 256 << 10
+		beside, short, freeBytes := cluster.Nodes[2].Client(), cluster.Voters[2], new(atomic.Uint64)
+		beside.MustWriteSchema("definition user {} definition doc { relation viewer: user }")
+		var grants []string
+		for i := range 400 {
+			grants = append(grants, fmt.Sprintf("doc:%0900d#viewer@user:b", i))
+		}
+		freeBytes.Store(belowFloor)
+		short.Stop()
+		short.WrapDisk = func(fs vfs.FS) vfs.FS { return emptyingDisk{fs, freeBytes} }
+		short.Start()
+		time.Sleep(time.Minute)
+		beside.MustWrite(testcluster.Touch(grants...))
+		for freeBytes.Add(stepBytes) < aboveFloor {
+			time.Sleep(2 * time.Second)
+			if _, err := beside.Write(t.Context(), testcluster.Touch(grants...)); err != nil && strings.Contains(err.Error(), "short of space") {
+				t.Fatalf("with more room, a write was refused: %d KiB were free", freeBytes.Load()>>10)
 			}
-			freeBytes.Store(belowFloor)
-			short.Stop()
-			short.WrapDisk = func(fs vfs.FS) vfs.FS { return emptyingDisk{fs, freeBytes} }
-			short.Start()
-			time.Sleep(time.Minute)
-			beside.MustWrite(testcluster.Touch(grants...))
-			for freeBytes.Add(stepBytes) < aboveFloor {
-				time.Sleep(2 * time.Second)
-				if _, err := beside.Write(t.Context(), testcluster.Touch(grants...)); err != nil && strings.Contains(err.Error(), "short of space") {
-					t.Fatalf("with more room, a write was refused: %d KiB were free", freeBytes.Load()>>10)
-				}
-			}
-		})
+		}
 	})
 }

@@ -70,6 +70,7 @@ type core struct {
 	timing
 	// typicalRoomAt is the last uptime at which this disk had room, or a majority was not known to have.
 	typicalRoomAt time.Duration
+	recentRoom    recentRoom
 	judging
 }
 

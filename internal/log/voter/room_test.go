@@ -74,3 +74,36 @@ func TestAKeptLogIsReportedLongBeforeItStopsWrites(t *testing.T) {
 		}
 	})
 }
+
+// Each write is refused by its size, so no disk ever passes its floor. Nothing more is written, so Pebble frees nothing by itself.
+func TestDisksThatRestAboveTheirFloorGetTheSpaceOfATrimmedLogBack(t *testing.T) {
+	withHosts(t, 3, func(g *group) {
+		for _, h := range g.hosts {
+			h.wrap = func(fs vfs.FS) vfs.FS {
+				return storefault.Sized{FS: fs, TotalBytes: 24 << 20, Overfull: new(atomic.Bool)}
+			}
+		}
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		h, random := g.hosts[0], rand.NewChaCha8([32]byte{})
+		propose := func() error {
+			p := touch(h, fmt.Sprint(random.Uint64()))
+			p.Metadata = make([]byte, 3<<20)
+			must.Get(random.Read(p.Metadata))
+			_, err := h.Propose(g.Context(), p)
+			time.Sleep(2 * time.Second)
+			return err
+		}
+		err := propose()
+		for g.must(err); err == nil; {
+			err = propose()
+		}
+		if !errors.Is(err, change.ErrNoRoom) || h.shortOfRoom() {
+			g.Fatalf("the writes ended with %v, and the disk is short: %v", err, h.shortOfRoom())
+		}
+		time.Sleep(30 * time.Second)
+		g.must(h.Trim(g.Context(), h.Checkpoint().Revision, 0))
+		time.Sleep(2 * time.Minute)
+		g.must(propose())
+	})
+}

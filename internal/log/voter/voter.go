@@ -87,6 +87,8 @@ type Voter struct {
 	// majorityLeast is a change.Need. tickRoom sets it, and isShortAlone.
 	majorityLeast atomic.Uint32
 	isShortAlone  atomic.Bool
+	// hasRefused says that a proposal has found no room since the last warning.
+	hasRefused atomic.Bool
 	// keysCopy fails only for silent voters that may alone have keys which this one lacks.
 	keysCopy copier
 	// departed is nil unless a voter that has left may alone have keys.

@@ -86,6 +86,8 @@ type report struct {
 	LacksTrail bool
 	// Least is the lowest need that its disk has room for. See room.go.
 	Least change.Need
+	// RoomBytes is how far that disk is above the floor of additions. The fifth release does not say.
+	RoomBytes int64 `cbor:",omitempty"`
 }
 
 // envelopeEncoder reuses its memory, so each frame lasts until the next.

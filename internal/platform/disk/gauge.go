@@ -33,6 +33,8 @@ type Gauge struct {
 	// comingBytes stands for what has been admitted and is not on the disk yet. It halves in each LookLife.
 	comingBytes int64
 	ration      *rate.Limiter
+	// leadBytes is how much more room for additions the disks have that this one stands for.
+	leadBytes int64
 }
 
 // Due reports whether the last look is too old.
@@ -57,10 +59,42 @@ func (g *Gauge) Note(space Space, spareBytes int64) {
 func (g *Gauge) Least() (need change.Need) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for g.check(need, 0) != nil {
+	for g.check(need, 0, 0) != nil {
 		need++
 	}
 	return need
+}
+
+// unmeasuredBytes is the room of a disk that does not report its space.
+const unmeasuredBytes = 1 << 60
+
+// RoomBytes returns how far the disk is above the floor of additions at its last look, and once what it has admitted is there.
+func (g *Gauge) RoomBytes() (seen, left int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case g.lookedAt.IsZero():
+		return unmeasuredBytes, 0
+	case g.space.TotalBytes == 0:
+		return unmeasuredBytes, unmeasuredBytes
+	}
+	seen = g.space.FreeBytes - g.addingFloor()
+	return seen, seen - g.comingBytes
+}
+
+func (g *Gauge) addingFloor() int64 { return g.space.ReserveBytes()/2 + g.spareBytes }
+
+// FitsAnySize reports whether the disk has room for the largest proposal.
+func (g *Gauge) FitsAnySize() bool {
+	_, left := g.RoomBytes()
+	return left >= growth*change.MaxProposalBytes
+}
+
+// NoteLead has proposals admitted as if the disk had so much more room. Least does not heed it.
+func (g *Gauge) NoteLead(leadBytes int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.leadBytes = leadBytes
 }
 
 var errOthersFull = errors.New("the disks of other voters are short of space")
@@ -72,10 +106,10 @@ func (g *Gauge) Admit(need change.Need, sizeBytes int, others change.Need) error
 	if need < others {
 		return errOthersFull
 	}
-	if err := g.check(need, sizeBytes); err != nil {
+	if err := g.check(need, sizeBytes, g.leadBytes); err != nil {
 		return err
 	}
-	rationed := need == change.Revoking && (others == change.Revoking || g.check(change.Ordinary, sizeBytes) != nil)
+	rationed := need == change.Revoking && (others == change.Revoking || g.check(change.Ordinary, sizeBytes, g.leadBytes) != nil)
 	if rationed && g.ration != nil && !g.ration.AllowN(time.Now(), sizeBytes) {
 		return fmt.Errorf("%w: it takes only a few deletions at a time", ErrNoRoom)
 	}
@@ -83,11 +117,11 @@ func (g *Gauge) Admit(need change.Need, sizeBytes int, others change.Need) error
 	return nil
 }
 
-func (g *Gauge) check(need change.Need, sizeBytes int) error {
-	reserve, own := g.space.ReserveBytes(), growth*int64(sizeBytes)
+func (g *Gauge) check(need change.Need, sizeBytes int, leadBytes int64) error {
+	reserve, own := g.space.ReserveBytes(), growth*int64(sizeBytes)-leadBytes
 	switch need {
 	case change.Adding:
-		return g.space.Leaves(reserve/2 + g.spareBytes + g.comingBytes + own)
+		return g.space.Leaves(g.addingFloor() + g.comingBytes + own)
 	case change.Ordinary:
 		return g.space.Leaves(reserve/4 + g.spareBytes + g.comingBytes + own)
 	case change.Revoking:
