@@ -63,6 +63,9 @@ func (g *Group) admit(l *link) error {
 	if len(l.ancestors) > 0 {
 		d.ancestors = l.ancestors
 	}
+	if len(l.earlier) > 0 {
+		d.earlier = l.earlier
+	}
 	d.hasher, d.routingRefusal = cmp.Or(d.hasher, l.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)
 	g.links[l] = struct{}{}
 	if !g.hasAdmitted(l.node.addr) {
@@ -89,7 +92,7 @@ func (g *Group) judgeMove(l *link) error {
 		return errAbandoned
 	case !succeeds:
 		return errUnrelated
-	case g.meet(l.node, l.history, l.greeted).stray:
+	case g.meetsStray(l):
 		return errStray
 	case g.hearsOwn():
 		return errOldAnswers
@@ -118,6 +121,21 @@ func (g *Group) meet(n *node, history string, when time.Time) *heir {
 		g.heirs[name], h.met[n.addr] = h, when
 	}
 	return h
+}
+
+// meetsStray notes a link's history, and reports whether it is a stray, or was one before it restarted.
+// What it was before it parted from the group's own history says nothing of it.
+func (g *Group) meetsStray(l *link) bool {
+	d, h := &g.directory, g.meet(l.node, l.history, l.greeted)
+	for _, history := range l.earlier {
+		if was := g.heirs[history]; was != nil && was.stray {
+			h.stray = true
+		}
+		if history == d.history || slices.Contains(d.earlier, history) {
+			break
+		}
+	}
+	return h.stray
 }
 
 // hearsOwn reports whether any node of the group's history still answers.

@@ -47,8 +47,8 @@ const WindowBytes = 1 << 20
 type greeting struct {
 	cluster, history, secret string
 	stopping, level2         bool
-	// ancestors is empty from a node of an earlier version.
-	ancestors []string
+	// earlier has the cluster's histories before this one, newest first. Both are empty from a node of an earlier version.
+	ancestors, earlier []string
 	// hasher gives IDs whose slots are the cluster's. If it is nil, routingRefusal may say why.
 	hasher         *ident.Cluster
 	routingRefusal string
@@ -159,6 +159,7 @@ func greetingOf(header metadata.MD, cluster string) greeting {
 		stopping: valueOf(header, checkstream.StoppingHeader) != "", level2: valueOf(header, checkstream.LevelHeader) == "2",
 		clock:   checkstream.ParseClock(valueOf(header, checkstream.ClockHeader)),
 		logTime: tuple.Time(logTime), ancestors: header.Get(checkstream.AncestorsHeader), greeted: time.Now(),
+		earlier: checkstream.EarlierHistories(cluster, valueOf(header, checkstream.EpochsHeader)),
 	}
 	var hasher ident.Cluster
 	if copy(hasher.HashKey[:], valueOf(header, checkstream.HashKeyHeader)) == len(hasher.HashKey) {

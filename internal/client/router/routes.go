@@ -31,7 +31,7 @@ type directory struct {
 	cluster, history, secret string
 	hasher                   *ident.Cluster
 	routingRefusal           string
-	ancestors                []string
+	ancestors, earlier       []string
 
 	// revision is the placement's, or zero if its node did not say.
 	revision  tuple.Revision

@@ -196,6 +196,25 @@ func TestAClientOfAProxyFollowsARestore(t *testing.T) {
 	})
 }
 
+func TestAStrayCopyIsStillKnownAfterItHasRestarted(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		d := newDrill(t, cluster, copyOf)
+		d.deal(d.stray, d.live)
+		d.expect(d.open(), "definition live")
+		for range 2 { // The second time, the copy is of an epoch that the live cluster has left.
+			d.deal(d.live)
+			coldStart(d.other, func() {})
+			d.deal(d.stray)
+			coldStart(cluster, func() {
+				coldStart(d.other, func() {})
+				d.expect(d.router, "has shared an endpoint")
+			})
+			d.deal(d.stray, d.live)
+			d.expect(d.router, "definition live")
+		}
+	})
+}
+
 func TestAStrayRestoreIsStillKnownAfterItHasRestarted(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		d := newDrill(t, cluster, restoreOf)

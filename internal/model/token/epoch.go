@@ -69,6 +69,16 @@ func (e Epochs) at(i int) Epoch {
 // Last returns the newest epoch.
 func (e Epochs) Last() Epoch { return e.at(e.count() - 1) }
 
+// Earlier returns the IDs of up to limit epochs before the last, newest first.
+func (e Epochs) Earlier(limit int) (ids []EpochID) {
+	for i := e.count() - 2; i >= -1 && len(ids) < limit; i-- {
+		if e.at(i).First != e.at(i+1).First {
+			ids = append(ids, e.at(i).ID)
+		}
+	}
+	return ids
+}
+
 // Stamp is what a token says: a revision, and which of the records that have borne it is meant.
 type Stamp struct {
 	Revision tuple.Revision

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/grpc/codes"
@@ -23,6 +24,8 @@ const (
 	HistoryHeader = "pemba-history"
 	// AncestorsHeader has the values of token.Lineage.Ancestors.
 	AncestorsHeader = "pemba-ancestors"
+	// EpochsHeader has the value of EarlierEpochs.
+	EpochsHeader = "pemba-epochs"
 	// TimeHeader is the log's time at the greeting, in microseconds.
 	TimeHeader = "pemba-time"
 	// NotAfterHeader is the time, by the log's clock, after which a node proposes nothing for the call.
@@ -59,6 +62,28 @@ func History(cluster string, latest token.EpochID) string {
 func ClusterIn(history string) string {
 	cluster, _, _ := strings.Cut(history, "-")
 	return cluster
+}
+
+// maxEarlierEpochs keeps a greeting within the 4 KiB that some proxies allow for a response's headers.
+const maxEarlierEpochs = 100
+
+// EarlierEpochs tells what a log was before its latest cold starts.
+func EarlierEpochs(epochs token.Epochs) string {
+	var ids []string
+	for _, id := range epochs.Earlier(maxEarlierEpochs) {
+		ids = append(ids, fmt.Sprintf("%x", id))
+	}
+	return strings.Join(ids, " ")
+}
+
+// EarlierHistories returns the History that a cluster had in each of its EarlierEpochs, newest first.
+func EarlierHistories(cluster, epochs string) (histories []string) {
+	for id := range strings.FieldsSeq(epochs) {
+		if epoch, err := strconv.ParseUint(id, 16, 32); err == nil {
+			histories = append(histories, History(cluster, token.EpochID(epoch)))
+		}
+	}
+	return histories
 }
 
 // Proof shows that whoever answers a challenge knows a secret, and is meant to be at an address.

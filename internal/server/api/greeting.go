@@ -12,13 +12,16 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/server/auth"
 )
 
-func (s *Server) history() string {
-	return checkstream.History(string(s.Replica.Cluster().Name[:]), s.Feed.Epochs().Last().ID)
+func (s *Server) history() string { return s.historyIn(s.Feed.Epochs()) }
+
+func (s *Server) historyIn(epochs token.Epochs) string {
+	return checkstream.History(string(s.Replica.Cluster().Name[:]), epochs.Last().ID)
 }
 
 // inHistory reports whether a call with these values of checkstream.HistoryHeader is meant for this node.
@@ -33,9 +36,11 @@ func (s *Server) proofSecret() string {
 
 // greeting returns the response headers of a check stream.
 func (s *Server) greeting(level2 bool, routingKey string) metadata.MD {
-	md := metadata.Pairs(checkstream.HistoryHeader, s.history(), checkstream.SecretHeader, s.proofSecret(),
+	epochs := s.Feed.Epochs()
+	md := metadata.Pairs(checkstream.HistoryHeader, s.historyIn(epochs), checkstream.SecretHeader, s.proofSecret(),
 		checkstream.TimeHeader, strconv.FormatInt(int64(s.Replica.Head().Time), 10), checkstream.ClockHeader, s.clock().String())
 	md.Set(checkstream.AncestorsHeader, s.Replica.Head().Lineage.Ancestors()...)
+	md.Set(checkstream.EpochsHeader, checkstream.EarlierEpochs(epochs))
 	if level2 {
 		md.Set(checkstream.LevelHeader, "2")
 	}
