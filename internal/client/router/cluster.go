@@ -12,6 +12,9 @@ import (
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
+// maxOverlap is how long a successor may seem to have run beside the group's cluster. The two may have different clocks.
+const maxOverlap = time.Minute
+
 var (
 	errOtherCluster = fault.Unavailable("it belongs to another cluster than the one that this client is using")
 	errAbandoned    = fault.Unavailable("it belongs to a cluster that the one in use was restored from; stop it, or restart this client to go back to it")
@@ -19,13 +22,14 @@ var (
 	errOldAnswers   = fault.Unavailable("it belongs to another cluster, and the one in use still answers; to move, stop the one in use")
 	errShared       = fault.Unavailable("it leads to another cluster than the one in use, but not always; leave only one cluster's running nodes behind it")
 	errStray        = fault.Unavailable("it belongs to another cluster, which has shared an endpoint with the one in use; to move to it, restart this client or proxy")
+	errBeside       = fault.Unavailable("it belongs to another cluster, which has run beside the one in use; if it is a stray, stop it, and to move to it, restart its nodes or this client or proxy")
 	// errNoCensus asks for a census of the link's endpoint.
 	errNoCensus = errors.New("the endpoint may lead to several clusters")
 )
 
 // wrongCluster reports whether admit has refused a link.
 func wrongCluster(err error) bool {
-	return slices.ContainsFunc([]error{errOtherCluster, errAbandoned, errUnrelated, errOldAnswers, errShared, errStray}, func(refusal error) bool { return errors.Is(err, refusal) })
+	return slices.ContainsFunc([]error{errOtherCluster, errAbandoned, errUnrelated, errOldAnswers, errShared, errStray, errBeside}, func(refusal error) bool { return errors.Is(err, refusal) })
 }
 
 // heir may be a restore or a copy of the group's cluster, or that cluster after a cold start, which the group has met and not followed.
@@ -66,6 +70,7 @@ func (g *Group) admit(l *link) error {
 	if len(l.earlier) > 0 {
 		d.earlier = l.earlier
 	}
+	d.ranUntil = max(d.ranUntil, l.logTime)
 	d.hasher, d.routingRefusal = cmp.Or(d.hasher, l.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)
 	g.links[l] = struct{}{}
 	if !g.hasAdmitted(l.node.addr) {
@@ -83,7 +88,8 @@ func (g *Group) hasAdmitted(addr string) bool {
 //
 // A cluster that the group's own was restored from lacks every revocation since, and an unrelated one may be a stray machine.
 // A restore that has strayed from a drill greets just as a successor does. So the old cluster must also be gone, both from
-// the group's links and from the endpoint, and must never have come back there after the other.
+// the group's links and from the endpoint, and must never have come back there after the other. In an outage all that
+// holds of a stray too, so the other's node must also have begun to serve only as the old cluster ended.
 func (g *Group) judgeMove(l *link) error {
 	d := &g.directory
 	succeeds := l.cluster == d.cluster || slices.Contains(l.ancestors, token.ShortName(d.cluster))
@@ -98,6 +104,8 @@ func (g *Group) judgeMove(l *link) error {
 		return errOldAnswers
 	case !g.mayFollow(l):
 		return errOtherCluster
+	case g.ranBeside(l):
+		return errBeside
 	case l.node.endpoint && l.census == nil:
 		return errNoCensus
 	case slices.ContainsFunc(l.census, func(s sighting) bool { return g.contests(s, l) }):
@@ -136,6 +144,11 @@ func (g *Group) meetsStray(l *link) bool {
 		}
 	}
 	return h.stray
+}
+
+// ranBeside reports whether the group's cluster has greeted well after a link's node began to serve another history.
+func (g *Group) ranBeside(l *link) bool {
+	return l.since != 0 && min(g.directory.ranUntil, l.logTime).UTC().Sub(l.since.UTC()) > maxOverlap
 }
 
 // hearsOwn reports whether any node of the group's history still answers.

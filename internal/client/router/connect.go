@@ -57,6 +57,8 @@ type greeting struct {
 	// logTime is what the log's clock showed at about the time greeted. It is zero if the node did not say.
 	logTime tuple.Time
 	greeted time.Time
+	// since is as in checkstream.SinceHeader.
+	since tuple.Time
 }
 
 // clockAt returns the least that the node's clock should show at a time.
@@ -153,13 +155,14 @@ func (g *Group) offer(catchUp bool) metadata.MD {
 
 func greetingOf(header metadata.MD, cluster string) greeting {
 	logTime, _ := strconv.ParseInt(valueOf(header, checkstream.TimeHeader), 10, 64)
+	since, _ := strconv.ParseInt(valueOf(header, checkstream.SinceHeader), 10, 64)
 	g := greeting{
 		cluster: cluster, history: cmp.Or(valueOf(header, checkstream.HistoryHeader), checkstream.History(cluster, 0)),
 		secret: valueOf(header, checkstream.SecretHeader), routingRefusal: valueOf(header, checkstream.RoutingRefusalHeader),
 		stopping: valueOf(header, checkstream.StoppingHeader) != "", level2: valueOf(header, checkstream.LevelHeader) == "2",
 		clock:   checkstream.ParseClock(valueOf(header, checkstream.ClockHeader)),
 		logTime: tuple.Time(logTime), ancestors: header.Get(checkstream.AncestorsHeader), greeted: time.Now(),
-		earlier: checkstream.EarlierHistories(cluster, valueOf(header, checkstream.EpochsHeader)),
+		earlier: checkstream.EarlierHistories(cluster, valueOf(header, checkstream.EpochsHeader)), since: tuple.Time(since),
 	}
 	var hasher ident.Cluster
 	if copy(hasher.HashKey[:], valueOf(header, checkstream.HashKeyHeader)) == len(hasher.HashKey) {

@@ -32,6 +32,8 @@ type directory struct {
 	hasher                   *ident.Cluster
 	routingRefusal           string
 	ancestors, earlier       []string
+	// ranUntil is the latest logTime of any greeting.
+	ranUntil tuple.Time
 
 	// revision is the placement's, or zero if its node did not say.
 	revision  tuple.Revision

@@ -252,7 +252,63 @@ func TestAMoveEndsTheStreamsOfAClusterThatHasFallenSilent(t *testing.T) {
 	})
 }
 
-// Until the live cluster is back, the router has seen just what it sees in a real restore.
+// sideBySide is long enough for the router to have greeted the live cluster again.
+const sideBySide = 7 * time.Minute
+
+func TestAStrayThatHasRunBesideTheOriginalIsNotFollowedInAnOutage(t *testing.T) {
+	eachDrill(t, func(d *drill) {
+		time.Sleep(sideBySide)
+		d.deal(d.stray)
+		coldStart(d.cluster, func() { d.expect(d.router, "has run beside") })
+		d.deal(d.stray, d.live)
+		time.Sleep(10 * time.Second)
+		d.deal(d.live)
+		d.expect(d.router, "definition live")
+	})
+}
+
+func TestAClusterThatHasRunBesideTheOriginalIsFollowedOnceItsNodeHasRestarted(t *testing.T) {
+	eachDrill(t, func(d *drill) {
+		time.Sleep(sideBySide)
+		d.deal(d.stray)
+		d.cluster.CrashAll()
+		d.expect(d.router, "has run beside")
+		d.stray.Crash()
+		d.stray.Start()
+		d.other.AwaitServing()
+		d.expect(d.router, "definition drill")
+	})
+}
+
+func TestASuccessorIsFollowedHoweverLongItHasRunSinceTheOriginalStopped(t *testing.T) {
+	for name, succeed := range map[string]func(*drill){
+		"a cold start": func(d *drill) { coldStart(d.cluster, func() {}) },
+		"a cold start that the node outlasts": func(d *drill) {
+			d.cluster.Voters[0].Crash()
+			d.cluster.Voters[0].Start()
+		},
+		"a restore into a cluster that has stood by": func(d *drill) {
+			d.other.RestoreFrom(d.cluster)
+			d.cluster.CrashAll()
+			d.deal(d.other.Nodes[0])
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+				d := newDrill(t, cluster, restoreOf)
+				d.other.CrashAll()
+				d.other = testcluster.Start(t, testcluster.Options{})
+				time.Sleep(sideBySide)
+				d.router.Close()
+				succeed(d)
+				time.Sleep(2 * time.Minute)
+				d.expect(d.open(), "definition live")
+			})
+		})
+	}
+}
+
+// The stray has only just been restored. So until the live cluster is back, the router has seen just what it sees in a real restore.
 func TestAStrayThatIsFirstMetInAnOutageIsNotFollowed(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
 	knownbug.Expect(t, "stray-taken-for-successor", "definition drill", func(t *testing.T) {

@@ -28,6 +28,8 @@ const (
 	EpochsHeader = "pemba-epochs"
 	// TimeHeader is the log's time at the greeting, in microseconds.
 	TimeHeader = "pemba-time"
+	// SinceHeader is the log's time from which the node's process has served its history, or 0 if it has only just begun to.
+	SinceHeader = "pemba-since"
 	// NotAfterHeader is the time, by the log's clock, after which a node proposes nothing for the call.
 	NotAfterHeader = "pemba-not-after"
 	// StoppingHeader is set by a node that has given notice. It answers until it stops, but any other is better.

@@ -36,11 +36,12 @@ func (s *Server) proofSecret() string {
 
 // greeting returns the response headers of a check stream.
 func (s *Server) greeting(level2 bool, routingKey string) metadata.MD {
-	epochs := s.Feed.Epochs()
+	epochs, lineage := s.Feed.Epochs(), s.Replica.Head().Lineage
 	md := metadata.Pairs(checkstream.HistoryHeader, s.historyIn(epochs), checkstream.SecretHeader, s.proofSecret(),
 		checkstream.TimeHeader, strconv.FormatInt(int64(s.Replica.Head().Time), 10), checkstream.ClockHeader, s.clock().String())
-	md.Set(checkstream.AncestorsHeader, s.Replica.Head().Lineage.Ancestors()...)
+	md.Set(checkstream.AncestorsHeader, lineage.Ancestors()...)
 	md.Set(checkstream.EpochsHeader, checkstream.EarlierEpochs(epochs))
+	md.Set(checkstream.SinceHeader, strconv.FormatInt(int64(s.servingSince(epochs, lineage)), 10))
 	if level2 {
 		md.Set(checkstream.LevelHeader, "2")
 	}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -93,6 +94,7 @@ type Server struct {
 	turns     schemaTurns
 	stretches *stretches
 	clock     func() checkstream.Clock
+	tenure    atomic.Pointer[tenure]
 	// draining ends when the node starts to stop.
 	draining context.Context
 	drain    context.CancelFunc

@@ -181,6 +181,7 @@ func (n *Node) assemble(c Config) error {
 	n.parts.Go(func() { n.Status.StayConnected(n.ctx) })
 	n.parts.Go(func() { n.tend(c.Host) })
 	n.parts.Go(func() { n.API.KeepCoversWarm(n.ctx, saved.File{FS: c.FS, Dir: c.Dir, Name: cover.FileName}) })
+	n.parts.Go(func() { n.API.KeepTenure(n.ctx) })
 	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
 	return nil
 }
