@@ -178,6 +178,11 @@ A stop ends a watch by itself, so `TestAMoveEndsTheStreamsOfAClusterThatHasFalle
 Two strangers now [pledge before they join](bugs/two-rebooted-voters-wait.md), so the script of `TestTwoStrangersGoOnOnlyIfNoPredecessorCanRejoinThem` has two more pings. A peer's false word no longer loses a write with one lost disk, so that half of the test begins after a power cut, with two.
 The search without the flaw runs from both beginnings. A second reader (a model) found it stricter on the real code.
 
+## Many slow rows in the outbox
+
+`TestManyRowsThatFailSlowlyDoNotTakeEveryDeliverysTurn` was expected to fail. It asked that some delivery try no failing row, which stood for a free lock, and it made no revocation. A try [now holds no lock](bugs/outbox-failing-row-takes-every-turn.md), so every delivery may still make one.
+`TestManyRowsThatFailSlowlyDelayNoLaterRevocation` takes its place. It has 20 rows that hang in place of 8 that take 6 s, and requires a revocation to arrive before any of them ends.
+
 ## A renamed client's retry
 
 These required the retry of a renamed client to succeed after a restore, though it [cannot be told from another client's request](bugs/old-backup-takes-quiet-client-for-new.md).

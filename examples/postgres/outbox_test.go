@@ -26,7 +26,6 @@ import (
 
 	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/examples/postgres/library"
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -406,23 +405,60 @@ func TestTheCheckOfTwoTokensWaitsOutAQuotaToo(t *testing.T) {
 	}
 }
 
-func TestManyRowsThatFailSlowlyDoNotTakeEveryDeliverysTurn(t *testing.T) {
+// The deletions hang until the test ends. There are more than the server has connections, and some have yet to be tried.
+func TestManyRowsThatFailSlowlyDelayNoLaterRevocation(t *testing.T) {
 	t.Parallel()
-	findPrograms(t)
-	knownbug.Expect(t, "outbox-failing-row-takes-every-turn", "every delivery waited", func(t *testing.T) {
-		s, ctx, gone := startStores(t), t.Context(), strings.Fields("a b c d e f g h")
-		l := s.withOpenFolder(gone...)
-		for _, id := range gone {
-			must.Do(l.Delete(ctx, id))
+	s, ctx, gone := startStores(t), t.Context(), strings.Split("abcdefghijklmnopqrst", "")
+	l := s.withOpenFolder(append(gone, "plan")...)
+	for _, id := range gone {
+		must.Do(l.Delete(ctx, id))
+	}
+	var deliveries sync.WaitGroup
+	defer deliveries.Wait()
+	patient, end := context.WithTimeout(ctx, 2*time.Minute)
+	defer end()
+	hung := make(chan struct{}, 2*len(gone))
+	slow := s.before(func(request any) error {
+		if _, deletes := request.(*v1.DeleteRelationshipsRequest); deletes && patient.Err() == nil {
+			hung <- struct{}{}
+			<-patient.Done()
 		}
-		tries := 0
-		slow := s.failingDeletionsSlowly(&tries)
-		for range 4 {
-			before := tries
-			if _, _ = slow.Deliver(ctx); tries == before {
-				return
-			}
-		}
-		t.Error("every delivery waited for a failing row")
+		return patient.Err()
 	})
+	deliverUntilHung := func() {
+		deliveries.Go(func() { _, _ = slow.Deliver(patient) })
+		select {
+		case <-hung:
+		case <-patient.Done():
+			t.Fatal("a delivery waited for the rows of others")
+		}
+	}
+	for range s.pool.Config().MaxConns + 1 {
+		deliverUntilHung()
+	}
+	must.Do(l.Move(patient, "plan", "private"))
+	if deliverUntilHung(); mayView(ctx, l, "ana", "plan") {
+		t.Error("the move waits behind a deletion")
+	}
+}
+
+func TestADeliverysTokenReflectsAChangeThatAnotherHasTaken(t *testing.T) {
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder()
+	var servers sync.WaitGroup
+	for server := range 8 {
+		servers.Go(func() {
+			id := fmt.Sprint(server)
+			must.Do(l.Create(ctx, id, "private", "Notes"))
+			for i := range 20 {
+				folder := []string{"open", "private"}[i%2]
+				must.Do(l.Move(ctx, id, folder))
+				token := must.Get(l.Deliver(ctx))
+				if got := parents(ctx, l, wire.Exactly(&v1.ZedToken{Token: string(token)})); !slices.Contains(got, id+" in "+folder) {
+					t.Errorf("after %s moved to %s, the token shows %q", id, folder, got)
+				}
+			}
+		})
+	}
+	servers.Wait()
 }

@@ -10,6 +10,8 @@ State: fixed.
 
 **Fix.** Each delivery sets `idle_in_transaction_session_timeout` to 15 s. The row's idempotency key already made a late send harmless, and a send now ends after an hour, well within the key's life. A long deletion stores its token after each round, and so is not idle.
 
+[A later fix](outbox-failing-row-takes-every-turn.md) took the call to Pemba out of the lock.
+
 **Cost.** A stalled server delays deliveries by 15 s. A call to Pemba that takes longer makes its `Deliver` fail, and the next one repeats it.
 
 **Test.** `TestAServerThatStallsInADeliveryIsGivenUp` fails without the fix.

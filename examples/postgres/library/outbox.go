@@ -22,75 +22,120 @@ const (
 	sendTime = time.Hour
 	// roundRows keeps a round of a deletion far shorter than a stall.
 	roundRows = 1000
-	// A change that has taken slowFailure to fail is left alone for restTime, or every delivery would hold the lock as long.
+	// A change that has taken slowFailure to fail is left alone for restTime, or every delivery would take as long.
 	slowFailure, restTime = 5 * time.Second, 30 * time.Second
+	// claimTime is how long a row is left to a server that may have crashed or stalled. It is longer than any call.
+	claimTime = 15 * time.Second
+	// A delivery waits for the rows of others with a pause that doubles between these.
+	minPause, maxPause = 2 * time.Millisecond, 100 * time.Millisecond
 )
 
-var errResting = errors.New("its change has just failed, and will be tried again later")
+var errLeft = errors.New("some changes have failed, and will be tried again later")
 
 // change is a row of the outbox.
 type change struct {
 	position                            int64
 	key, document, oldFolder, newFolder string
-	failedBefore, resting               bool
+	failedBefore                        bool
 }
 
+// delivery is one call of Deliver. It owes the rows up to last, but for any that has failed and was not due before dueBy.
+type delivery struct {
+	Library
+	last  int64
+	dueBy time.Time
+}
+
+// owed takes a delivery's last and dueBy, and selects those of its rows that are the first of their documents.
+const owed = `FROM outbox o WHERE position <= $1 AND (due IS NULL OR due < $2)
+	AND position = (SELECT min(position) FROM outbox WHERE document = o.document)`
+
 // Deliver sends Pemba the changes in the outbox, and returns a token that reflects all that were committed before the call.
-// Call it after a change, and every few seconds for those that a crash has left.
+// Call it after a change, and every few seconds for those that a crash has left, even if the last call has yet to return.
 //
 // A row leaves the outbox only after Pemba has saved it, so a crash can repeat a change but cannot lose one.
 // One that fails stays, with the later ones of its document. Other documents' new rows are delivered before that is reported.
+// No lock or connection is held while a change is sent, so a slow one holds up no other call's.
 func (l Library) Deliver(ctx context.Context) (token client.Token, failures error) {
-	for held := []string{}; ; {
-		var c change
-		err := pgx.BeginFunc(ctx, l.DB, func(tx pgx.Tx) (err error) {
-			if token, err = lock(ctx, tx); err != nil {
-				return err
+	d := delivery{Library: l}
+	if err := l.DB.QueryRow(ctx, "SELECT coalesce(max(position), 0), clock_timestamp() FROM outbox").Scan(&d.last, &d.dueBy); err != nil {
+		return "", err
+	}
+	for pause := minPause; ; pause = min(2*pause, maxPause) {
+		c, err := d.claim(ctx)
+		for ; err == nil; c, err = d.claim(ctx) {
+			failure := d.try(ctx, c)
+			if failure != nil {
+				failures = errors.Join(failures, fmt.Errorf("document %s: %w", c.document, failure))
 			}
-			if c, err = next(ctx, tx, held); err != nil {
-				return err
+			if code := status.Code(failure); c.failedBefore && (code == codes.Unavailable || code == codes.DeadlineExceeded) {
+				d.dueBy = time.Time{} // Each other row that has failed might take as long again. The next delivery begins with another.
 			}
-			return l.try(ctx, tx, c, func(saved client.Token) error {
-				if token, err = l.covering(ctx, token, saved); err == nil {
-					_, err = tx.Exec(ctx, "UPDATE delivered SET token = $1", token)
-				}
-				return err
-			})
-		})
-		switch {
-		case err == nil || waitedTooLong(err):
-			continue
-		case errors.Is(err, pgx.ErrNoRows):
-			return token, failures
-		case c.document == "":
-			return "", errors.Join(failures, err)
 		}
-		held, failures = append(held, c.document), errors.Join(failures, fmt.Errorf("document %s: %w", c.document, err))
-		// All the rest have failed before too, and each might take as long again. The next delivery begins with another.
-		if code := status.Code(err); c.resting || (c.failedBefore && (code == codes.Unavailable || code == codes.DeadlineExceeded)) {
-			return token, failures
+		var waiting, left bool
+		if errors.Is(err, pgx.ErrNoRows) {
+			err = l.DB.QueryRow(ctx, "SELECT token, EXISTS (SELECT "+owed+"), EXISTS (SELECT FROM outbox WHERE position <= $1) FROM delivered",
+				d.last, d.dueBy).Scan(&token, &waiting, &left)
+		}
+		switch {
+		case err != nil:
+			return "", errors.Join(failures, err)
+		case waiting:
+			time.Sleep(pause)
+		case left:
+			return token, errors.Join(failures, errLeft)
+		default:
+			return token, nil
 		}
 	}
 }
 
-// try sends a change and deletes its row. If that fails, it commits when the row is next due.
-func (l Library) try(ctx context.Context, tx pgx.Tx, c change, saved func(client.Token) error) error {
-	if c.resting {
-		return errResting
-	}
+// claim takes a row that no other delivery has: the newest that has never failed, or else the one that is due first.
+// A claim only saves work. It is the row's key that makes a second send harmless.
+func (d delivery) claim(ctx context.Context) (c change, err error) {
+	err = d.DB.QueryRow(ctx, `UPDATE outbox SET claimed_until = clock_timestamp() + $3::interval WHERE position = (
+			SELECT position `+owed+` AND claimed_until < clock_timestamp() ORDER BY due NULLS FIRST, position DESC LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED)
+		RETURNING position, idempotency_key, document, coalesce(old_folder::text, ''), coalesce(new_folder::text, ''), due IS NOT NULL`,
+		d.last, d.dueBy, claimTime).Scan(&c.position, &c.key, &c.document, &c.oldFolder, &c.newFolder, &c.failedBefore)
+	return c, err
+}
+
+// try sends a change, stores its token and only then deletes its row. If that fails, it notes when the row is next due.
+func (d delivery) try(ctx context.Context, c change) error {
 	began := time.Now()
-	failure := l.send(ctx, c, saved)
+	failure := d.send(ctx, c, func(saved client.Token) error { return d.store(ctx, c, saved) })
 	if failure == nil {
-		_, err := tx.Exec(ctx, "DELETE FROM outbox WHERE position = $1", c.position)
-		return err
+		if _, failure = d.DB.Exec(ctx, "DELETE FROM outbox WHERE position = $1", c.position); failure == nil {
+			return nil
+		}
 	}
 	var rest time.Duration
 	if time.Since(began) > slowFailure {
 		rest = restTime
 	}
-	ctx = context.WithoutCancel(ctx)
-	_, err := tx.Exec(ctx, "UPDATE outbox SET due = clock_timestamp() + $2::interval WHERE position = $1", c.position, rest)
-	return errors.Join(failure, err, tx.Commit(ctx))
+	_, err := d.DB.Exec(context.WithoutCancel(ctx),
+		"UPDATE outbox SET due = greatest(clock_timestamp() + $2::interval, $3), claimed_until = DEFAULT WHERE position = $1", c.position, rest, d.dueBy)
+	return errors.Join(failure, err)
+}
+
+// store adds a write's token to the stored one, and renews the claim.
+func (l Library) store(ctx context.Context, c change, saved client.Token) error {
+	for {
+		err := pgx.BeginFunc(ctx, l.DB, func(tx pgx.Tx) error {
+			token, err := lock(ctx, tx)
+			if err == nil {
+				token, err = l.covering(ctx, token, saved)
+			}
+			if err == nil {
+				_, err = tx.Exec(ctx, `WITH stored AS (UPDATE delivered SET token = $1)
+					UPDATE outbox SET claimed_until = clock_timestamp() + $3::interval WHERE position = $2`, token, c.position, claimTime)
+			}
+			return err
+		})
+		if !waitedTooLong(err) {
+			return err
+		}
+	}
 }
 
 // lock waits for this server's turn, and returns the last change's token. A server that then stalls loses its turn.
@@ -121,16 +166,6 @@ func (l Library) covering(ctx context.Context, last, saved client.Token) (client
 		return saved, nil
 	}
 	return judged.Token, err
-}
-
-// next returns the first row of some document: the oldest that has never failed, or else the one that is due first.
-func next(ctx context.Context, tx pgx.Tx, exceptOf []string) (c change, err error) {
-	err = tx.QueryRow(ctx, `SELECT position, idempotency_key, document, coalesce(old_folder::text, ''), coalesce(new_folder::text, ''),
-			due IS NOT NULL, coalesce(due > clock_timestamp(), false)
-		FROM outbox o WHERE document <> ALL($1::text[]) AND position = (SELECT min(position) FROM outbox WHERE document = o.document)
-		ORDER BY due NULLS FIRST, position LIMIT 1`, exceptOf,
-	).Scan(&c.position, &c.key, &c.document, &c.oldFolder, &c.newFolder, &c.failedBefore, &c.resting)
-	return c, err
 }
 
 // send calls saved after each write that the change takes.

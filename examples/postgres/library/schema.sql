@@ -29,9 +29,10 @@ CREATE TABLE outbox (
 	document        object_id NOT NULL,
 	old_folder      object_id,
 	new_folder      object_id,
-	due             timestamptz -- It is set once a try has failed.
+	due             timestamptz, -- It is set once a try has failed.
+	claimed_until   timestamptz NOT NULL DEFAULT '-infinity'
 );
-CREATE INDEX by_turn ON outbox (due NULLS FIRST, position);
+CREATE INDEX by_turn ON outbox (due NULLS FIRST, position DESC);
 CREATE INDEX by_document ON outbox (document, position);
 
 -- A change locks its document before it takes a position. So one document's changes are in the order of their commits.
@@ -46,6 +47,6 @@ BEGIN
 END $$;
 CREATE TRIGGER note_change AFTER INSERT OR DELETE OR UPDATE OF id, folder ON documents FOR EACH ROW EXECUTE FUNCTION note_change();
 
--- The only row holds the token of the last change that was delivered. Whoever delivers the next locks it.
+-- The only row holds a token for all the changes that were delivered. Whoever adds to it locks it.
 CREATE TABLE delivered (token text NOT NULL);
 INSERT INTO delivered VALUES ('');
