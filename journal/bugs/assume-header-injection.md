@@ -1,6 +1,6 @@
 # An outside id with a comma added relationships to a header that was built as the manual showed
 
-State: fixed in the manual, which is the only place where it can be.
+State: fixed in the manual, which is the only place where it can be. It is open for a sender that joins ids unchecked.
 
 **Found by** an independent tester (a model), working on the connectors.
 
@@ -17,3 +17,4 @@ No node can mend this. The groups `x` and `admins` give the bytes `group:x,admin
 **Cost.** None.
 
 **Test.** `TestTheManualsHeaderHoldsOnlyTheIDsThatItIsGiven` gives the manual's function every punctuation mark and kind of white space, in a group's id and a user's. Each must be refused, or arrive as it was. It fails on the old page.
+`TestAHeaderThatJoinsOutsideIDsUncheckedGrantsNoMore` is expected to fail.

@@ -12,4 +12,4 @@ State: fixed for handshakes of up to a second.
 
 **Cost.** A stopping node's notice of 2 s now leaves 1 s of slack, in place of 1.5 s. So the interval can grow no further.
 
-**Test.** None slows a handshake on purpose, and the failure was seen only once.
+**Test.** `TestHAProxyWaitsForASlowHandshake` runs the shipped file before servers whose handshakes take 650 ms. It fails with the old interval.

@@ -110,12 +110,17 @@ func TestProbesSeeANodeStop(t *testing.T) {
 	}
 }
 
-// TestRollingRestartBehindHAProxy runs deploy/haproxy.cfg, with clients that never retry.
-func TestRollingRestartBehindHAProxy(t *testing.T) {
+func findHAProxy(t *testing.T) string {
 	haproxy, err := exec.LookPath("haproxy")
 	if err != nil {
 		t.Skip("haproxy is not on the PATH")
 	}
+	return haproxy
+}
+
+// TestRollingRestartBehindHAProxy runs deploy/haproxy.cfg, with clients that never retry.
+func TestRollingRestartBehindHAProxy(t *testing.T) {
+	haproxy := findHAProxy(t)
 	t.Parallel()
 	t.Run("as shipped", func(t *testing.T) { restartBehind(t, haproxy, "retries 3") })
 	// Then only a node's notice keeps new connections away from it.
@@ -136,10 +141,7 @@ func (r *securedRegion) balance(t *testing.T, haproxy, retries string) *program 
 
 // A connection that is left alone lasts longer than the test waits.
 func TestClientsLeaveAFrozenNodeBehindHAProxy(t *testing.T) {
-	haproxy, err := exec.LookPath("haproxy")
-	if err != nil {
-		t.Skip("haproxy is not on the PATH")
-	}
+	haproxy := findHAProxy(t)
 	t.Parallel()
 	r := startSecuredRegion(t)
 	proxy := r.balance(t, haproxy, "retries 3")

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -50,6 +51,22 @@ func TestTheGoClientAssumesAThousandGroups(t *testing.T) {
 		}
 		groups[0].Resource.ID = "x,eng"
 		wantError(t, errorOf(client.Assume(t.Context(), groups...)), codes.InvalidArgument, "", "relationships[0]")
+	})
+}
+
+// Bo's only group is named "x,eng". The groups "x" and "eng" would give the same header.
+func TestAHeaderThatJoinsOutsideIDsUncheckedGrantsNoMore(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "assume-header-injection", "taken for a member of eng", func(t *testing.T) {
+		withKeys(t, testcluster.Options{}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+			reply, err := connectAs(t, cluster.Nodes[0], "sso").CheckPermission(assuming(t, "people/team:x,eng#member@user:bo"), &v1.CheckPermissionRequest{
+				Resource: &v1.ObjectReference{ObjectType: "docs/doc", ObjectId: "plan"}, Permission: "view",
+				Subject: &v1.SubjectReference{Object: &v1.ObjectReference{ObjectType: "user", ObjectId: "bo"}},
+			})
+			if must.Get(reply, err).GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
+				t.Error("Bo is taken for a member of eng")
+			}
+		})
 	})
 }
 
