@@ -92,7 +92,7 @@ func (w *webConn) probe(line *webLine) {
 	silent, answered := context.WithCancel(w.life)
 	go func() {
 		for pause.For(silent, w.node.patience()) {
-			if _, err := w.line(silent, func(newest *webLine) bool { return newest != line && newest.Err() == nil }); err == nil && silent.Err() == nil {
+			if _, err := w.line(silent, line); err == nil && silent.Err() == nil {
 				line.giveUp()
 				return
 			}

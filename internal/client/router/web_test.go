@@ -163,3 +163,40 @@ func TestReadsThatWouldFillAConnectionStillLeaveAFrozenNode(t *testing.T) {
 		reads.Wait()
 	})
 }
+
+func TestConnectionsThatHaveBeenFullAreUsedAgain(t *testing.T) {
+	const streams, needed = 4, 5
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		var frozen, surplus atomic.Bool
+		r := behindNarrowBalancer(t, cluster, streams, func(connection int32, r *http.Request) {
+			switch {
+			case connection > needed:
+				surplus.Store(true)
+			case frozen.Load():
+				<-r.Context().Done()
+			case isCall(r):
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		burst := func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			defer cancel()
+			var reads sync.WaitGroup
+			for range needed * (streams - 1) {
+				reads.Go(func() { expectSchemaOverHTTP(ctx, t, r) })
+				time.Sleep(time.Millisecond)
+			}
+			reads.Wait()
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Second)
+		for range 3 {
+			burst()
+		}
+		if surplus.Load() {
+			t.Errorf("the router made over %d connections", needed)
+		}
+		frozen.Store(true) // A read must not spend all its tries on those.
+		burst()
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
@@ -38,13 +39,13 @@ type webConn struct {
 	history string
 	// life ends its connections.
 	life context.Context
-	// newest is a lock that holds the last connection to be made, or nil.
-	newest chan *webLine
+	// lines is a lock that holds the connections for new requests, in the order in which they were made.
+	lines chan []*webLine
 }
 
 func newWebConn(life context.Context, n *node, history string) *webConn {
-	w := &webConn{node: n, history: history, life: life, newest: make(chan *webLine, 1)}
-	w.newest <- nil
+	w := &webConn{node: n, history: history, life: life, lines: make(chan []*webLine, 1)}
+	w.lines <- nil
 	return w
 }
 
@@ -55,7 +56,7 @@ func (w *webConn) roundTrip(request *http.Request) (*http.Response, error) {
 		context.AfterFunc(request.Context(), end)
 		w = newWebConn(life, w.node, w.history)
 	}
-	line, err := w.line(request.Context(), w.reserve)
+	line, err := w.line(request.Context(), nil)
 	if err != nil {
 		return nil, fault.Unavailable("reach %s: %v", w.node.addr, err)
 	}
@@ -96,35 +97,51 @@ func (w *webConn) scheme() string {
 	return "https"
 }
 
-// line returns the newest connection if that suits, and otherwise makes another. One that it replaces closes when it is idle.
-func (w *webConn) line(ctx context.Context, suits func(*webLine) bool) (*webLine, error) {
+// line reserves a stream on the newest connection that has room, or else on a new one. Each closes when it is idle.
+//
+// Given a line that is silent, it reserves nothing, and returns the newest if that is another. It then forgets all the rest,
+// since they may lead to the same node, and would use up a request's tries.
+func (w *webConn) line(ctx context.Context, silent *webLine) (*webLine, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
 	defer cancel()
-	var line *webLine
+	var lines []*webLine
 	select {
-	case line = <-w.newest:
+	case lines = <-w.lines:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	defer func() { w.newest <- line }()
-	if line != nil && suits(line) {
-		return line, nil
+	defer func() { w.lines <- lines }()
+	lines = slices.DeleteFunc(lines, func(line *webLine) bool { return line.Err() != nil })
+	if silent == nil {
+		for _, line := range slices.Backward(lines) {
+			if w.reserve(line) {
+				return line, nil
+			}
+		}
+	} else if last := len(lines) - 1; last >= 0 && lines[last] != silent {
+		lines = slices.Delete(lines, 0, last)
+		return lines[0], nil
 	}
 	conn, err := connectFirst(ctx, w.node, w.connect, func(conn *http.ClientConn) { _ = conn.Close() })
 	if err != nil {
 		return nil, err
 	}
-	line = &webLine{ClientConn: conn}
+	line := &webLine{ClientConn: conn}
 	line.heard, line.giveUp = context.WithCancel(context.Background())
-	suits(line) // That may reserve it. If its challenge still has the only stream, a request waits for that.
+	if silent == nil {
+		w.reserve(line) // If its challenge still has the only stream, a request waits for that.
+	} else {
+		lines = nil
+	}
+	lines = append(lines, line)
 	return line, nil
 }
 
 // retire has the next request make a new connection, unless one is being made.
 func (w *webConn) retire() {
 	select {
-	case <-w.newest:
-		w.newest <- nil
+	case <-w.lines:
+		w.lines <- nil
 	default:
 	}
 }
