@@ -33,7 +33,7 @@ const (
 )
 
 // verifyListed compares the tables and journals with the seal. It takes on trust the tables that are not listed: an
-// earlier release wrote them, or a crash came first.
+// earlier release wrote them, or a crash came first. Those are only set by for listLive.
 func (fs *sealingFS) verifyListed(dir string) error {
 	names, err := fs.List(dir)
 	if IgnoreNotExist(err) != nil {
@@ -52,6 +52,10 @@ func (fs *sealingFS) verifyListed(dir string) error {
 		if isListed && fs.listed[name] != want {
 			return fmt.Errorf("%w: %s is not as it was written", ErrCorrupt, name)
 		}
+		if !isListed {
+			fs.found[name] = fs.listed[name]
+			delete(fs.listed, name)
+		}
 	}
 	for name := range absent {
 		// Pebble itself misses a table that it needs.
@@ -60,6 +64,29 @@ func (fs *sealingFS) verifyListed(dir string) error {
 		}
 	}
 	return fs.unlist(slices.Collect(maps.Keys(absent))...)
+}
+
+// listLive lists those of the tables that were found at the start which the database uses. The sync of any other may
+// have failed in an earlier run, so its checksum may be of pages that the disk lacks.
+func (fs *sealingFS) listLive(db *pebble.DB) error {
+	levels, err := db.SSTables()
+	if err != nil {
+		return err
+	}
+	fs.mu.Lock()
+	before := len(fs.listed)
+	for _, table := range slices.Concat(levels...) {
+		name := table.BackingSSTNum.String() + tableSuffix
+		if sum, found := fs.found[name]; found {
+			fs.listed[name] = sum
+		}
+	}
+	added := len(fs.listed) > before
+	fs.mu.Unlock()
+	if !added {
+		return nil
+	}
+	return fs.saveDurably()
 }
 
 // list notes the checksum of a finished file, for the next seal.
@@ -102,6 +129,10 @@ func (fs *sealingFS) unlist(names ...string) error {
 		return nil
 	}
 	fs.forget(names...)
+	return fs.saveDurably()
+}
+
+func (fs *sealingFS) saveDurably() error {
 	if err := fs.save(nil); err != nil {
 		return err
 	}
@@ -114,6 +145,7 @@ func (fs *sealingFS) forget(names ...string) {
 	defer fs.mu.Unlock()
 	for _, name := range names {
 		delete(fs.listed, name)
+		delete(fs.found, name)
 	}
 }
 

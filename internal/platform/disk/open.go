@@ -33,7 +33,15 @@ func Open(dir string, o *pebble.Options) (*pebble.DB, error) {
 	if lost || (err != nil && strings.Contains(err.Error(), "object size mismatch")) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
-	return db, err
+	if err != nil {
+		return nil, err
+	}
+	for layer := o.FS; layer != nil; layer = layer.Unwrap() {
+		if sealing, isSeal := layer.(*sealingFS); isSeal {
+			_ = sealing.guard.Check(sealing.listLive(db)) // The owner learns of it as of any write that failed.
+		}
+	}
+	return db, nil
 }
 
 // removeUnsoundOptions removes a record of Pebble's options that would keep it from opening. That file has no checksum,

@@ -27,7 +27,7 @@ func (g *Guard) Seal(fs vfs.FS, dir, sealPath string) (vfs.FS, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock %s, which another process may be using: %w", dir, err)
 	}
-	sealing := &sealingFS{FS: fs, guard: g, sealPath: sealPath, turn: make(chan struct{}, 1), listed: map[string]uint32{}}
+	sealing := &sealingFS{FS: fs, guard: g, sealPath: sealPath, turn: make(chan struct{}, 1), listed: map[string]uint32{}, found: map[string]uint32{}}
 	err = sealing.verify(dir)
 	if err == nil {
 		err = sealing.verifyListed(dir)
@@ -51,9 +51,11 @@ type sealingFS struct {
 	// turn orders writes of the seal. It is a channel because it is held while the disk syncs.
 	turn chan struct{}
 
-	mu       sync.Mutex // guards manifest and listed
+	mu       sync.Mutex // guards manifest, listed and found
 	manifest manifestSeal
 	listed   map[string]uint32
+	// found has the checksums of the tables that were there at the start, and not listed.
+	found map[string]uint32
 
 	// spare is the path of a journal that Pebble has given up, or "". Pebble begins one journal at a time.
 	spare string
