@@ -168,3 +168,12 @@ func TestRoundsFromBeforeTheUpgradeCanBeRepeatedAfterARestore(t *testing.T) {
 		})
 	})
 }
+
+func TestAKeyFromBeforeTheUpgradeDoesNotServeAnotherRoundAfterARestore(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
+		f, _ := restoreOldRounds(t, "app")
+		if reply, err := f.deleteRound(4, must.Get(f.deleteRound(100, nil)).GetAfterResultCursor()); err == nil {
+			t.Errorf("a new deletion's second round, under an old key, was told %v with %d rows left", reply.GetDeletionProgress(), len(f.rowsAt(f.client.MustWrite(nil))))
+		}
+	})
+}
