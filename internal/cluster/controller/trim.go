@@ -43,13 +43,6 @@ func (s *Controller) tendLog(ctx context.Context) {
 	s.remote = remote
 	s.mu.Unlock()
 
-	if status.Shortage != "" { // The log would fill the voters' disks, so it is trimmed behind the regions that are whole.
-		for _, region := range status.Regions {
-			if region.Durable != 0 {
-				status.Saved = min(cmp.Or(status.Saved, region.Durable), region.Durable)
-			}
-		}
-	}
 	through := min(max(s.lastBefore(head.Time-tuple.Time(s.config.LogTail.Microseconds())), expired), status.Saved)
 	// A node that the log has moved past gives up its disk. One that crashed as an import was committed may have a needed copy of it.
 	if through <= s.tail.trimmed || status.Saved < imported {
