@@ -15,7 +15,6 @@ import (
 	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -169,9 +168,6 @@ func (w *watcher) sendEvents(ctx context.Context, events []event, last tuple.Rev
 		return err
 	}
 	step := pace.Pacer(ctx)
-	held := budget.Part{Grant: budget.FromContext(ctx)}
-	defer held.Release()
-	w.gatherImports(ctx, &held, events)
 	for _, e := range events {
 		step()
 		var err error
@@ -321,32 +317,4 @@ func (w *watcher) sendImport(ctx context.Context, e event) error {
 		return errWatchTooOld("the history no longer holds the rows of the import")
 	}
 	return err
-}
-
-const sharedPassBytes = 1 << 20
-
-// gatherImports has one pass find the rows of a stretch's small imports, which are then sent as writes are.
-func (w *watcher) gatherImports(ctx context.Context, held *budget.Part, events []event) {
-	var revisions []tuple.Revision
-	for _, e := range events {
-		if e.kind == change.Import {
-			revisions = append(revisions, e.revision)
-		}
-	}
-	if len(revisions) < 2 || w.server.Replica.Head().Format < format.Level5 || !held.TryGrow(turnBytes) {
-		return
-	}
-	gathered, err := w.server.Replica.GatherImported(ctx, revisions, sharedPassBytes, w.authorize)
-	if err != nil { // Each import's own pass says why.
-		held.Release()
-		return
-	}
-	sizeBytes := 0
-	for i := range events {
-		if rows, found := gathered.Rows[events[i].revision]; found {
-			events[i].kind, events[i].updates, events[i].unsifted = change.Write, string(rows), true
-			sizeBytes += len(rows)
-		}
-	}
-	_ = held.Resize(ctx, sizeBytes) // It only shrinks.
 }
