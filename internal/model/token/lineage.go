@@ -129,9 +129,6 @@ func readAncestor(raw []byte) ancestor {
 	return ancestor{tuple.Revision(binary.BigEndian.Uint64(raw)), binary.BigEndian.Uint32(raw[8:]), binary.BigEndian.Uint32(raw[12:])}
 }
 
-// End returns the revision of the last backup that was restored.
-func (l Lineage) End() tuple.Revision { return l.offset() }
-
 func (l Lineage) last() ancestor {
 	if l == "" {
 		return ancestor{}

@@ -133,16 +133,3 @@ func (w *Writer) refuse(ctx context.Context, a *attempt, reserved uint64, refusa
 	}
 	return receipt, err
 }
-
-// LogKey returns the deletion's key as the log has it.
-func (r Deletion) LogKey() change.IdempotencyKey { return r.IdempotencyKey.hash(r.IdempotencyKey.Key) }
-
-// AsFirstSent tries each revision up to the last of a backup as the round's cursor, until the request has a digest.
-func (r Deletion) AsFirstSent(ctx context.Context, stored [8]byte, last tuple.Revision) (_ Deletion, found bool) {
-	for r.After, r.AfterRound, r.BeforeRestore = last, "", true; r.After > 0 && ctx.Err() == nil; r.After-- {
-		if r.IdempotencyKey.of(r.describe).Digest == stored {
-			return r, true
-		}
-	}
-	return r, false
-}

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"strings"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -12,7 +11,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
@@ -130,11 +128,6 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 		return cmp.Or(reach.CheckSubject(f.SubjectType, f.SubjectRelation), checkSubjects(reach, deletion.Preconditions, preconditionSubject))
 	}
 	deleted, err := s.writer.Delete(ctx, deletion)
-	if head := s.Replica.Head(); errors.Is(err, change.ErrKeyReused) && deletion.After != 0 && head.Lineage != "" {
-		if first, found := s.findOldRound(ctx, head, deletion); found {
-			deleted, err = s.writer.Delete(ctx, first)
-		}
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -228,18 +221,4 @@ func metadataOf(fields *structpb.Struct) ([]byte, error) {
 			"metadata_byte_size", "maximum_allowed_metadata_byte_size")
 	}
 	return []byte(encoded), invalid(err)
-}
-
-// findOldRound gives a round the cursor that its inherited key stands for.
-func (s *Server) findOldRound(ctx context.Context, head *replica.Snapshot, d write.Deletion) (first write.Deletion, found bool) {
-	key := d.LogKey()
-	err := s.Feed.KeptKeys(ctx, head.RestoredAt(), func(keys []change.KeptKey) error {
-		for _, kept := range keys {
-			if kept.Key == key {
-				first, found = d.AsFirstSent(ctx, kept.Digest, head.Lineage.End())
-			}
-		}
-		return nil
-	})
-	return first, found && err == nil
 }
