@@ -17,6 +17,9 @@ From format 5 a keyed round's cursor also holds a hash of that round's key, whic
 
 **What is left.** A key from before format 5 stands for a revision that the restored cluster does not know, so that job is refused at its second round. With new keys it goes on.
 
+**An attempt at that.** The commit "api: search for the cursor that an inherited key of a round stands for" tries each revision of the backup until the request has the stored digest. The job then passes. But the search cannot tell which cursor the job was given, so it accepts any.
+A new deletion whose second round reused an old key was told that it was complete, with five rows left. The search also takes 0.9 µs for each revision, or 15 minutes for a billion, whenever a key really is reused. The next commit reverts it, and `TestAKeyFromBeforeTheUpgradeDoesNotServeAnotherRoundAfterARestore` holds that refusal.
+
 **Cost.** Such a round may read again what earlier ones have passed over. A keyed round's cursor is 8 bytes longer, and a round that does reuse a key is evaluated twice before it is refused.
 
 **Tests.** `TestAKeyedDeletionGoesOnAfterARestoreAndRepeatsNoRound` and `TestAKeyedDeletionCanBeRepeatedFromItsStartAfterARestore` fail without their fixes, and `TestAKeyedDeletionCanBeRepeatedFromItsStartAfterAnUpgrade` without the try of the earlier form.
