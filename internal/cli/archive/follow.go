@@ -149,7 +149,7 @@ func (f *Follower) resume(ctx context.Context, w *changesWriter) error {
 
 // start takes the first base. It reports a wrong endpoint or key at once, and outlasts any later failure, or the lack of a schema.
 func (f *Follower) start(ctx context.Context, w *changesWriter) error {
-	if _, err := chooseSnapshot(ctx, f.Nodes, loading.Backup{}); err != nil && status.Code(err) != codes.NotFound {
+	if _, err := chooseSnapshot(ctx, f.willing(ctx), loading.Backup{}); err != nil && status.Code(err) != codes.NotFound {
 		return explain(err, nil)
 	}
 	for warned := false; ; warned = true {
@@ -177,6 +177,20 @@ func (f *Follower) startOver(ctx context.Context, w *changesWriter) error {
 	return w.begin(b.position())
 }
 
+// willing returns the nodes that do not refuse the backup's key or, so that the refusal is reported, all if they all do.
+func (f *Follower) willing(ctx context.Context) []grpc.ClientConnInterface {
+	nodes := slices.DeleteFunc(slices.Clone(f.Nodes), func(node grpc.ClientConnInterface) bool {
+		ctx, cancel := context.WithTimeout(ctx, firstSilence)
+		defer cancel()
+		_, err := loading.Client{Conn: node}.Backup(ctx, loading.Backup{})
+		return status.Code(err) == codes.PermissionDenied || status.Code(err) == codes.Unauthenticated
+	})
+	if len(nodes) == 0 {
+		return f.Nodes
+	}
+	return nodes
+}
+
 // errNoTime refuses a base that would pass for any earlier moment.
 var errNoTime = errors.New("the node runs an older release than this program; upgrade the cluster first")
 
@@ -187,7 +201,7 @@ func (f *Follower) takeBase(ctx context.Context, request loading.Backup) (b base
 	if err := os.RemoveAll(unfinished); err != nil {
 		return b, err
 	}
-	if b.Manifest, err = backUp(ctx, f.Nodes, unfinished, request, loading.Member{}, func(int) {}); err != nil {
+	if b.Manifest, err = backUp(ctx, f.willing(ctx), unfinished, request, loading.Member{}, func(int) {}); err != nil {
 		return b, err
 	}
 	if b.Time.IsZero() {

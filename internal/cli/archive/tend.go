@@ -37,7 +37,7 @@ func (f *Follower) tend(ctx context.Context) error {
 			// A base that was ahead of the changes might be of a history that the cluster then loses, and they do not follow.
 			switch _, err := f.takeBase(ctx, loading.Backup{After: reached.Token, Exactly: true}); {
 			case err == nil || ctx.Err() != nil:
-			case len(c.bases) == 0: // To follow on would tell the cluster that it has a backup.
+			case !slices.ContainsFunc(c.bases, base.hasItsFiles): // To follow on would tell the cluster that it has a backup.
 				return fmt.Errorf("the backup in %s has no sound base, and no new one could be taken: %w", f.Dir, err)
 			default:
 				f.Logger.Warn("no new base could be taken, so the changes go on growing", "cause", err)
@@ -58,18 +58,31 @@ func (c *continuous) needsBase(reached tuple.Revision, oldest time.Time) bool {
 	if reached <= newest.revision {
 		return false
 	}
-	var baseBytes, changesBytes int64
-	for name := range newest.SHA256 {
-		info, err := os.Stat(filepath.Join(newest.dir, name))
-		if err != nil {
-			return true
-		}
-		baseBytes += info.Size()
+	baseBytes, err := newest.sizeBytes()
+	if err != nil {
+		return true
 	}
+	var changesBytes int64
 	for _, file := range c.changesFrom(newest.revision) {
 		changesBytes += file.sizeBytes
 	}
 	return newest.Time.Before(oldest) || changesBytes > max(baseBytes, leastChangesBytes) || c.damageAfter(newest.revision) != nil
+}
+
+func (b base) sizeBytes() (total int64, _ error) {
+	for name := range b.SHA256 {
+		info, err := os.Stat(filepath.Join(b.dir, name))
+		if err != nil {
+			return 0, err
+		}
+		total += info.Size()
+	}
+	return total, nil
+}
+
+func (b base) hasItsFiles() bool {
+	_, err := b.sizeBytes()
+	return err == nil
 }
 
 // canAddKeys reports whether the newest base lacks the idempotency keys that a new one would have, as after an upgrade.
@@ -77,9 +90,10 @@ func (f *Follower) canAddKeys(ctx context.Context, c continuous, reached *trail.
 	if newest := c.bases[len(c.bases)-1]; newest.hasKeys() || reached.Revision() <= newest.revision {
 		return false
 	}
+	nodes := f.willing(ctx)
 	ctx, cancel := context.WithTimeout(ctx, maxSilence)
 	defer cancel()
-	snapshot, _ := chooseSnapshot(ctx, f.Nodes, loading.Backup{After: reached.Token, Exactly: true}) // It is asked again soon.
+	snapshot, _ := chooseSnapshot(ctx, nodes, loading.Backup{After: reached.Token, Exactly: true}) // It is asked again soon.
 	return snapshot.OffersKeys
 }
 

@@ -1,0 +1,54 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/loading"
+)
+
+func refusingBases(node grpc.ClientConnInterface) grpc.ClientConnInterface {
+	return hooked{node, func(method string, call func() error) error {
+		if method == loading.BackupMethod {
+			return status.Error(codes.PermissionDenied, "invalid key")
+		}
+		return call()
+	}}
+}
+
+func TestABackupGetsItsBasesThoughItsFirstNodeRefusesItsKey(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		f.settle()
+		f.Nodes, f.dir = slices.Insert(f.Nodes, 0, refusingBases(f.Nodes[0])), f.TempDir()
+		f.follow()
+		f.settle()
+		f.follow()
+		must.Do(os.Remove(filepath.Join(f.list().bases[0].dir, schemaFile)))
+		time.Sleep(2 * tendInterval)
+		f.settle()
+		f.restored(Until{}).want(viewers(20))
+	})
+}
+
+func TestAFollowerEndsIfItsOnlyBaseHasLostAFileAndItGetsNoOther(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		f.settle()
+		f.Nodes[0] = refusingBases(f.Nodes[0])
+		f.follow()
+		must.Do(os.Remove(filepath.Join(f.list().bases[0].dir, schemaFile)))
+		time.Sleep(2 * tendInterval)
+		if err := f.stop(); err == nil || !strings.Contains(err.Error(), "no sound base") {
+			f.Errorf("the follower ended with %v", err)
+		}
+	})
+}
