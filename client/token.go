@@ -8,8 +8,12 @@ import (
 	"quillhouse.example/pemba/internal/model/token"
 )
 
-// maxHistories bounds what Newer keeps. A cluster begins a history at each restore, cold start and change of leader.
-const maxHistories = 24
+const (
+	// recentHistories is how many Newer keeps for being recent. One begins at each restore, cold start and change of leader.
+	recentHistories = 24
+	// roomChars is what programs are told to leave for a token.
+	roomChars = 1024
+)
 
 // Token names a snapshot. Store it as it is, beside the content whose permissions it covers.
 type Token string
@@ -41,27 +45,69 @@ func Join(a, b Token) Token {
 // use Join for one that may have been altered.
 //
 // Tokens from either side of a restore, a cold start or a change of leader have no order, and nor has one that it
-// cannot read. It joins those, and keeps the last of each history, for the 24 that reach furthest.
+// cannot read. It joins those, and keeps the last of each history, for the 24 that reach furthest. So that a lost
+// write stays refused, it also keeps the last from before each restore, and each cold start that fits in 1,024 characters.
 func Newer(a, b Token) Token {
-	type read struct {
-		text string
-		token.Claim
-	}
 	var unread []string
-	var claims []read
-	for _, part := range Join(a, b).parts() {
-		if claim, err := token.Read(part); err != nil {
-			unread = append(unread, part)
+	var read []part
+	for _, text := range Join(a, b).parts() {
+		if claim, err := token.Read(text); err != nil {
+			unread = append(unread, text)
 		} else {
-			claims = append(claims, read{part, claim})
+			read = append(read, part{text: text, Claim: claim})
 		}
 	}
-	slices.SortStableFunc(claims, func(x, y read) int { return cmp.Compare(y.Revision, x.Revision) })
-	var kept []string
-	for i, c := range claims {
-		if len(kept) < maxHistories && !slices.ContainsFunc(claims[:i], func(later read) bool { return later.Name == c.Name }) {
-			kept = append(kept, c.text)
+	kept := lastOfEachHistory(read)
+	for {
+		var texts []string
+		least := 0
+		for i, p := range kept {
+			if texts = append(texts, p.text); p.worth <= kept[least].worth {
+				least = i
+			}
 		}
+		whole := joined(append(texts, unread...))
+		if len(whole) <= roomChars || len(kept) <= recentHistories || kept[least].worth == endsCluster {
+			return whole
+		}
+		kept = slices.Delete(kept, least, least+1)
 	}
-	return joined(append(kept, unread...))
+}
+
+// part is one of joined tokens.
+type part struct {
+	text string
+	token.Claim
+	worth worth
+}
+
+// worth ranks the reasons to keep a part. A restore loses the end of a cluster's log, and old disks that of an epoch.
+// So if any of its tokens is then refused, its last is.
+type worth int
+
+const (
+	endsEpoch worth = iota
+	recent
+	endsCluster
+)
+
+// lastOfEachHistory returns those that are worth keeping, furthest first.
+func lastOfEachHistory(parts []part) (kept []part) {
+	slices.SortStableFunc(parts, func(x, y part) int { return cmp.Compare(y.Revision, x.Revision) })
+	for _, p := range parts {
+		switch {
+		case slices.ContainsFunc(kept, func(later part) bool { return p.Name == later.Name }):
+			continue
+		case !slices.ContainsFunc(kept, func(later part) bool { return p.SameIssuer(later.Claim) }):
+			p.worth = endsCluster
+		case len(kept) < recentHistories:
+			p.worth = recent
+		case !slices.ContainsFunc(kept, func(later part) bool { return p.LikelySameEpoch(later.Claim) }):
+			p.worth = endsEpoch
+		default:
+			continue
+		}
+		kept = append(kept, p)
+	}
+	return kept
 }

@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"encoding/binary"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,7 +20,6 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/token"
-	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
@@ -145,16 +147,99 @@ func TestEveryCallThatIsFullyConsistentHasItsTokenJudged(t *testing.T) {
 	})
 }
 
-func TestNewerKeepsATokenThatMayBeOfALostWrite(t *testing.T) {
-	knownbug.Expect(t, "newer-drops-lost-token", "dropped after 24 terms", func(t *testing.T) {
-		inTerm := func(term int) client.Token {
-			return client.Token(token.Lineage("").Encode(new(ident.Cluster), token.Stamp{Revision: tuple.Revision(100 + term), Epoch: token.EpochID(term)}))
-		}
-		kept := inTerm(0)
-		for term := 1; term <= 100; term++ {
-			if kept = client.Newer(kept, inTerm(term)); !strings.Contains(string(kept), string(inTerm(0))) {
-				t.Fatalf("the first token was dropped after %d terms", term)
+// history gives the tokens of a log that has one write in each term.
+type history struct {
+	random  *rand.Rand
+	cluster ident.Cluster
+	lineage token.Lineage
+	terms   token.Terms
+	raft    uint64
+}
+
+func newHistory(random *rand.Rand, lineage token.Lineage) history {
+	h := history{random: random, lineage: lineage}
+	binary.BigEndian.PutUint64(h.cluster.Name[:], random.Uint64())
+	return h
+}
+
+func (h *history) newest() client.Token {
+	return client.Token(h.lineage.Encode(&h.cluster, h.terms.Stamp(h.terms.Last().First)))
+}
+
+func (h *history) begin(epoch token.EpochID, number uint32) {
+	h.terms = h.terms.Then(token.Term{First: h.terms.Last().First + 1, Epoch: epoch, Number: number, Lasting: true})
+}
+
+func (h *history) elect() {
+	h.raft++
+	h.begin(h.terms.Last().Epoch, h.terms.Last().Draw(h.raft, h.random.Uint32()))
+}
+
+func (h *history) coldStart() { h.begin(token.EpochID(h.random.Uint32()), 0) }
+
+func (h *history) restore() {
+	*h = newHistory(h.random, must.Get(h.lineage.With(&h.cluster, h.terms, h.terms.Last().First).Then(string(h.newest()))))
+	h.elect()
+}
+
+// keep returns what Newer makes of a token and those of so many further steps.
+func (h *history) keep(kept client.Token, times int, step func()) client.Token {
+	for range times {
+		step()
+		kept = client.Newer(kept, h.newest())
+	}
+	return kept
+}
+
+// refuses judges each part as a node does.
+func (h *history) refuses(kept client.Token) bool {
+	return slices.ContainsFunc(strings.Split(string(kept), token.Separator), func(part string) bool {
+		at, err := h.lineage.AtLeast(&h.cluster, part)
+		return err != nil || !h.terms.Has(at)
+	})
+}
+
+// loseWrites returns a history that is put back to a copy of itself, and the token that was kept until then.
+func loseWrites(seed uint64) (*history, client.Token) {
+	h := newHistory(rand.New(rand.NewPCG(seed, 0)), "")
+	kept := h.keep("", 1+h.random.IntN(40), h.elect)
+	copied := h
+	return &copied, h.keep(kept, 1+h.random.IntN(40), h.elect)
+}
+
+func TestNewerNeverDropsTheTokenOfAWriteThatARestoreLost(t *testing.T) {
+	for seed := range uint64(10) {
+		h, kept := loseWrites(seed)
+		for restores := range 40 {
+			kept = h.keep(h.keep(h.keep(kept, 1, h.restore), h.random.IntN(8), h.elect), h.random.IntN(8), h.coldStart)
+			if !h.refuses(kept) || !strings.Contains(string(kept), string(h.newest())) || (len(kept) > 1024 && restores < 28) {
+				t.Fatalf("seed %d: after %d more restores, the token is %s", seed, restores, kept)
 			}
+		}
+	}
+}
+
+func TestNewerKeepsTheTokenOfAWriteThatOldDisksLostThroughElections(t *testing.T) {
+	for seed := range uint64(10) {
+		h, kept := loseWrites(seed)
+		if !h.refuses(h.keep(h.keep(kept, 3, h.coldStart), 300, h.elect)) {
+			t.Errorf("seed %d: the lost write's token was dropped", seed)
+		}
+	}
+}
+
+func TestNewerLeavesRoomForATokenThatItCannotRead(t *testing.T) {
+	h, unread := newHistory(rand.New(rand.NewPCG(0, 0)), ""), strings.Repeat("x", 100)
+	kept := string(h.keep(client.Token(unread), 100, h.coldStart))
+	if rest, has := strings.CutSuffix(kept, token.Separator+unread); !has || len(kept) > 1024 || h.refuses(client.Token(rest)) {
+		t.Errorf("the token has %d characters: %s", len(kept), kept)
+	}
+}
+
+func TestNewerKeepsATokenThatMayBeOfALostWrite(t *testing.T) {
+	knownbug.Expect(t, "newer-drops-lost-token", "token was dropped", func(t *testing.T) {
+		if h, kept := loseWrites(0); !h.refuses(h.keep(kept, 100, h.coldStart)) {
+			t.Error("the lost write's token was dropped")
 		}
 	})
 }

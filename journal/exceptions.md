@@ -65,7 +65,7 @@ A second such reading found 16 promises that the fifth version had weakened, and
 | 11 | One home, an overloaded cell, and a first arrow | [A second cell stands in for a home](bugs/deep-groups-have-one-home.md). A lone cell, [its queue](bugs/overloaded-cell-queues.md) and [the arrow](bugs/skeleton-dropped.md) are open |
 | 12 | A busy node's checks are slower | Stays. It needs speed work, and the manual has the slower figures |
 | 13 | A key with types names only the subjects that those lead to | Stays: [other types' names leaked](#subjects-of-other-types) |
-| 14 | `client.Newer` keeps 24 tokens | [Open](bugs/newer-drops-lost-token.md), and argued to have no fix |
+| 14 | `client.Newer` keeps 24 tokens | [Fixed](bugs/newer-drops-lost-token.md) for restores, and narrowed for disks that are put back |
 | 15 | Old disks must be a minority of every past membership | [Narrowed, and open](bugs/grown-old-disk.md) |
 | 16 | Faults had become assumptions | What remains of each is a known issue again, and [its argument was checked](faults-without-a-fix.md) |
 

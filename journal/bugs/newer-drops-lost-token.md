@@ -1,20 +1,34 @@
 # `client.Newer` drops the token of a lost write after 24 later leaders
 
-State: open. No fix is possible within a token's length.
+State: fixed for restores. Narrowed for disks that are put back, and open for the rest.
 
-**Found by** a reading of the promises that the fifth version had weakened.
+**Found by** a reading of the promises that the fifth version had weakened. This file then argued that no fix is possible, and a second reader (a model) saw that the argument failed for its own example.
 
-**How it shows.** A program keeps one token for a document with `client.Newer`. A revocation is lost, as in a restore, and checks with that token are rightly refused. Once it has been joined with tokens of 24 later terms that reach further, the lost part is dropped, and checks are answered without the revocation.
+**How it showed.** A program keeps one token for a document with `client.Newer`. A revocation is lost in a restore, and checks with that token are rightly refused. Once it had been joined with tokens of 24 later terms, the lost part was dropped, and checks were answered without the revocation.
 
-**Test.** `TestNewerKeepsATokenThatMayBeOfALostWrite` is expected to fail.
+**Cause.** `Newer` took every term's token to be as likely lost as any other, and dropped the oldest. But what is lost is always the end of something. A restore loses the end of a cluster's log, and old disks the end of an epoch, so its last token is refused if any is.
 
-## Why no fix is possible
+**Fix.** Beside the 24 furthest parts, `Newer` keeps the furthest of each cluster, which the last half of a name shows. It never drops one of those.
+In the room that is left of 1,024 characters, it keeps the furthest of each epoch. A token does not show its epoch, but the names of one epoch differ in their low 18 bits only as Raft's numbers do, and those of two epochs at random.
 
-`Newer` makes no call, and programs were told to leave room for 1,024 characters. Of the tokens of many terms, any one may be of a lost write, and each has a random name and a signature that a node must see. So no text of a fixed length stands for them all.
-In one history the dropped token's write was lost, and the check must be refused. In another it was kept, and the check must be answered. The text is the same in both.
+**Cost.** A token may have 29 parts, or 1,014 characters, where it had 839. One with parts of over 29 clusters is longer than programs were told to allow, so a column may refuse it.
+
+**Tests.** `TestNewerNeverDropsTheTokenOfAWriteThatARestoreLost` and `TestNewerKeepsTheTokenOfAWriteThatOldDisksLostThroughElections` fail without the fix.
+
+## What is left
+
+The part is still dropped in three cases. In each, every check with the token has been refused until then, and nobody has replaced it.
+
+- Disks were put back, and the token has since been joined with those of about 28 later epochs. Every 256 elections count as one more. `TestNewerKeepsATokenThatMayBeOfALostWrite` is expected to fail.
+- The lost epoch passes for a later one, as one pair in 1,024 does, and 24 terms have followed.
+- The voters were put back with their memory, which begins no epoch, and 24 terms have followed.
+
+`Newer` makes no call, and cannot tell a cold start that lost writes from one that did not. The node must learn which of any number of epochs the token had parts of, and how far each reached, so no text of a fixed length is enough.
 
 | Design | How it fails |
 |---|---|
-| Keep them all, as the fourth version did | Its names changed only at a cold start. They now [change with each leader](../token-terms.md), which ended a wrong answer, so after 29 elections a token would not fit its column |
-| Return a token that is always refused | Every document that is written under 25 leaders would be locked for good, though nothing was lost |
+| Keep the last part of every epoch | Each restart of `pemba serve` begins one, so after 29 a sound token would not fit its column |
+| Mark the token when a part is dropped, and have nodes refuse it | Every document that is written in 30 epochs would be locked for good, though nothing was lost. A node cannot spare those, since it does not know which cold start lost writes either |
+| Fold the old parts into their revisions and one hash of their names | Not built. It holds about six times as many, and then has the same choice. The fifth version's nodes and clients could not read it |
+| Drop first whichever part looks most like a later one's epoch, among the 24 too | Not built. It would drop at once the token that voters forgot with their memory, which 24 terms now protect |
 | Ask a node which parts it has | A `Session` does so with each check, and keeps few. It cannot mend programs that call `Newer` |
