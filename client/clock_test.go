@@ -65,17 +65,20 @@ func (s streamFromBefore) SendMsg(m any) error {
 	return s.ClientStream.SendMsg(wrapperspb.Bytes(append(checkstream.AppendClock(nil, reading), queries...)))
 }
 
+// waysToAsk each report whether Ana may view the first document.
+var waysToAsk = map[string]func(context.Context, *client.Client) bool{
+	"a gathered check": func(ctx context.Context, c *client.Client) bool { return must.Get(c.Check(ctx, view(0))).Allowed },
+	"a standard check": func(ctx context.Context, c *client.Client) bool {
+		reply := must.Get(v1.NewPermissionsServiceClient(c).CheckPermission(ctx, &v1.CheckPermissionRequest{
+			Resource: wire.Object(tuple.Object(view(0).Resource)), Permission: "view", Subject: wire.Subject(tuple.Subject{Object: tuple.Object(view(0).Subject)}),
+		}))
+		return reply.GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION
+	},
+	"a read": func(ctx context.Context, c *client.Client) bool { return must.Get(countRows(ctx, c)) > docs/2 },
+}
+
 func TestANodeWhoseClockStoodStillIsNotBelievedUntilItHasCaughtUp(t *testing.T) {
-	for name, anaViews := range map[string]func(context.Context, *client.Client) bool{
-		"a gathered check": func(ctx context.Context, c *client.Client) bool { return must.Get(c.Check(ctx, view(0))).Allowed },
-		"a standard check": func(ctx context.Context, c *client.Client) bool {
-			reply := must.Get(v1.NewPermissionsServiceClient(c).CheckPermission(ctx, &v1.CheckPermissionRequest{
-				Resource: wire.Object(tuple.Object(view(0).Resource)), Permission: "view", Subject: wire.Subject(tuple.Subject{Object: tuple.Object(view(0).Subject)}),
-			}))
-			return reply.GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION
-		},
-		"a read": func(ctx context.Context, c *client.Client) bool { return must.Get(countRows(ctx, c)) > docs/2 },
-	} {
+	for name, anaViews := range waysToAsk {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster, unaware *client.Client) {
 				frozen, lost := cluster.Nodes[0], &lostTime{target: cluster.Nodes[0].API}

@@ -57,7 +57,7 @@ This costs 13 bytes for each such step or outage. After 25 in a row, a leader pu
 No real snapshot of a machine was tried. The first test takes a running cluster for one that has just been put back, and signs the tokens that it would have given next.
 
 **The fifth part: a real snapshot.** `pemba serve` was run on Linux 6.1 in QEMU 7.2, under emulation, with no time service. Each run took a snapshot, revoked 20 grants, waited 10 s, put the snapshot back, wrote 40 times and showed the revocations' tokens.
-The system's clocks went back with the memory, but the hardware clock stayed at the present, and any user may read it. So a voter now reads it every 50 ms, and a gap in it begins a term too (`voter/hardwareclock.go`). That needs no change of format.
+The system's clocks went back with the memory, but the hardware clock stayed at the present, and any user may read it. So a voter now reads it every 50 ms, and a gap in it begins a term too (`voter/term.go`). That needs no change of format.
 
 | Program | Forgotten tokens that passed | Sound tokens that were refused |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A node whose clock stops or runs slow answers from old data
 
-State: open, and `TestANodeThatHasJustWokenIsNotFresh` is expected to fail. No fix is possible while a check is answered within its region. It had been closed as: fixed for the Go client and the proxy, and otherwise as far as a node can tell. The rest is an [assumption](../../docs/promises.md#what-they-assume). X9.
+State: narrowed to about 50 ms where the hardware clock runs on through a freeze. The rest is open, and `TestANodeThatHasJustWokenIsNotFresh` is expected to fail. No whole fix is possible while a check is answered within its region. The Go client and the proxy are not affected.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -20,7 +20,27 @@ Until a message arrives, such a node is in exactly the state of one that was nev
 **Tests.** `TestANodeWhoseClockRunsSlowShortensItsProofs` and `TestANodeThatWasFrozenTrustsNoOldProofOnceItHasProbed` fail with the fix taken out. `TestANodeThatHasJustWokenTrustsItsProofButProbesPastIt` shows the rest.
 They speed up the voters' clocks, which a node cannot tell from its own being slow. No real process's clock was changed, and no test steps a node's wall clock alone.
 
-## Why no fix is possible
+## The hardware clock
+
+A second reader (a model) saw that the argument below holds only if every clock stops, and that voters [already read one](reused-revisions.md) which most hypervisors keep at the present.
+
+**Fix.** A node reads the hardware clock every 50 ms. If that has gained over 3 s on the node's own since the last reading, every call waits for a probe of its own, as a fully consistent one does, until the node has a proof that was asked for after the gap.
+That includes a proof whose probe was under way during the freeze. The code is in `fresh/freeze.go`, and package `proved` applies it.
+
+The plain design, to end the proofs as a jump of the wall clock does, was not built. A hardware clock that only jumped would then refuse checks and fail health checks, on a machine where nothing else uses it.
+
+| The hardware clock | Effect |
+|---|---|
+| Is missing, stuck, wrong by any amount, set back, slow to read, or never answers | None |
+| Jumps ahead | For about a quarter of a second and a trip, checks take a trip to a majority. If the node is cut off just then, it loses the rest of its proof |
+| Keeps jumping | That happens nine times, and then once in ten minutes. A true freeze may then go unnoticed, as before |
+
+A check that is answered before the next reading still sees old data. To read the clock for each check would take a system call and several exits from the guest, and a device that hangs would stop all checks.
+
+**Tests.** `TestANodeWhoseHardwareClockShowsAFreezeCatchesUpBeforeItAnswers` and `TestAFrozenNodeThatIsCutOffRefuses` fail without it. `TestOnlyTimeThatTheNodeMissedIsAFreeze` and `TestAHardwareClockThatKeepsJumpingRefusesNoCheckAndSoonDelaysNone` cover the table.
+All use a mock clock. No virtual machine was frozen, and no node has read a real device.
+
+## Why no whole fix is possible
 
 1. A node is fresh at noon. A check arrives a millisecond later.
 2. The same node is frozen at noon, with all of its clocks, for a minute in which a revocation is acknowledged. It wakes, and the same check arrives before any other message.
@@ -35,5 +55,5 @@ Any machines may be frozen together, as the guests of one host or zone are. The 
 | Hold each acknowledgement until every node has the write or its proof has lapsed | The frozen node's proof lapses by every clock but its own |
 | Drop the proofs when a connection to the voter is found closed | The check can come first, a node that is also cut off is told nothing, and every voter's crash would refuse checks |
 | Take the time from the caller | Built, for the Go client and the proxy. Standard gRPC and HTTP requests carry none |
-| Read a clock of the host | Not built. It depends on the hypervisor, a check would have to leave the guest to read it, and nothing here can test it |
+| Read a clock of the host | Built, as above, for every 50 ms. It depends on the hypervisor |
 | Probe before the first check of each new connection | Not built. A check that waited in an old connection is still answered, and a client that keeps no connections would pay a trip to a majority for each |

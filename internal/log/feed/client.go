@@ -26,6 +26,7 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/hardwareclock"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -45,7 +46,9 @@ type Config struct {
 	Listed func() []string
 	// Hinted, if set, returns the addresses that another process has for the voters. It may follow a copy of the log.
 	Hinted func(context.Context) []string
-	Logger *slog.Logger
+	// HardwareClock, if set, is as hardwareclock.Read.
+	HardwareClock func() int64
+	Logger        *slog.Logger
 }
 
 // Client is a node's connection to the log.
@@ -106,6 +109,9 @@ func Connect(config Config) *Client {
 	}
 	if config.Hinted != nil {
 		c.running.Go(func() { c.followHints(config.Hinted) })
+	}
+	if config.HardwareClock != nil {
+		hardwareclock.Watch(c.ctx, config.HardwareClock, c.proofs.NoteHardwareClock)
 	}
 	for _, l := range c.lanes {
 		c.running.Go(l.run)

@@ -22,6 +22,9 @@ func (c *Client) Fresh(applied tuple.Revision) bool { return c.proofs.Fresh(appl
 // HasWrites is Fresh for a snapshot in which nothing can expire.
 func (c *Client) HasWrites(applied tuple.Revision) bool { return c.proofs.HasWrites(applied) }
 
+// FrozenSince reports whether a snapshot that is Fresh needs a new probe all the same, as fresh.Proofs.FrozenSince does.
+func (c *Client) FrozenSince(applied tuple.Revision) bool { return c.proofs.FrozenSince(applied) }
+
 // CheckTime refuses to let a snapshot's time stand for the present, while the log's time is in doubt.
 func (c *Client) CheckTime(snapshotTime tuple.Time) error {
 	if problem := c.proofs.Offset(snapshotTime).Problem(); problem != "" {

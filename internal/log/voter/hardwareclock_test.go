@@ -30,3 +30,19 @@ func TestALeaderGivesNoForgottenTokenOnceItsHardwareClockShowsAGap(t *testing.T)
 		}
 	})
 }
+
+func TestAVoterStopsThoughItsHardwareClockHangs(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		const hang = time.Minute
+		h := g.hosts[0]
+		h.hardware = func() int64 { time.Sleep(hang); return 0 }
+		g.restartAfter(h, 0)
+		g.write(h, "meanwhile")
+		h.hardware = nil
+		began := time.Now()
+		if g.restartAfter(h, 0); time.Since(began) > hang/2 {
+			g.Errorf("the stop took %v", time.Since(began))
+		}
+		time.Sleep(hang)
+	})
+}

@@ -14,6 +14,7 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/hardwareclock"
 )
 
 // FullMemoryBytes is all that a voter has use for: a third to find conflicts, a sixth for idempotency keys, a sixth for
@@ -37,7 +38,7 @@ func (c Config) complete() (Config, Member, error) {
 		c.Boot = func() Boot { return Boot{} }
 	}
 	if c.HardwareClock == nil && vfs.Root(c.FS) == vfs.Default {
-		c.HardwareClock = readHardwareClock
+		c.HardwareClock = hardwareclock.Read
 	}
 	if c.Birth == nil && vfs.Root(c.FS) == vfs.Default {
 		c.Birth = fileBirth

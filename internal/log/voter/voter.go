@@ -28,6 +28,7 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/hardwareclock"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -139,7 +140,7 @@ func Open(config Config) (*Voter, error) {
 		v.workers.Go(v.reclaimRoom)
 	}
 	if config.HardwareClock != nil {
-		v.workers.Go(v.watchHardwareClock)
+		hardwareclock.Watch(v.running, config.HardwareClock, func(r hardwareclock.Reading) { v.hardwareSeconds.Store(r.Seconds) })
 	}
 	if config.History != 0 {
 		v.workers.Go(v.ageArchive)

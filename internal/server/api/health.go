@@ -30,7 +30,7 @@ func (s *Server) canAnswer() bool {
 
 // Serving reports whether the node can answer a check now, and is ready for its share of them.
 func (s *Server) Serving() bool {
-	return s.draining.Err() == nil && s.canAnswer() && s.proved.Now() != nil
+	return s.draining.Err() == nil && s.canAnswer() && s.proved.Available()
 }
 
 // ready is Serving, but for an unfinished restore.

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.opentelemetry.io/otel/trace"
 
 	"quillhouse.example/pemba/internal/cluster/controller"
@@ -25,6 +26,7 @@ import (
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/hardwareclock"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -71,6 +73,8 @@ type Config struct {
 	Version   string
 	// Clock is the wall clock of the voter that StartSingle starts. Only tests set it.
 	Clock func() time.Time
+	// HardwareClock stands in for hardwareclock.Read. Only tests set it.
+	HardwareClock func() int64
 	// History, LogTail and DeadAfter are as in replica and controller. Zero means the default.
 	History, LogTail, DeadAfter time.Duration
 }
@@ -116,8 +120,11 @@ func (n *Node) assemble(c Config) error {
 		return err
 	}
 	endpoint.SetName(c.Self.Name)
+	if c.HardwareClock == nil && vfs.Root(c.FS) == vfs.Default { // A disk that is simulated belongs to no machine.
+		c.HardwareClock = hardwareclock.Read
+	}
 	n.Feed = feed.Connect(feed.Config{
-		Endpoint: endpoint, Region: c.Self.Region, RegionNodes: c.regionNodes(),
+		Endpoint: endpoint, Region: c.Self.Region, RegionNodes: c.regionNodes(), HardwareClock: c.HardwareClock,
 		Voters: nearestFirst(c.Voters, c.Self.Region), Listed: c.ListedVoters, Hinted: votersAt(endpoint, c.Seed), Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Feed.Close)

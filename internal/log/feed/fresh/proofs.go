@@ -38,8 +38,9 @@ func (p proof) lapsed(now time.Time) bool {
 type Proofs struct {
 	mu sync.Mutex // guards drift and offsetAsked, and orders the writers of live
 	// live is immutable. Along it, both the moments and the revisions fall.
-	live  atomic.Pointer[[]proof]
-	drift drift
+	live    atomic.Pointer[[]proof]
+	drift   drift
+	freezes freezes
 	// doubt is nil unless a probe has told of too large an offset. The latest that knew the offset was sent at offsetAsked.
 	doubt       atomic.Pointer[timeDoubt]
 	offsetAsked time.Time

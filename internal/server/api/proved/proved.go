@@ -44,6 +44,7 @@ type Log interface {
 	Terms() token.Terms
 	CheckTime(tuple.Time) error
 	JustCommitted() bool
+	FrozenSince(tuple.Revision) bool
 }
 
 // Source proves a node's snapshots.
@@ -64,6 +65,16 @@ func (s Source) prove(recent *replica.Snapshot) Snapshot {
 
 // Now returns the snapshot at which a call with no token could read relationships at once, or nil if there is none.
 func (s Source) Now() *replica.Snapshot {
+	if head := s.freshHead(); head != nil && !s.log.FrozenSince(head.Revision) {
+		return head
+	}
+	return nil
+}
+
+// Available reports whether such a call would get a snapshot, though it may have to wait for a probe.
+func (s Source) Available() bool { return s.freshHead() != nil }
+
+func (s Source) freshHead() *replica.Snapshot {
 	if !s.replica.Fresh() {
 		return nil
 	}
@@ -76,7 +87,7 @@ func (s Source) Now() *replica.Snapshot {
 
 // Rather returns an earlier snapshot with the same schema in place of one from Now, if that may stand for the present too.
 func (s Source) Rather(earlier, now *replica.Snapshot) *replica.Snapshot {
-	if earlier != now && s.replica.IsFresh(earlier) && s.prove(earlier).doubt == nil {
+	if earlier != now && s.replica.IsFresh(earlier) && !s.log.FrozenSince(earlier.Revision) && s.prove(earlier).doubt == nil {
 		return earlier
 	}
 	return now
@@ -86,6 +97,11 @@ func (s Source) Rather(earlier, now *replica.Snapshot) *replica.Snapshot {
 func (s Source) AtLeast(ctx context.Context, at token.Stamp) (Snapshot, error) {
 	if !s.replica.Fresh() && (at.Revision == 0 || !s.catchesUp(ctx)) {
 		return Snapshot{}, fault.Unavailable("this node cannot prove that its data is under 5 s old, as it is behind the log or cut off from it; try another")
+	}
+	if s.log.FrozenSince(s.replica.Head().Revision) { // The call waits, so that a clock which only jumped refuses none.
+		if head, err := s.sync(ctx); err != nil {
+			return s.prove(head), err
+		}
 	}
 	head, err := s.holding(ctx, at)
 	return s.prove(head), err
