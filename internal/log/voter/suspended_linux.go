@@ -17,6 +17,14 @@ func bootID() string {
 
 // isSynchronized only reads the clock's state. A sandbox may forbid that too.
 func isSynchronized() bool {
-	state, err := unix.Adjtimex(&unix.Timex{})
-	return err == nil && state != unix.TIME_ERROR
+	var clock unix.Timex
+	state, err := unix.Adjtimex(&clock)
+	return err == nil && hasBeenSet(state, clock)
+}
+
+// hasBeenSet sees through the many versions of ntpd that call the clock synchronized as they start, before they have asked
+// any server. They then give its error as 16, which they mean as seconds, and the kernel takes for microseconds.
+func hasBeenSet(state int, clock unix.Timex) bool {
+	const ntpdsFirstError = 16
+	return state != unix.TIME_ERROR && (clock.Esterror != ntpdsFirstError || clock.Offset != 0 || clock.Status&unix.STA_PLL == 0)
 }
