@@ -4,8 +4,8 @@ groups:
     rules:
       - alert: PembaLogLacksMajority
         expr: >
-          2 * sum(max by (voter) (pemba_voter_up unless pemba_voter_has_vote == 0))
-          <= count(max by (voter) (pemba_voter_up unless pemba_voter_has_vote == 0))
+          2 * sum(max by (voter) (pemba_voter_up) unless max by (voter) (pemba_voter_has_vote) == 0)
+          <= count(max by (voter) (pemba_voter_up) unless max by (voter) (pemba_voter_has_vote) == 0)
         for: 30s
         labels: {severity: critical}
         annotations:

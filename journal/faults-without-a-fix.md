@@ -13,7 +13,7 @@ That is how [a stored dead ban](bugs/stored-dead-ban.md) came to be fixed after 
 | [undo-of-half-a-transfer](bugs/undo-of-half-a-transfer.md), [undo-takes-repeat-for-round](bugs/undo-takes-repeat-for-round.md) | Holds. The refusals were built, and refuse an undo's ordinary uses |
 | [lone-voter-clock-ahead](bugs/lone-voter-clock-ahead.md), [grown-old-disk](bugs/grown-old-disk.md) | Holds. The refusal would meet every boot or cold start, and the operator knows no more than the voter. The second did not hold for disks that were copied file by file, and [those now wait](copied-folders.md) |
 | [staging-copy-reaches-real-voters](bugs/staging-copy-reaches-real-voters.md) | Holds. The copy has all that a member has |
-| [stopped-node-clock](bugs/stopped-node-clock.md) | Holds only for checks that are answered within a region. The sound design is `fully_consistent` for every check, which gives up the service's purpose |
+| [stopped-node-clock](bugs/stopped-node-clock.md) | Holds only for checks that are answered within a region, and only if the hardware clock stops too, which nodes now read. The sound design is `fully_consistent` for every check, which gives up the service's purpose |
 | [reused-revisions](bugs/reused-revisions.md) | **Did not hold in general**, since a token that named its record's contents would be refused. The fault has since been narrowed, and the file now argues that such tokens need memory which grows with every batch. A second reader found that to be a cost, and no proof. Such tokens have since been built, measured and taken out |
 | [stray-taken-for-successor](bugs/stray-taken-for-successor.md) | **Did not hold.** A client could fail every call until it is restarted, at the cost of following no restore. It has since been fixed for as long as the original can be reached. A second reader called the rest a choice, and it is now also fixed for a stray that has run beside the original |
 | [routing-key-gives-hash-key](bugs/routing-key-gives-hash-key.md) | **Holds only for existing clusters**, and for choosing a slot. A new cluster could have a second key for the rest of an ID, and now does |

@@ -13,3 +13,6 @@ State: fixed.
 **Cost.** Operators must load the new rules. `PembaVoterDown` no longer fires for a voter that votes while it copies.
 
 **Test.** `TestMetricsSayWhichVotersCountAsStatusDoes` fails without the fix. The rule itself was run only by the tester's script, on Prometheus.
+
+**A second part.** Another independent tester (a model) had the alert fire in the same state, once one node was cut off from the voters but not from Prometheus. That node heard no voter, and reported a vote for every member, which brought the learner back into the count.
+Such a node now leaves `voter_has_vote` out, and the rule takes the votes from the nodes that report them. `TestANodeThatHearsNoVoterGivesNoneAVote` fails without that.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,8 +45,8 @@ func wantPage(t *testing.T, from *testcluster.Process, path string, wanted ...st
 	request.Header.Set("Authorization", "Bearer "+testcluster.Key)
 	from.Node.HTTP.ServeHTTP(reply, request)
 	for _, want := range wanted {
-		if !regexp.MustCompile(want).MatchString(reply.Body.String()) {
-			t.Errorf("%s lacks %s", path, want)
+		if pattern, unwanted := strings.CutPrefix(want, "!"); regexp.MustCompile(pattern).MatchString(reply.Body.String()) == unwanted {
+			t.Errorf("%s does not meet %s", path, want)
 		}
 	}
 }
@@ -62,6 +63,15 @@ func TestMetricsSayWhichVotersCountAsStatusDoes(t *testing.T) {
 		}
 		wantPage(t, cluster.Nodes[0], "/metrics", sample("up", dead, 0), sample("has_vote", dead, 0),
 			sample("up", full, 1), sample("has_vote", full, 1), sample("short_of_space", full, 1), sample("short_of_space", cluster.Voters[0], 0))
+	})
+}
+
+func TestANodeThatHearsNoVoterGivesNoneAVote(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, v := range cluster.Voters {
+			cluster.Network.Cut(v.Name, cluster.Nodes[0].Name)
+		}
+		wantPage(t, cluster.Nodes[0], "/metrics", "pemba_voter_up", "!pemba_voter_has_vote")
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -175,6 +176,9 @@ func (l Log) Members() []*Voter {
 	return slices.AppendSeq(slices.Collect(maps.Values(l.Voters)), maps.Values(l.seconds))
 }
 
+// KnowsVotes reports whether any voter has answered, and so said which members have a vote.
+func (l Log) KnowsVotes() bool { return l.ahead != nil }
+
 // Log asks the voters alone, which is cheap enough for every scrape of every node.
 func (g *Gatherer) Log(ctx context.Context) Log { return g.log(ctx, voterTimeout) }
 
@@ -311,6 +315,7 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 			v.Learner, v.Demoted = seated.Peers[i].Learner, seated.Peers[i].Demoted
 		}
 		v.Condition = v.condition(log.Leader)
+		v.learnRoom(log.Members())
 	}
 	return log, current
 }
@@ -329,7 +334,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	v.copying, v.lacksKeys, v.impairment, v.changingVotes = s.Serving && !v.Serving, s.CopyingKeys, s.Impairment, s.ChangingVotes
 	v.Revision, v.Trimmed, v.progress = uint64(s.Revision), uint64(s.Trimmed), progress{s.Revision, s.Time, heardAt}
 	v.Program, v.logIsSmall = Program{s.Version, s.Format}, s.LogIsSmall
-	v.changeObstacle, v.stillFor = s.ChangeObstacle, s.StillFor
+	v.changeObstacle, v.stillFor, v.stalled = s.ChangeObstacle, s.StillFor, s.Stalled()
 	v.starting, v.testimony = s.Uptime > 0 && s.Uptime < voter.StartingTime, s.Testimony
 	v.wrongTime, v.wrongClock, v.awaiting = s.Offset.Problem(), s.ClockError.OfOneClock(), s.Awaiting
 	v.displaced, v.doubtsAddress, v.amongCopies = s.Displaced, s.DoubtsAddress, s.AmongCopies
@@ -344,6 +349,25 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 		}
 		if peer.Healthy && peer.Impairment != voter.Able {
 			v.impaired = append(v.impaired, peer)
+		}
+	}
+}
+
+// learnRoom is for a voter of the fifth release, which tells only other voters that its disk is full. Newer ones pass that on.
+func (v *Voter) learnRoom(others []*Voter) {
+	if v.Format != format.Level4 {
+		return
+	}
+	v.roomIsUnknown = true
+	for _, other := range others {
+		if other.Format <= format.Level4 || !slices.Contains(other.inTouch, v.Name) {
+			continue
+		}
+		switch i := slices.IndexFunc(other.impaired, func(p voter.Peer) bool { return p.Name == v.Name }); {
+		case i < 0:
+			v.roomIsUnknown = false
+		case other.impaired[i].Impairment == voter.Full:
+			v.roomIsUnknown, v.impairment = false, voter.Full
 		}
 	}
 }

@@ -24,6 +24,9 @@ func (v *Voter) HasVote() bool { return !v.Learner && !v.Demoted }
 // IsShortOfSpace reports whether the voter's disk lacks room for some writes.
 func (v *Voter) IsShortOfSpace() bool { return v.impairment == voter.Full }
 
+// RoomIsKnown reports whether IsShortOfSpace rests on a recent word.
+func (v *Voter) RoomIsKnown() bool { return v.Reachable && !v.roomIsUnknown }
+
 func (q quorum) rules() recovery.Survey {
 	return recovery.Survey{Voters: len(q), IsVoter: true, OneDemoted: q.demoted() != ""}
 }
@@ -54,7 +57,7 @@ func (q quorum) names(holds func(*Voter) bool) (names []string) {
 func (v *Voter) Works() bool { return v.Serving || v.copying }
 
 // testifies reports whether a voter would answer one that has restarted, for which it must first write to its disk.
-func (v *Voter) testifies() bool { return v.Reachable && v.impairment != voter.Hung }
+func (v *Voter) testifies() bool { return v.Reachable && v.impairment != voter.Hung && !v.stalled }
 
 func (q quorum) serving() int { return len(q.names((*Voter).Works)) }
 
@@ -96,6 +99,7 @@ func (q quorum) remedy() string {
 	})
 	displaced := q.names(func(v *Voter) bool { return v.displaced })
 	copies := q.names(func(v *Voter) bool { return v.amongCopies && q.couldVouchFor(v) })
+	stalled := q.names(func(v *Voter) bool { return v.stalled })
 	awaitsMove := fmt.Sprintf("That does not end by itself, since a disk is at a new address for %s. %s", list(displaced), voter.MoveAdvice)
 	switch {
 	case len(displaced) >= q.majority():
@@ -119,6 +123,8 @@ func (q quorum) remedy() string {
 		return fmt.Sprintf("That does not end by itself: start or reconnect %s. %s", list(silent), voter.MoveAdvice)
 	case len(displaced) > 0:
 		return awaitsMove
+	case len(stalled) > 0: // An override could lose what those disks hold.
+		return fmt.Sprintf("That does not end by itself: mend the disk of %s, and start or reconnect any voter that is silent.", list(stalled))
 	case len(silent) == 0:
 		return "That does not end by itself: see why each is not voting, and bring back the disks that have their data. " + voter.OverrideAdvice
 	default:
@@ -192,6 +198,9 @@ func (q quorum) doubtAbout(carriers []string) (doubt string) {
 				distrust(p.Name, p.Impairment)
 			}
 		}
+	}
+	for _, name := range staying.names(func(v *Voter) bool { return v.roomIsUnknown }) {
+		distrust(name, "runs the fifth version, so it is unknown whether its disk has room. Only an upgraded voter can tell: until there is one, look at the disks yourself")
 	}
 	switch {
 	case slices.ContainsFunc(q, func(v *Voter) bool { return v.Works() && v.changingVotes }):

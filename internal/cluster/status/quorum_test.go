@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // soundVoters returns voters that are all in touch, after edit has seen the status of each.
@@ -53,5 +54,40 @@ func TestNoVoterCanStopWhileAnotherMayGetItsVoteAtAnyMoment(t *testing.T) {
 	r := Report{Regions: []Region{{Voter: v[0], SecondVoter: &Voter{Name: "new", Learner: true}}, {Voter: v[1]}, {Voter: v[2]}}}
 	if r.judgeStops(); r.Voter("c").SafeToStop || !r.Voter("new").SafeToStop {
 		t.Errorf("with a learner: %s", r.describeStops())
+	}
+}
+
+func TestAnOutageIsNotSaidToEndWhileANeededDiskStalls(t *testing.T) {
+	v := soundVoters(func(s *voter.Status) {
+		if s.Name == "b" { // The fifth release says no more, and nor does any voter of a majority in the first 10 s.
+			s.Serving, s.Problem = false, "voter b has a disk that does not answer"
+		}
+	}, "a", "b")
+	if got := (quorum{v[0], v[1], {Name: "c"}}).remedy(); !strings.Contains(got, "does not end by itself: mend the disk of b") {
+		t.Errorf("the remedy is %q", got)
+	}
+}
+
+func TestOnlyAnUpgradedVoterKnowsWhetherOneOfTheFifthReleaseIsFull(t *testing.T) {
+	for name, c := range map[string]struct {
+		level format.Level
+		sees  voter.Impairment
+		want  string
+	}{
+		"none is upgraded": {format.Level4, voter.Able, "unknown whether its disk has room"},
+		"they have room":   {format.Level5, voter.Able, ""},
+		"one is full":      {format.Level5, voter.Full, "need c, which is short of disk space"},
+	} {
+		q := quorum(soundVoters(func(s *voter.Status) {
+			if s.Format = format.Level4; s.Name == "a" {
+				s.Format, s.Peers[2].Impairment = c.level, c.sees
+			}
+		}, "a", "b", "c"))
+		for _, v := range q {
+			v.learnRoom(q)
+		}
+		if got := q.ifStopped(q[0]); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
+			t.Errorf("if %s, the harm of a stop is %q; want %q", name, got, c.want)
+		}
 	}
 }

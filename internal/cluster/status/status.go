@@ -115,6 +115,8 @@ type Voter struct {
 	// impairment is its own judgement of itself, and impaired holds those of inTouch that it would not count on.
 	impairment voter.Impairment
 	impaired   []voter.Peer
+	// stalled says that it is waiting for its disk, and roomIsUnknown that nobody has said whether that is full.
+	stalled, roomIsUnknown bool
 	// copying says that it votes, and is not Serving only because it has a copy to finish.
 	copying bool
 	// stillFor is how long its log has stood still.

@@ -1,7 +1,6 @@
 package voter
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -149,7 +148,7 @@ func (c *core) publishStatus() {
 	s.ChangingVotes = swapping || (c.changingMembers() && c.proposed.Voters() != c.members.Voters())
 	s.Impairment, s.Outnumbered = c.impairment(c.id), survey.Present() < survey.Quorum()
 	if c.stalled() {
-		s.Problem = fmt.Sprintf("voter %s has a disk that does not answer", c.self.Name)
+		s.Problem = stallProblem(c.self.Name)
 	}
 	s.Serving, s.StillFor = s.Problem == "", c.uptime()-c.batchAppliedAt
 	s.StuckCopy, s.Declared, s.ClockError = c.stuckCopy(), c.syncedDeclaration(), c.clockError
@@ -170,3 +169,8 @@ func (c *core) publishStatus() {
 	c.publishAwareness()
 	c.status.Store(s)
 }
+
+func stallProblem(name string) string { return "voter " + name + " has a disk that does not answer" }
+
+// Stalled reports whether the voter is waiting for its disk. The fifth release says so only in those words.
+func (s Status) Stalled() bool { return s.Problem == stallProblem(s.Name) }

@@ -193,10 +193,14 @@ func (c collector) collectLog(out samples) {
 	for _, v := range log.Members() {
 		labels := prometheus.Labels{"voter": v.Name}
 		out.add(prometheus.GaugeValue, "voter_up", "1 if the voter answers this node, and follows a leader.", oneIf(v.Works()), labels)
-		out.add(prometheus.GaugeValue, "voter_has_vote", "1 unless the voter is joining or demoted.", oneIf(v.HasVote()), labels)
+		if log.KnowsVotes() {
+			out.add(prometheus.GaugeValue, "voter_has_vote", "1 unless the voter is joining or demoted.", oneIf(v.HasVote()), labels)
+		}
 		out.add(prometheus.GaugeValue, "voter_leader", "1 if the voter leads the log.", oneIf(v.Name == log.Leader), labels)
 		if v.Reachable {
 			out.add(prometheus.GaugeValue, "voter_records", "Records that the voter keeps.", float64(v.Revision-v.Trimmed), labels)
+		}
+		if v.RoomIsKnown() {
 			out.add(prometheus.GaugeValue, "voter_short_of_space", "1 if the voter's disk lacks room for some writes.", oneIf(v.IsShortOfSpace()), labels)
 		}
 	}
