@@ -114,6 +114,9 @@ func (t *Table) Usage() Usage { return t.usage }
 // LimitBytes sets the size that the table stays near. It must not be more than New was given.
 func (t *Table) LimitBytes(limit int) { t.maxBytes = limit }
 
+// Fits reports whether a value is small enough to be put. The newest chunk is never reclaimed, so a larger one would keep the table far over its limit.
+func (t *Table) Fits(value []byte) bool { return len(value) <= max(t.maxBytes/2, maxChunkBytes) }
+
 // Get returns the key's value at the given revision and the revision that it is from, and notes the use.
 func (t *Table) Get(key ident.ID, at tuple.Revision) (_ []byte, from tuple.Revision, ok bool) {
 	r := t.at(key, at)

@@ -123,7 +123,7 @@ func New(cfg Config) *Engine {
 	cfg.Replica.Observe(e.skeleton)
 	e.cache.Skeleton = e.skeleton
 	e.prepareSubproblems()
-	e.fetcher = fetch.New(fetch.Config{Replica: cfg.Replica, Endpoint: cfg.Endpoint, Cache: e.cache, Solver: e.solver, HomeOf: e.homes.Of, Resume: e.runAll})
+	e.fetcher = fetch.New(fetch.Config{Replica: cfg.Replica, Endpoint: cfg.Endpoint, Budget: cfg.Budget, Cache: e.cache, Solver: e.solver, HomeOf: e.homes.Of, Resume: e.runAll})
 	e.keeping.Go(func() { e.skeleton.Run(e.ctx) })
 	e.keeping.Go(func() { e.halo.Run(e.ctx) })
 	e.keeping.Go(func() { e.homes.Run(e.ctx) })

@@ -147,7 +147,10 @@ func (t *task) take(a *fetch.Arrival) {
 	case err != nil:
 	case a.Widening > 0:
 		t.widen(r, a.Widening)
-	case t.afford(r.List):
+	case !t.afford(r.List):
+	case a.Long:
+		t.fetched.Share(r.Key, r.List)
+	default:
 		t.fetched.Add(r.Key, r.List)
 	}
 }

@@ -43,7 +43,12 @@ func (f *Fetched) cell(key list.Key) *int32 {
 }
 
 // Add copies in a list as it is at the check's revision.
-func (f *Fetched) Add(key list.Key, l list.List) {
+func (f *Fetched) Add(key list.Key, l list.List) { f.add(key, l, true) }
+
+// Share is Add without the copy, for a list that never changes.
+func (f *Fetched) Share(key list.Key, l list.List) { f.add(key, l, false) }
+
+func (f *Fetched) add(key list.Key, l list.List, copies bool) {
 	if 2*len(f.entries) >= len(f.cells) {
 		f.cells = append(f.cells[:0], make([]int32, max(4*len(f.cells), fetchedCells))...)
 		for i, e := range f.entries {
@@ -51,13 +56,20 @@ func (f *Fetched) Add(key list.Key, l list.List) {
 		}
 	}
 	if c := f.cell(key); *c == 0 {
-		if len(l) > cap(f.bytes)-len(f.bytes) {
-			f.bytes = make([]byte, 0, max(len(l), blockBytes, min(2*cap(f.bytes), keptBytes)))
+		if copies {
+			l = f.copyOf(l)
 		}
-		f.bytes = append(f.bytes, l...)
-		f.entries = append(f.entries, fetchedEntry{key, f.bytes[len(f.bytes)-len(l):]})
+		f.entries = append(f.entries, fetchedEntry{key, l})
 		*c = int32(len(f.entries))
 	}
+}
+
+func (f *Fetched) copyOf(l list.List) list.List {
+	if len(l) > cap(f.bytes)-len(f.bytes) {
+		f.bytes = make([]byte, 0, max(len(l), blockBytes, min(2*cap(f.bytes), keptBytes)))
+	}
+	f.bytes = append(f.bytes, l...)
+	return f.bytes[len(f.bytes)-len(l):]
 }
 
 // AddResult copies in the parts of a result that holds at the check's revision.

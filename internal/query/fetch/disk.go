@@ -2,8 +2,10 @@ package fetch
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/query/subproblem"
@@ -18,9 +20,11 @@ const (
 	// costlyReaders serve a queue of their own, so that one check of many lists does not hold up the checks of few.
 	costlyReaders = 8
 	diskQueue     = 1 << 14
-	// A list is long past a longShare of the node's memory for lists, and past leastLongBytes. Reading one takes several
-	// times its size, which no call pays for, so the other readers leave those to a single one.
+	// A list is long past a longShare of the node's memory for lists, and past leastLongBytes. Reading one holds readCopies
+	// times its size, which no call pays for. So the other readers leave those to a single one, which has an account in the budget.
 	longShare, leastLongBytes = 256, 1 << 20
+	readCopies                = 2
+	longAccount               = "long lists"
 )
 
 var (
@@ -48,7 +52,7 @@ func (job *diskRead) run(d *diskReader) bool {
 	if errors.Is(err, errLong) {
 		return false
 	}
-	d.fetcher.receive(&d.fetcher.dispatcher.disk, follows, []reply{{number: job.number, arrival: Arrival{Reading: r}, err: err}})
+	d.fetcher.receive(&d.fetcher.dispatcher.disk, follows, []reply{{number: job.number, arrival: Arrival{Reading: r, Long: len(r.List) > d.fetcher.longListBytes()}, err: err}})
 	return true
 }
 
@@ -122,6 +126,9 @@ type diskReader struct {
 	solving subproblem.Scratch
 	// mostBytes is the size of list past which it gives errLong.
 	mostBytes int
+	// grant pays for admittedBytes of the list that is being read. It is nil unless that is long.
+	grant         *budget.Grant
+	admittedBytes int
 }
 
 // read returns a list at the view's revision.
@@ -132,8 +139,11 @@ func (d *diskReader) read(view *resident.View, name *list.Name) (resident.Readin
 	if r, ok := view.Find(name, new(store.Scratch)); ok {
 		return r, nil
 	}
-	if name.Side == list.Resource && d.fetcher.Replica.Store().ResourceBytes(name.Type.Name, name.ID) > d.mostBytes {
-		return resident.Reading{}, errLong
+	if name.Side == list.Resource {
+		defer d.endRead()
+		if err := d.admit(d.fetcher.Replica.Store().ResourceBytes(name.Type.Name, name.ID)); err != nil {
+			return resident.Reading{}, err
+		}
 	}
 	if r, ok := view.Outdated(name.Key()); ok {
 		return view.Advance(r)
@@ -148,6 +158,30 @@ func (d *diskReader) read(view *resident.View, name *list.Name) (resident.Readin
 	return d.build(view, name)
 }
 
+// admit takes the memory for the present read, if its list is known to have a size that is long.
+func (d *diskReader) admit(sizeBytes int) error {
+	f := d.fetcher
+	switch {
+	case sizeBytes > d.mostBytes:
+		return errLong
+	case sizeBytes <= max(f.longListBytes(), d.admittedBytes):
+		return nil
+	case d.grant == nil:
+		d.grant = f.Budget.Open(longAccount, budget.Checks)
+	}
+	if d.grant.Await(f.ctx, readCopies*(sizeBytes-d.admittedBytes)) != nil {
+		return fmt.Errorf("this node has no room to read %d MiB of its subgroups, parents and groups; "+
+			"divide them among several objects, or raise the process's memory limit", sizeBytes>>20)
+	}
+	d.admittedBytes = sizeBytes
+	return nil
+}
+
+func (d *diskReader) endRead() {
+	d.grant.Close()
+	d.grant, d.admittedBytes = nil, 0
+}
+
 // build makes a list from rows.
 func (d *diskReader) build(view *resident.View, name *list.Name) (_ resident.Reading, err error) {
 	d.fetcher.diskReads.Add(1)
@@ -157,7 +191,11 @@ func (d *diskReader) build(view *resident.View, name *list.Name) (_ resident.Rea
 	if !view.Reaches(at) {
 		return r, resident.ErrBehind
 	}
-	if r.List, err = node.BuildList(view.Plan, name, at); err != nil {
+	var admit func(int) error
+	if name.Side == list.Resource { // After a new arrow, no index has its size.
+		admit = d.admit
+	}
+	if r.List, err = node.BuildList(view.Plan, name, at, admit); err != nil {
 		return r, err
 	}
 	r, err = view.Advance(r)

@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/resident"
@@ -46,10 +47,12 @@ type Waiter interface {
 }
 
 // Arrival is how a request ended: with a list or an error. Where requests were shared, it may be for an
-// earlier revision than the waiter's. Only a widened list may be kept without a copy.
+// earlier revision than the waiter's. Only a list that is widened or Long may be kept without a copy.
 type Arrival struct {
 	resident.Reading
 	Widening list.Widening
+	// Long is set for a long list that this node has read itself.
+	Long bool
 	// Result stands in for the list, if it has a Body.
 	Result subproblem.Result
 	// If Referred is set, there is neither. The result's set is to be searched by the owner of the slot Home.
@@ -69,6 +72,7 @@ const Batch = 32
 type Config struct {
 	Replica  *replica.Replica
 	Endpoint *mesh.Endpoint
+	Budget   *budget.Budget
 	// Cache must already observe the replica.
 	Cache  *resident.Cache
 	Solver *subproblem.Solver

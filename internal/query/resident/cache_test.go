@@ -176,6 +176,16 @@ func TestALongCopyIsLeftForItsReaderToBringUpToDate(t *testing.T) {
 	}
 }
 
+func TestAListThatIsFarLargerThanTheCacheIsNotCopied(t *testing.T) {
+	f := follow(t)
+	start, top := f.tick(), f.id("group", "top")
+	kind, builder := start.Plan.Type("group").Relation("member").Usersets[0], list.Builder{}
+	builder.Add(list.Entry{Tag: kind.Tag, ID: top, Payload: tuple.Payload{Caveat: "padded", Context: string(make([]byte, 10<<20))}, Limit: math.MaxInt})
+	if start.Adopt(Reading{Key: top, List: builder.Finish(), From: start.Revision, Through: start.Revision}); count(start, top) != -1 {
+		t.Error("a cache of 1 MiB holds a list of 10")
+	}
+}
+
 func TestASubjectsListIsCopiedAtOnceOnlyWhileThereIsRoom(t *testing.T) {
 	f := follow(t)
 	resource := &list.Name{ID: f.id("doc", "plan")}

@@ -156,7 +156,7 @@ func (g *generation) advance(r Reading, to tuple.Revision) (Reading, error) {
 
 // adopt adds a list, with the changes that landed while it was being read. The caller holds g.mu.
 func (g *generation) adopt(r Reading) {
-	if v, found := g.copies.Newest(r.Key); found && !v.Stale {
+	if v, found := g.copies.Newest(r.Key); (found && !v.Stale) || !g.copies.Fits(r.List) {
 		return
 	}
 	if !g.unchanged(&r) && r.Through < g.applied {
@@ -164,8 +164,9 @@ func (g *generation) adopt(r Reading) {
 		if g.edits, last = g.recent.between(g.edits[:0], r.Key, r.Through, g.applied); !g.recent.reaches(&r, g.applied) {
 			return
 		} else if last != 0 {
-			g.scratch = list.Apply(g.scratch[:0], r.List, g.edits)
-			r.List, r.From = g.scratch, last
+			if r.List, r.From = list.Apply(g.scratch[:0], r.List, g.edits), last; len(r.List) <= longBytes {
+				g.scratch = r.List
+			}
 		}
 	}
 	g.copies.Put(r.Key, arena.Version{From: r.From, Value: r.List, Weight: r.List.Count()})

@@ -29,6 +29,8 @@ type Builder struct {
 	// MaxBytes, unless it is zero, is the size past which the runs without a limit make the list TooLong.
 	// Those that have one overflow once they take a quarter as much, so they never spoil the others.
 	MaxBytes int
+	// SizeOnly has it store no entries, so that only Measure tells of the list. It may be set half way through one.
+	SizeOnly bool
 
 	// list ends with the count IDs of the open run, as they came.
 	list              List
@@ -41,6 +43,8 @@ type Builder struct {
 	// ends has the end of each one's payload, up to the last that has one.
 	ends     []uint32
 	payloads []byte
+	// payloadBytes is what those would take if they were stored. The runs that have ended have so many entries, in sizeBytes.
+	payloadBytes, entries, sizeBytes int
 }
 
 // Grow makes room for a list of a size. A long one would otherwise leave several times that as garbage.
@@ -54,8 +58,8 @@ func withCapacity(b []byte, sizeBytes int) []byte {
 	return append(make([]byte, 0, sizeBytes), b...)
 }
 
-// manyPayloadBytes of a run's payloads are taken to be most of its list.
-const manyPayloadBytes = 1 << 20
+// longBytes is the size past which a list or its payloads are not grown by steps.
+const longBytes = 1 << 20
 
 // Add adds an entry, and reports whether its run has room for more.
 func (b *Builder) Add(e Entry) bool {
@@ -69,8 +73,12 @@ func (b *Builder) Add(e Entry) bool {
 		return false
 	}
 	b.runBytes += entryBytes(e.Payload)
+	if b.payloadBytes += payloadBytes(e.Payload); b.SizeOnly {
+		b.count++
+		return true
+	}
 	if e.Payload != (tuple.Payload{}) {
-		if b.endPayloads(b.count); len(b.payloads) > manyPayloadBytes {
+		if b.endPayloads(b.count); len(b.payloads) > longBytes {
 			b.payloads = withCapacity(b.payloads, cap(b.list)-len(b.list))
 		}
 		b.payloads = appendPayload(b.payloads, e.Payload)
@@ -96,33 +104,61 @@ func (b *Builder) endPayloads(count int) {
 // TooLong reports whether the list that Finish is about to return lacks entries for its size, and must not be used.
 func (b *Builder) TooLong() bool { return b.tooLong }
 
+// AddedBytes returns about the size of the entries so far.
+func (b *Builder) AddedBytes() int { return b.limitedBytes + b.unlimitedBytes + b.runBytes }
+
+// Measure returns the length and the size of the list that Finish is about to end.
+func (b *Builder) Measure() (entries, sizeBytes int) {
+	b.endRun()
+	return b.entries, b.sizeBytes
+}
+
 // Finish returns the list, which is valid until the next call of Add, and starts another.
 func (b *Builder) Finish() List {
 	b.endRun()
 	list := b.list
-	b.list, b.tooLong, b.limitedBytes, b.unlimitedBytes = b.list[:0], false, 0, 0
+	if invariants.Enabled && !b.SizeOnly {
+		invariants.Assert(len(list) == b.sizeBytes && list.Count() == b.entries, "a list is not as it was measured")
+	}
+	b.list, b.tooLong, b.limitedBytes, b.unlimitedBytes, b.entries, b.sizeBytes = b.list[:0], false, 0, 0, 0, 0
 	return list
 }
 
 func (b *Builder) endRun() {
-	start, word := len(b.list)-b.count*idBytes, uint32(b.count)<<flagBits
+	var room [2 * binary.MaxVarintLen32]byte
+	var header List
 	if b.overflow {
-		b.list = appendHeader(b.list[:start], b.tag, overflowFlag)
+		header = appendHeader(room[:0], b.tag, overflowFlag)
 	} else if b.count > 0 {
 		if b.limited {
 			b.limitedBytes += b.runBytes
 		} else {
 			b.unlimitedBytes += b.runBytes
 		}
-		if len(b.payloads) > 0 {
+		word := uint32(b.count) << flagBits
+		if b.payloadBytes > 0 {
 			word |= payloadFlag
-			b.appendPayloads(start)
+			b.sizeBytes += b.count*offsetBytes + b.payloadBytes
 		}
-		slices.SortFunc(b.ids(start), compareEncoded)
-		var header [2 * binary.MaxVarintLen32]byte
-		b.list = slices.Insert(b.list, start, appendHeader(header[:0], b.tag, word)...)
+		header, b.entries, b.sizeBytes = appendHeader(room[:0], b.tag, word), b.entries+b.count, b.sizeBytes+b.count*idBytes
 	}
-	b.count, b.runBytes, b.overflow, b.ends, b.payloads = 0, 0, false, b.ends[:0], b.payloads[:0]
+	if b.sizeBytes += len(header); len(header) > 0 && !b.SizeOnly {
+		b.storeRun(header)
+	}
+	b.count, b.runBytes, b.payloadBytes, b.overflow, b.ends, b.payloads = 0, 0, 0, false, b.ends[:0], b.payloads[:0]
+}
+
+func (b *Builder) storeRun(header List) {
+	start := len(b.list) - b.count*idBytes
+	if b.overflow {
+		b.list = append(b.list[:start], header...)
+		return
+	}
+	if len(b.payloads) > 0 {
+		b.appendPayloads(start)
+	}
+	slices.SortFunc(b.ids(start), compareEncoded)
+	b.list = slices.Insert(b.list, start, header...)
 }
 
 func (b *Builder) ids(start int) [][idBytes]byte {
@@ -169,6 +205,9 @@ func Apply(dst, l List, edits []Edit) List {
 		slices.SortStableFunc(edits, func(x, y Edit) int { return cmp.Or(cmp.Compare(x.Tag, y.Tag), compare(x.ID, y.ID)) })
 		edits = slices.CompactFunc(edits, func(x, y Edit) bool { return x.Tag == y.Tag && x.ID == y.ID })
 	}
+	if len(l) > longBytes {
+		dst = withCapacity(dst, start+l.editedBytes(edits))
+	}
 	for rest := l; len(rest) > 0; {
 		run, after := rest.Next()
 		if _, edited := slices.BinarySearchFunc(edits, run.tag, func(e Edit, tag plan.Tag) int { return cmp.Compare(e.Tag, tag) }); !edited {
@@ -187,6 +226,18 @@ func Apply(dst, l List, edits []Edit) List {
 		dst[start:].assertOneRunPerTag()
 	}
 	return dst
+}
+
+// editedBytes returns the most that the list can take after some edits.
+func (l List) editedBytes(edits []Edit) int {
+	sizeBytes, payloads := len(l)+len(edits)*(2*binary.MaxVarintLen32+idBytes), 0
+	for i := range edits {
+		payloads += payloadBytes(edits[i].Payload)
+	}
+	if payloads > 0 { // A run's first gives each of its entries an offset.
+		sizeBytes += payloads + (l.Count()+len(edits))*offsetBytes
+	}
+	return sizeBytes
 }
 
 // assertOneRunPerTag checks what Find relies on: it stops at a tag's first run, and would hide the entries of a second.
@@ -238,40 +289,48 @@ func appendRun(dst List, old Run, edits []Edit) List {
 	}
 	start := len(dst)
 	dst = appendHeader(dst, edits[0].Tag, uint32(count)<<flagBits)
-
-	var offsets, payloads []byte
-	if old.HasPayloads() && len(old.body) > manyPayloadBytes {
-		payloads = make([]byte, 0, len(old.body)+manyPayloadBytes)
-	}
-	next := 0 // The first entry of old that has been neither copied nor dropped.
-	copyUpTo := func(end int) {
-		if end > next {
-			dst = append(dst, old.body[next*idBytes:end*idBytes]...)
-		}
-		for ; withPayloads && next < end; next++ {
-			payloads = append(payloads, old.encodedPayload(next)...)
-			offsets = le.AppendUint32(offsets, uint32(len(payloads)))
-		}
-		next = max(next, end)
-	}
-	for i := range edits {
-		e := &edits[i]
-		at, found := old.Search(e.ID)
-		if copyUpTo(at); found {
-			next++
-		}
-		if !e.Remove {
-			if dst = le.AppendUint64(le.AppendUint64(dst, e.ID.Hi), e.ID.Lo); withPayloads {
-				payloads = appendPayload(payloads, e.Payload)
-				offsets = le.AppendUint32(offsets, uint32(len(payloads)))
-			}
-		}
-	}
-	if copyUpTo(old.Len()); len(payloads) == 0 {
+	old.eachEdited(edits, func(from, to int) { dst = append(dst, old.body[from*idBytes:to*idBytes]...) }, func(e *Edit) { dst = dst.AppendID(e.ID) })
+	if !withPayloads {
 		return dst
 	}
+	offsets, first := len(dst), len(dst)+count*offsetBytes
+	dst = slices.Grow(dst, count*offsetBytes)[:first]
+	next := offsets
+	endPayload := func(longer List) {
+		le.PutUint32(longer[next:], uint32(len(longer)-first))
+		dst, next = longer, next+offsetBytes
+	}
+	old.eachEdited(edits, func(from, to int) {
+		for i := from; i < to; i++ {
+			endPayload(append(dst, old.encodedPayload(i)...))
+		}
+	}, func(e *Edit) { endPayload(appendPayload(dst, e.Payload)) })
+	if len(dst) == first {
+		return dst[:offsets]
+	}
 	appendHeader(dst[:start], edits[0].Tag, uint32(count)<<flagBits|payloadFlag) // A flag does not change its length.
-	return append(append(dst, offsets...), payloads...)
+	return dst
+}
+
+// eachEdited visits in order the stretches of a run that some sorted edits leave, and the entries that they set.
+func (r Run) eachEdited(edits []Edit, kept func(from, to int), set func(*Edit)) {
+	next := 0
+	for i := range edits {
+		at, found := r.Search(edits[i].ID)
+		if at > next {
+			kept(next, at)
+			next = at
+		}
+		if found {
+			next++
+		}
+		if !edits[i].Remove {
+			set(&edits[i])
+		}
+	}
+	if next < r.Len() {
+		kept(next, r.Len())
+	}
 }
 
 // AppendPlainHeader begins a run of entries that have no payloads. AppendID must follow for each, in ascending order.

@@ -1,6 +1,7 @@
 package list
 
 import (
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"testing"
@@ -54,6 +55,33 @@ func TestEditsMatchAMap(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestABuilderMeasuresTheListThatItDoesNotStore(t *testing.T) {
+	payloads := []tuple.Payload{{}, {}, {}, {}, {Expires: 7}, {Caveat: "on_site", Context: "\x00\xff"}}
+	whole, measuring := Builder{MaxBytes: 3000}, Builder{MaxBytes: 3000}
+	for seed := range uint64(500) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		measuring.SizeOnly = false
+		for tag := range plan.Tag(random.IntN(5)) {
+			limit, kinds := []int{30, math.MaxInt}[random.IntN(2)], 1+random.IntN(len(payloads))
+			for range random.IntN(70) {
+				e := Entry{100 * tag, ident.ID{Hi: random.Uint64()}, payloads[random.IntN(kinds)], limit}
+				measuring.SizeOnly = measuring.SizeOnly || random.IntN(20) == 0
+				whole.Add(e)
+				measuring.Add(e)
+			}
+		}
+		entries, sizeBytes := measuring.Measure()
+		if agree, l := measuring.TooLong() == whole.TooLong(), whole.Finish(); !agree || entries != l.Count() || sizeBytes != len(l) {
+			t.Fatalf("seed %d: %d entries in %d bytes were measured as %d in %d", seed, l.Count(), len(l), entries, sizeBytes)
+		}
+		measuring.Finish()
+	}
+	measuring.SizeOnly = true
+	if measuring.Add(Entry{Payload: payloads[5], Limit: 1}); len(measuring.Finish()) > 0 {
+		t.Error("it stored an entry")
 	}
 }
 

@@ -54,5 +54,12 @@ func entryBytes(p tuple.Payload) int {
 	if p == (tuple.Payload{}) {
 		return idBytes
 	}
-	return idBytes + offsetBytes + payloadHeadBytes + len(p.Caveat) + len(p.Context)
+	return idBytes + offsetBytes + payloadBytes(p)
+}
+
+func payloadBytes(p tuple.Payload) int {
+	if p == (tuple.Payload{}) {
+		return 0
+	}
+	return payloadHeadBytes + len(p.Caveat) + len(p.Context)
 }

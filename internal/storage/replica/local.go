@@ -16,12 +16,12 @@ import (
 var ErrNotServed = fault.Unavailable("this node does not hold a slot that the read needs, or is still copying it")
 
 // BuildList is store.BuildList, for a served slot.
-func (r *Replica) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision) (list.List, error) {
+func (r *Replica) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision, admit func(sizeBytes int) error) (list.List, error) {
 	routes := r.Routes()
 	if !routes.Serves(name.ID.Slot()) {
 		return nil, ErrNotServed
 	}
-	l, err := r.store.BuildList(p, name, at)
+	l, err := r.store.BuildList(p, name, at, admit)
 	return l, outcome(err, at, r.router.kept(routes, name.ID.Slot()))
 }
 

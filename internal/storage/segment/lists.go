@@ -12,8 +12,6 @@ import (
 // lister makes lists of rows, as their runs say. The zero value is ready for use.
 type lister struct {
 	list.Builder
-	// sizeOnly leaves the IDs zero, which spares hashing the names.
-	sizeOnly bool
 	// full is the run that has overflowed in the present list. It only saves work.
 	full *run
 	name []byte
@@ -25,7 +23,7 @@ func (l *lister) add(cluster *ident.Cluster, r *run, peer []byte, f form, payloa
 		return false, nil
 	}
 	entry := list.Entry{Tag: r.Tag, Limit: r.limit}
-	if !l.sizeOnly {
+	if !l.SizeOnly {
 		l.name = unpack(l.name[:0], peer, f)
 		entry.ID = ident.Of(cluster, r.peerType, l.name)
 	}
@@ -158,6 +156,9 @@ func (t *Table) LongListBytes(anchor ident.ID) int {
 	}
 	return 0
 }
+
+// LongestListBytes returns the size of the longest list of a resource that the table has, to within a page.
+func (t *Table) LongestListBytes() int { return t.longestListBytes }
 
 // Prefetch has the operating system begin to read an anchor's first block, and does not wait for that.
 func (t *Table) Prefetch(anchor ident.ID) {

@@ -116,6 +116,8 @@ type Table struct {
 	rows, lists *index
 	filter      func() (Filter, error)
 	resident    atomic.Pointer[Resident]
+	// longestListBytes leaves out those in TooLong.
+	longestListBytes int
 	// savedBytes is what numbers spared its lists when they were last in memory.
 	savedBytes atomic.Int64
 	// firstRows maps the blocks that searches within one long anchor have passed through to their first positions.
@@ -223,6 +225,9 @@ func (s *Segment) openTable(d description, limits list.Limits) (*Table, error) {
 	}
 	for i := range t.Runs {
 		t.Runs[i].prepare(t.Side(), limits)
+	}
+	for i := 0; i < t.lists.len() && t.Side() == row.ByResource; i++ {
+		t.longestListBytes = max(t.longestListBytes, int(t.lists.extent(i).Size))
 	}
 	return t, nil
 }

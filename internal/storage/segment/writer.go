@@ -70,6 +70,8 @@ type Writer struct {
 	Stamp tuple.Revision
 	// KeepLists makes in memory, for HandOver, the lists of each table whose like has them there.
 	KeepLists bool
+	// LongestKeptBytes, unless it is zero, is the size past which a resource's list makes it give up those of its table.
+	LongestKeptBytes int
 	// Pace is called now and then, during steps that may be long.
 	Pace func()
 
@@ -245,7 +247,7 @@ func (w *Writer) enterTable(position row.Position) {
 	if w.Like != nil {
 		w.resemble(w.Like.Table(w.table.Prefix))
 	}
-	w.lister.sizeOnly = w.kept == nil && !w.storesLists()
+	w.lister.SizeOnly = w.kept == nil && !w.storesLists()
 }
 
 // runOf returns one more than the number of a run.
@@ -309,6 +311,9 @@ func (w *Writer) addEntry(r *run, peer []byte, f form, payload []byte) {
 		more, err := w.lister.add(w.Cluster, r, peer, f, payload)
 		w.fail(err)
 		r.Overflows = r.Overflows || !more
+		if w.kept != nil && 0 < w.LongestKeptBytes && w.LongestKeptBytes < w.lister.AddedBytes() && row.Side(w.table.Prefix[0]) == row.ByResource {
+			w.kept, w.lister.SizeOnly = nil, !w.storesLists()
+		}
 	}
 }
 
@@ -351,10 +356,15 @@ func (w *Writer) addRecord(anchor ident.ID, r record) {
 }
 
 func (w *Writer) addList(anchor ident.ID, l list.Stored) {
-	if len(l) == 0 {
+	entries, listBytes := l.Measure()
+	w.addMeasured(anchor, l, entries, listBytes)
+}
+
+// addMeasured needs the list itself only if that is to be kept or stored.
+func (w *Writer) addMeasured(anchor ident.ID, l list.Stored, entries, listBytes int) {
+	if listBytes == 0 {
 		return
 	}
-	entries, listBytes := l.Measure()
 	w.head = appendListHead(w.head[:0], anchor, listBytes)
 	size := len(w.head) + listBytes
 	if w.kept != nil {
@@ -387,10 +397,11 @@ func (w *Writer) endAnchor() {
 }
 
 func (w *Writer) endList(anchor ident.ID) {
+	entries, listBytes := w.lister.Measure()
 	if tooLong, l := w.lister.TooLong(), w.lister.finish(); tooLong {
 		w.table.TooLong = append(w.table.TooLong, anchor)
 	} else {
-		w.addList(anchor, list.Stored(l))
+		w.addMeasured(anchor, list.Stored(l), entries, listBytes)
 	}
 }
 

@@ -102,7 +102,7 @@ func (w *world) compareList(at tuple.Revision, side list.Side, object tuple.Obje
 	at = max(at, v.SchemaRevision())
 	name := list.Name{Side: side, Type: v.plan.Type(object.Type), ID: testCluster.Of(object)}
 	if at <= w.store.Applied() {
-		w.sameList("BuildList", v.plan, at, &name, must.Get(w.store.BuildList(v.plan, &name, at)))
+		w.sameList("BuildList", v.plan, at, &name, must.Get(w.store.BuildList(v.plan, &name, at, nil)))
 	}
 	l, from, inMemory := v.Get(name.Ref(), at, new(Scratch))
 	if inMemory {

@@ -72,7 +72,7 @@ func TestTheCostOfAWriteDoesNotGrowWithItsList(t *testing.T) {
 		}
 		v := s.Layers()
 		name := list.Name{Type: v.plan.Type("group"), ID: testCluster.Of(tuple.MustParse(subgroup).Resource)}
-		if got := must.Get(s.BuildList(v.plan, &name, s.Applied())).Count(); got != subgroups+1 {
+		if got := must.Get(s.BuildList(v.plan, &name, s.Applied(), nil)).Count(); got != subgroups+1 {
 			t.Fatalf("the list has %d subgroups, want %d", got, subgroups+1)
 		}
 		return least

@@ -144,7 +144,7 @@ func (s *Store) writeSegment(slots ident.SlotSet, base bool, purpose use, fill f
 	var w *segment.Writer
 	l, err := s.writeFile(slots, purpose, func(out io.Writer) error {
 		w = s.newWriter(out)
-		w.KeepLists = true
+		w.KeepLists, w.LongestKeptBytes = true, s.listRoom().longestBytes()
 		return finish(w, fill)
 	})
 	if err != nil {

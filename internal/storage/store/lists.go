@@ -156,6 +156,10 @@ func (v *Layers) assemble(ref list.Ref, at tuple.Revision, chain delta.Chain, sc
 	for _, upper := range uppers {
 		// No import may pass one that has become edits. Len understates a long chain, which at worst leaves a run to be probed.
 		if !quick && len(edits) == 0 {
+			if len(l) == 0 {
+				l = upper.List
+				continue
+			}
 			if merged, ok := list.Union(l, upper.List, limit, chain.Len()); ok {
 				l = merged
 				continue

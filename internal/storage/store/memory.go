@@ -356,6 +356,9 @@ func (s *Store) listRoom() listRoom {
 
 func (r listRoom) mostBytes() int { return r.ownBytes + r.copyBytes + r.deltaBytes }
 
+// longestBytes is the size past which one list keeps its table on disk. To load it or keep it through a merge takes several times its size.
+func (r listRoom) longestBytes() int { return max(r.ownBytes/8, 8<<20) }
+
 // StretchedListBytes returns the most that the skeleton and numbered lists may take together.
 func (s *Store) StretchedListBytes() int { return s.listRoom().mostBytes() }
 
@@ -402,7 +405,7 @@ func (v *Layers) chooseResident(room listRoom, skeletonBytes int, spared *Spared
 			case skeletonBytes > 0 && !slices.Contains(spared.Solved, v.plan.Types[i/2].Name):
 				c.class = partlySparedLists
 			}
-			if t.Table != nil && (t.stale || t.ListBytes > segment.MaxResidentBytes) {
+			if t.Table != nil && (t.stale || t.ListBytes > segment.MaxResidentBytes || t.LongestListBytes() > room.longestBytes()) {
 				c.class = unusableLists
 				unwanted = append(unwanted, c)
 			} else if t.Table != nil {

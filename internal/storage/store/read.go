@@ -45,8 +45,11 @@ func (c *cursor) payload(position row.Position) (tuple.Payload, bool) {
 	return payload, !c.stop(err)
 }
 
+const admittedStep = 1 << 20
+
 // BuildList makes a list from rows. So it serves any snapshot and plan, and probes too, at many times the cost of Layers.Get.
-func (s *Store) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision) (list.List, error) {
+// Unless admit is nil, it is told the size so far after each admittedStep, and may end the read.
+func (s *Store) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision, admit func(sizeBytes int) error) (list.List, error) {
 	builder := list.Builder{MaxBytes: s.layers.Load().maxListBytes}
 	if name.Side == list.Probe {
 		subject := tuple.Subject{Object: tuple.Object{Type: name.Kind.Subject.Name, ID: name.SubjectName}}
@@ -62,7 +65,13 @@ func (s *Store) BuildList(p *plan.Plan, name *list.Name, at tuple.Revision) (lis
 	}
 	var entries entryReader
 	var entry list.Entry
-	for c.next() {
+	for admitted := 0; c.next(); {
+		if admit != nil && builder.AddedBytes() > admitted+admittedStep {
+			admitted = builder.AddedBytes()
+			if err := admit(admitted); err != nil {
+				return nil, cmp.Or(c.close(), err)
+			}
+		}
 		listed, err := entries.read(&entry, p, c.layers, c.position, c.value)
 		// Most of a subject's rows are not in its list. They come in order of relation.
 		if c.stop(err) || (name.Side == list.Subject && string(entries.Relation) > name.Type.LastHeld) {

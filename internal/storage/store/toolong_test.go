@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
 
@@ -85,29 +87,79 @@ func TestAnObjectsSizeIsKnownInACopyOfEitherFormatWithoutARead(t *testing.T) {
 	}
 }
 
-// copiesOfALongList returns how many times its size a read of a list with large contexts allocates, after so many edits.
-func copiesOfALongList(t *testing.T, edits int) float64 {
-	s, padded := groupsStore(t), `doc:plan#viewer@group:0#member[padded:{"pad":"`+strings.Repeat("x", 24_000)+`"}]`
-	s.listBytes = 0
+const paddedListBytes = 1000 * 24_000
+
+var paddedViewer = `doc:plan#viewer@group:0#member[padded:{"pad":"` + strings.Repeat("x", 24_000) + `"}]`
+
+// paddedStore returns one with some memory for lists, and a short merged list that a thousand unmerged rows have made long.
+func paddedStore(t *testing.T, listBytes int) *Store {
+	s := groupsStore(t)
+	s.listBytes = listBytes
 	applyOne(s, change.Body{Kind: change.Schema, Text: "caveat padded(pad string) { pad != '' }\ndefinition user {}\n" +
 		"definition group { relation member: user }\ndefinition doc { relation viewer: group#member with padded }"})
-	writeRange(s, padded, 0, 1000, false)
+	writeRange(s, paddedViewer, 0, 1, false)
 	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
-	writeRange(s, padded, 1000, 1000+edits, false)
+	must.Do(s.balance(t.Context(), overdue))
+	writeRange(s, paddedViewer, 1, 1000, false)
+	return s
+}
+
+// copiesMadeBy returns how many times the size of that list some work allocates.
+func copiesMadeBy(work func()) float64 {
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	l, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader))
-	if runtime.ReadMemStats(&after); err != nil || l.Count() != 1000+edits {
-		t.Fatalf("the list has %d entries: %v", l.Count(), err)
-	}
-	return float64(after.TotalAlloc-before.TotalAlloc) / float64(len(l))
+	work()
+	runtime.ReadMemStats(&after)
+	return float64(after.TotalAlloc-before.TotalAlloc) / paddedListBytes
+}
+
+// copiesOfALongList returns that for a read, after so many edits.
+func copiesOfALongList(t *testing.T, edits int) float64 {
+	s := paddedStore(t, 0)
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	writeRange(s, paddedViewer, 1000, 1000+edits, false)
+	return copiesMadeBy(func() {
+		if l, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader)); err != nil || l.Count() != 1000+edits {
+			t.Fatalf("the list has %d entries: %v", l.Count(), err)
+		}
+	})
 }
 
 func TestALongListIsNotGrownBySteps(t *testing.T) {
-	for edits, most := range []float64{4, 6} {
+	for edits, most := range []float64{4, 5} {
 		if copies := copiesOfALongList(t, edits); copies > most {
 			t.Errorf("with %d edits, a read took %.1f times the list's size", edits, copies)
 		}
+	}
+}
+
+func TestASmallNodeLeavesALongListOnDisk(t *testing.T) {
+	s := paddedStore(t, 3*paddedListBytes)
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	merged := s.Layers().Memory()
+	must.Do(s.balance(t.Context(), overdue))
+	if balanced := s.Layers().Memory(); max(merged.ResidentBytes, balanced.ResidentBytes) > paddedListBytes/2 {
+		t.Errorf("the list is in memory: %+v, and then %+v", merged, balanced)
+	}
+	writeRange(s, paddedViewer, 1000, 1001, false)
+	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	l, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader))
+	if size := s.ObjectBytes(tuple.Object{Type: "doc", ID: "plan"}); err != nil || l.Count() != 1001 || size < len(l) || size > len(l)+32 {
+		t.Errorf("the list has %d entries in %d bytes, and its index says %d: %v", l.Count(), len(l), size, err)
+	}
+}
+
+func TestAListIsBuiltFromRowsOnlyAsFarAsItIsAdmitted(t *testing.T) {
+	s, noRoom, told := paddedStore(t, 0), errors.New("no room"), 0
+	p := s.Layers().plan
+	_, err := s.BuildList(p, &list.Name{Type: p.Type("doc"), ID: refOf(s, "doc", "plan").ID}, s.Applied(), func(sizeBytes int) error {
+		if told = sizeBytes; told > 3<<20 {
+			return noRoom
+		}
+		return nil
+	})
+	if !errors.Is(err, noRoom) || told > 5<<20 {
+		t.Errorf("after %d bytes, it gave %v", told, err)
 	}
 }
 

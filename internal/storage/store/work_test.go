@@ -145,7 +145,7 @@ func TestAListPastTheLimitIsAnErrorUntilItShrinksAndStopsNothingElse(t *testing.
 		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
 		v, ref := s.Layers(), refOf(s, objectType, id)
 		l, _, _, err := s.Read(v, ref, s.Applied(), new(segment.ListReader))
-		_, buildErr := s.BuildList(v.plan, &list.Name{Type: v.plan.Type(objectType), ID: ref.ID}, s.Applied())
+		_, buildErr := s.BuildList(v.plan, &list.Name{Type: v.plan.Type(objectType), ID: ref.ID}, s.Applied(), nil)
 		if _, _, ok := v.Get(ref, s.Applied(), new(Scratch)); ok != (err == nil) || !errors.Is(buildErr, err) {
 			t.Errorf("%s: Read gave %v, BuildList %v and Get %v", id, err, buildErr, ok)
 		}
