@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
@@ -90,11 +91,15 @@ func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.
 			s.report(ctx, checked{client, headersOf(ctx), time.Since(began), keyOf(r.Resource, r.Permission, r.Subject), len(requests), outcomes})
 		}
 	}()
-	if snap, err = s.snapshot(ctx, call.GetConsistency()); err != nil {
+	want, err := s.consistencyOf(ctx, call.GetConsistency())
+	if err != nil {
 		return nil, nil, err
 	}
-	if c := call.GetConsistency(); c.GetRequirement() == nil || c.GetMinimizeLatency() {
-		snap = s.proved.Rather(s.Checker.Snapshot(snap, 0), snap)
+	if snap, err = s.reach(ctx, want); err != nil {
+		return nil, nil, err
+	}
+	if want.mode == token.MinimizeLatency || want.mode == token.AtLeastAsFresh {
+		snap = s.proved.Rather(s.Checker.Snapshot(snap, want.Revision), snap)
 	}
 	for i := range requests {
 		if err := snap.Schema.CheckIDs(requests[i].Resource.ID, requests[i].Subject.ID); err != nil {
