@@ -13,27 +13,12 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
-	"quillhouse.example/pemba/internal/server/node"
 )
-
-// usedUp stands for processors that keep checks waiting once it is set.
-type usedUp struct{ atomic.Bool }
-
-func (*usedUp) Idle() bool { return true }
-
-func (*usedUp) AwaitRest(time.Duration) {}
-
-func (p *usedUp) Await(limit time.Duration) bool {
-	if p.Load() {
-		time.Sleep(limit)
-	}
-	return !p.Load()
-}
 
 func TestACheapCheckPassesAStreamsCostlyOnesOnANodeWithNoTime(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
-	processors := new(usedUp)
-	testcluster.Simulate(t, testcluster.Options{Configure: func(c *node.Config) { c.Processors = processors }}, func(t *testing.T, cluster *testcluster.Cluster) {
+	processors := new(testcluster.Processors)
+	testcluster.Simulate(t, testcluster.Options{Configure: processors.Configure}, func(t *testing.T, cluster *testcluster.Cluster) {
 		const cheap, costly = "doc:cheap#viewer@user:ana", "doc:costly#viewer@user:ana"
 		c, n := cluster.Nodes[0].Client(), cluster.Nodes[0].Node
 		c.MustWriteSchema(`caveat slow(text string) { text.matches("a{0,1000}a{0,600}!") }
@@ -45,8 +30,8 @@ func TestACheapCheckPassesAStreamsCostlyOnesOnANodeWithNoTime(t *testing.T) {
 				time.Sleep(5 * time.Millisecond)
 			}
 		}
-		processors.Store(true)
-		defer processors.Store(false)
+		processors.UsedUp.Store(true)
+		defer processors.UsedUp.Store(false)
 		if keepChecking(4 * time.Second); !n.Replica.Store().Governor().Saturated() {
 			t.Fatal("the node has time")
 		}

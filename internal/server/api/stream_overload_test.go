@@ -14,17 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
-	"quillhouse.example/pemba/internal/server/node"
 )
-
-// tiring stands for processors that keep checks waiting while it is set.
-type tiring struct{ atomic.Bool }
-
-func (*tiring) Idle() bool { return true }
-
-func (*tiring) AwaitRest(time.Duration) {}
-
-func (p *tiring) Await(limit time.Duration) bool { return !p.Load() || new(flooded).Await(limit) }
 
 // checksOwnedBy returns checks of so many documents that a node holds.
 func checksOwnedBy(owner *testcluster.Process, count int) (keys []tuple.Key) {
@@ -44,8 +34,8 @@ func TestASlowPeerAloneLeavesNoStreamUnread(t *testing.T) { queueForASlowPeer(t,
 
 func queueForASlowPeer(t *testing.T, isSaturated bool) {
 	testcluster.SkipOnRealClock(t)
-	processors := new(tiring)
-	options := testcluster.Options{Nodes: 2, Cells: 1, Configure: func(c *node.Config) { c.Processors = processors }}
+	processors := new(testcluster.Processors)
+	options := testcluster.Options{Nodes: 2, Cells: 1, Configure: processors.Configure}
 	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		asker, peer := cluster.Nodes[0], cluster.Nodes[1]
 		near := checksOwnedBy(asker, 1)
@@ -55,7 +45,7 @@ func queueForASlowPeer(t *testing.T, isSaturated bool) {
 				time.Sleep(5 * time.Millisecond)
 			}
 		}
-		processors.Store(isSaturated)
+		processors.UsedUp.Store(isSaturated)
 		keepChecking(4 * time.Second)
 
 		stream := must.Get(c.Conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, checkstream.Method))
@@ -74,7 +64,7 @@ func queueForASlowPeer(t *testing.T, isSaturated bool) {
 		if keepChecking(200 * time.Millisecond); isAnswered.Load() == isSaturated {
 			t.Errorf("saturated: %v, and the last message was read: %v", isSaturated, isAnswered.Load())
 		}
-		processors.Store(false)
+		processors.UsedUp.Store(false)
 		if keepChecking(500 * time.Millisecond); !isAnswered.Load() {
 			t.Error("the stream still waits for the slow peer, although the node has time")
 		}
