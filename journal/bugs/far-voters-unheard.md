@@ -1,6 +1,6 @@
-# A lone voter's old disk did not hear distant voters in time
+# Old disks did not hear distant voters in time
 
-State: fixed for round trips of up to about 700 ms. Beyond that the others are as if [cut off](grown-old-disk.md).
+State: fixed for round trips of up to 500 ms, or about 700 ms if the address refused calls and was not [silent](silent-address-unheard.md). Beyond that the others are as if [cut off](grown-old-disk.md).
 
 **Found by** an independent tester (a model), trying to break [the fix of the listening](boot-wait-skips-listening.md).
 
@@ -12,6 +12,8 @@ State: fixed for round trips of up to about 700 ms. Beyond that the others are a
 
 **Cost.** Distant nodes, or a connection that stays silent, can make a lone voter's restart take 3.5 s.
 
-**What stays.** Old disks of a whole membership of several still listen for one second, which covers round trips of about 200 ms.
+**A second fix.** Old disks of a whole membership of several still listened for one second. A log of three grew to five, and the three were put back, 450 ms from the others.
+In 4 runs of 4 on real processes they led, about 200 checks missed an acknowledged ban, and the two sound voters stopped. Every cold start now has the lone voter's rule, and none of 8 runs at 300 to 650 ms led.
+That costs every cold start half a second more, or up to 2.5 s more while calls keep arriving.
 
-**Test.** The last case of `TestALoneVotersOldDiskListensForTheGrownLogHoweverItStarts` fails without the fix.
+**Tests.** The last case of `TestALoneVotersOldDiskListensForTheGrownLogHoweverItStarts` fails without the first fix, and `TestOldDisksOfSeveralVotersListenForDistantOnesThatWereAddedSince` without the second.

@@ -8,7 +8,7 @@ Found by an independent tester (a model), working on the voters and their recove
 
 **Cause.** A voter whose disk names only itself needed no witness, so it led before it had heard anybody, and a newer list of members did not stop it.
 
-**Fix.** A lone voter listens for a second, and waits for every voter that is in its config or has called it (`voter/life/survey.go`). Once it knows of newer members, it does not lead until it has caught up with them. If it has led already, it stops.
+**Fix.** A lone voter [listens](far-voters-unheard.md) for a while, and waits for every voter that is in its config or has called it (`voter/life/survey.go`). Once it knows of newer members, it does not lead until it has caught up with them. If it has led already, it stops.
 
 The same mistake was elsewhere: a voter with committed records that the log lacks, as after `--accept-loss`, went on. With a later term it was even elected, and undid the newer writes.
 Voters now compare epochs in their reports, and ignore one that has another history. That one stops if a majority differs from it, or if the leader's terms contradict what it has applied.

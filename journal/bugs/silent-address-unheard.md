@@ -1,6 +1,6 @@
 # An old disk led because the others' connections were waiting for TCP
 
-State: fixed for a lone voter's disk. It is a trigger of [grown-old-disk](grown-old-disk.md), which stays open.
+State: fixed for round trips of up to 500 ms. It is a trigger of [grown-old-disk](grown-old-disk.md), which stays open.
 
 **Found by** an independent tester (a model), trying to break [the fix for distant voters](far-voters-unheard.md).
 
@@ -12,6 +12,12 @@ State: fixed for a lone voter's disk. It is a trigger of [grown-old-disk](grown-
 
 The tester's case was run 12 times on each build, with the address silent for 5.0 to 5.3 s. The old disk led in 5 before, and in none after.
 
-**Cost.** A second socket, and one more SYN a second, for each call to a silent address. Old disks of several voters listen for only a second, so they can still fall between two tries.
+**A second fix.** A call shows a round trip after its SYN arrives, so tries a second apart left no margin at 500 ms. They now begin every half second, and overlap.
+Connecting and greeting also shared one limit of 4 s. A call that connected late broke off, and the voter, with no call arriving, stopped listening before the next. Each stage now has its own limit.
 
-**Test.** `TestAnAddressThatWasSilentIsReachedWithinASecondOfItsReturn` fails without the fix.
+**Cost.** Two more sockets, and two more SYNs a second, for each call to a silent address. Opening a stream can take 10 s to fail, where it took 5 s.
+
+**What stays.** By calculation, a caller whose old connection has not yet timed out leaves the retries to TCP. So a machine that is back within 6 s of a power cut may not be called in time.
+Behind a `proxy`, the SYNs are that proxy's to repeat.
+
+**Tests.** `TestAnAddressThatWasSilentIsReachedWithinHalfASecondOfItsReturn` and `TestACallThatConnectsLateStillHasTheTimeToGreet` failed before the second fix.

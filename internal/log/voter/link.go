@@ -13,7 +13,7 @@ import (
 
 const (
 	redialInterval = 100 * time.Millisecond
-	dialTimeout    = 4 * time.Second
+	helloTimeout   = 4 * time.Second
 	// maxQueuedEnvelopes and maxQueuedBytes bound what waits for one link. More is dropped, to be sent again.
 	maxQueuedEnvelopes = 2048
 	maxQueuedBytes     = 128 << 20
@@ -60,12 +60,12 @@ func (v *Voter) keepOpen(ctx context.Context, l *link, addr string, greeting lif
 }
 
 func (v *Voter) dial(ctx context.Context, addr string, greeting life.Hello) (*mesh.Stream, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
 	stream, err := v.config.Endpoint.OpenStream(ctx, addr, raftService)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
 	defer context.AfterFunc(ctx, stream.Close)()
 	if err := stream.Send(encode(greeting)); err != nil {
 		return nil, err

@@ -1,9 +1,28 @@
 package voter
 
 import (
+	"context"
+	"net"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quillhouse.example/pemba/internal/log/voter/life"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
+
+// separate sets the delay, each way, between each of one side and each of the other.
+func (g *group) separate(side, other []*host, delay time.Duration) {
+	for _, a := range side {
+		for _, b := range other {
+			g.network.Delay(a.machine(), b.machine(), delay)
+			g.network.Delay(b.machine(), a.machine(), delay)
+		}
+	}
+}
 
 func TestALoneVotersOldDiskListensForTheGrownLogHoweverItStarts(t *testing.T) {
 	pauseAfter := func(running, paused time.Duration) func(*group, *host) {
@@ -18,10 +37,7 @@ func TestALoneVotersOldDiskListensForTheGrownLogHoweverItStarts(t *testing.T) {
 	}
 	behind := func(delay time.Duration) func(*group, *host) {
 		return func(g *group, h *host) {
-			for _, other := range g.hosts[1:] {
-				g.network.Delay(h.machine(), other.machine(), delay)
-				g.network.Delay(other.machine(), h.machine(), delay)
-			}
+			g.separate([]*host{h}, g.hosts[1:], delay)
 			g.start(h)
 		}
 	}
@@ -50,4 +66,60 @@ func TestALoneVotersOldDiskListensForTheGrownLogHoweverItStarts(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOldDisksOfSeveralVotersListenForDistantOnesThatWereAddedSince(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 600 * time.Millisecond} {
+		withGroup(t, 3, func(g *group) {
+			first := slices.Clone(g.hosts)
+			old := []*vfs.MemFS{first[0].copyDisk(), first[1].copyDisk(), first[2].copyDisk()}
+			g.grow(5)
+			g.write(g.hosts[4], "kept")
+			time.Sleep(time.Second)
+			g.kill(first...)
+			first[0].disk, first[1].disk, first[2].disk = old[0], old[1], old[2]
+			g.separate(first, first, time.Millisecond)
+			g.separate(first, g.hosts[3:], delay)
+			time.Sleep(5 * time.Second)
+			g.members = g.members[:3]
+			g.start(first...)
+			g.mustStayDown(first...) // Three old disks of five are more than the log mends by itself.
+		})
+	}
+}
+
+// slowToConnect is a network on which an address answers only after a while.
+type slowToConnect struct {
+	mesh.Network
+	after time.Duration
+}
+
+func (n slowToConnect) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if !pause.For(ctx, n.after) {
+		return nil, ctx.Err()
+	}
+	return n.Network.Dial(ctx, addr)
+}
+
+// A call that broke off would leave a starting voter with none arriving, and so end its listening.
+func TestACallThatConnectsLateStillHasTheTimeToGreet(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		called, caller := g.hosts[0], g.startNewcomer()
+		var greeting life.Hello
+		_, err := caller.await(g.Context(), func(c *core, w waiter) {
+			greeting = c.life.Hello(called.member.Name)
+			w.answer(0, nil)
+		})
+		g.must(err)
+		g.network.Delay("far", called.machine(), 250*time.Millisecond)
+		g.network.Delay(called.machine(), "far", 250*time.Millisecond)
+		for after := time.Duration(0); after < 5*time.Second; after += 200 * time.Millisecond {
+			endpoint, err := mesh.Listen(slowToConnect{g.network.Host("far"), after}, "", nil)
+			g.must(err)
+			if _, err := (&Voter{config: Config{Endpoint: endpoint}}).dial(g.Context(), called.member.Addr, greeting); err != nil {
+				g.Errorf("a call that connected after %s broke off: %v", after, err)
+			}
+			endpoint.Close()
+		}
+	})
 }

@@ -112,15 +112,19 @@ func (e *Endpoint) HandleStream(service string, handler func(context.Context, *S
 
 // OpenStream connects to a service at addr, which may be Named. The context bounds only the opening; the caller closes the stream.
 func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Stream, error) {
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(e.ctx, cancel)()
 	name, addr := splitNamed(addr)
-	raw, err := e.network.Dial(ctx, addr)
+	dialing, stopDialing := context.WithTimeout(ctx, openTimeout)
+	defer stopDialing()
+	raw, err := e.network.Dial(dialing, addr)
 	if err != nil {
 		// Not wrapped: that this took too long must not look as if the caller's own deadline had passed.
 		return nil, fmt.Errorf("reach %s: %s", addr, err.Error())
 	}
+	// The handshake has its own time, since the address may have been silent for nearly all of the other.
+	defer time.AfterFunc(openTimeout, cancel).Stop()
 	s := e.track(raw, true)
 	stop := context.AfterFunc(ctx, func() { _ = s.fail(errSilent) })
 	defer stop()

@@ -8,9 +8,9 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-const retryLife = time.Second
+const retryInterval, retryLife = time.Second / 2, time.Second
 
-// insist connects, and makes a short try each second beside one that is unanswered. TCP's own repeats grow further apart
+// insist connects, and makes two short tries a second beside one that is unanswered. TCP's own repeats grow further apart
 // than the time for which a starting voter listens, so an old disk could lead before it had heard of the log's members.
 func insist(ctx context.Context, connect func(context.Context) (net.Conn, error)) (net.Conn, error) {
 	type outcome struct {
@@ -32,13 +32,14 @@ func insist(ctx context.Context, connect func(context.Context) (net.Conn, error)
 	}
 	go func() { offer(connect(ctx)) }()
 	go func() {
-		for pause.For(ctx, retryLife/2); ctx.Err() == nil; {
-			brief, stop := context.WithTimeout(ctx, retryLife)
-			if conn, err := connect(brief); err == nil {
-				offer(conn, nil)
-			}
-			<-brief.Done()
-			stop()
+		for pause.For(ctx, retryInterval) {
+			go func() {
+				brief, stop := context.WithTimeout(ctx, retryLife)
+				defer stop()
+				if conn, err := connect(brief); err == nil {
+					offer(conn, nil)
+				}
+			}()
 		}
 	}()
 	won := <-first

@@ -22,9 +22,9 @@ func (c openConn) Close() error {
 	return nil
 }
 
-func TestAnAddressThatWasSilentIsReachedWithinASecondOfItsReturn(t *testing.T) {
+func TestAnAddressThatWasSilentIsReachedWithinHalfASecondOfItsReturn(t *testing.T) {
 	for silence := time.Duration(0); silence < 8*time.Second; silence += 100 * time.Millisecond {
-		for _, roundTrip := range []time.Duration{0, 400 * time.Millisecond} {
+		for _, roundTrip := range []time.Duration{0, 400 * time.Millisecond, 700 * time.Millisecond} {
 			synctest.Test(t, func(t *testing.T) {
 				began, open := time.Now(), new(atomic.Int64)
 				_, err := insist(t.Context(), func(ctx context.Context) (net.Conn, error) {
@@ -38,7 +38,7 @@ func TestAnAddressThatWasSilentIsReachedWithinASecondOfItsReturn(t *testing.T) {
 					return openConn{open: open}, nil
 				})
 				late := time.Since(began) - silence - roundTrip
-				if time.Sleep(time.Minute); err != nil || late > time.Second || open.Load() != 1 {
+				if time.Sleep(time.Minute); err != nil || late > time.Second/2 || open.Load() != 1 {
 					t.Errorf("after %s of silence, it connected %s late (%v), and left %d open", silence, late, err, open.Load())
 				}
 			})

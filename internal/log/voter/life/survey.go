@@ -8,11 +8,9 @@ import (
 )
 
 const (
-	// greetingTime is how long a voter in a cold start listens for others, which call many times a second.
-	greetingTime = time.Second
-	// loneGreetingTime is for one that need hear from nobody else. A call takes four round trips, which may be long ones.
-	// Much more, and a short outage of that voter would outlast its nodes' proofs.
-	loneGreetingTime = 1500 * time.Millisecond
+	// greetingTime is how long a voter in a cold start listens for others, which call at least twice a second.
+	// A call takes four round trips, which may be long ones. Much more, and a short outage would outlast the nodes' proofs.
+	greetingTime = 1500 * time.Millisecond
 	// calledGreetingTime takes its place while a call is arriving, which shows after two of those trips.
 	calledGreetingTime = 3500 * time.Millisecond
 )
@@ -185,10 +183,8 @@ func (m *Machine) awaited() (names []string) {
 // listening reports whether a cold start is still giving others the time to call.
 func (m *Machine) listening() bool {
 	enough := greetingTime
-	if m.membership.OnlyVoter(m.id) {
-		if enough = loneGreetingTime; m.view.Called {
-			enough = calledGreetingTime
-		}
+	if m.view.Called {
+		enough = calledGreetingTime
 	}
 	return m.config.Reachable && m.view.Members.Index > 0 && m.view.Listened < enough && m.startsCold()
 }
