@@ -1,6 +1,6 @@
 # A leader whose majority needed a hung voter never gave way
 
-State: fixed if the faults are under 30 s old. [Older ones](handover-demotes-first.md) still halt the log.
+State: fixed. Faults that were over 30 s old took [another fix](handover-demotes-first.md).
 
 **Found by** an independent tester (a model), working on the operator's tools.
 

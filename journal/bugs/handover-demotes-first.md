@@ -1,6 +1,6 @@
-# A new leader demotes a voter that only it cannot hear
+# A new leader demoted a voter that only it could not hear
 
-State: open, with no attempt yet.
+State: fixed.
 
 **Found by** an independent tester (a model), trying to break [another fix](can-stop-hands-lead-to-cut-voter.md).
 
@@ -8,6 +8,13 @@ State: open, with no attempt yet.
 
 **Cause.** B hands over to A, which at once demotes C, since it has not heard C for 30 s. Once B has gone, the three sound voters have only two votes of four.
 
-**Fixes to try.** Demote nobody in a term's first 30 s, or nobody whom another voter hears.
+**Fix.** Each voter reports which others it finds up, and a leader counts none of those as silent. This only withholds demotions, so no rule of safety has changed.
 
-**Test.** `TestANewLeaderDemotesNoVoterThatOnlyItCannotHear` is expected to fail.
+It also covers the kind. `--can-stop` relies on some voter X being in touch with a majority. If the leader hears X, none of that majority is silent.
+If not, the two majorities share a voter that hears X, so more than a bare majority is heard of, and nobody is demoted.
+
+**Rejected, and not built.** Demoting nobody in a term's first 30 s leaves the same demotion to a leader that stays for longer. A stricter `--can-stop` would not help if B crashed.
+
+**Cost.** About 40 bytes in a report. A voter of de224f49 does not say whom it hears, and demotes as before.
+
+**Test.** `TestANewLeaderDemotesNoVoterThatOnlyItCannotHear` failed before the fix.

@@ -97,6 +97,8 @@ func (c *core) tickLife() {
 			tick.DemotedKeepsUp = c.keepsUp(id) && c.isUp(id)
 		case id != c.id && c.impairment(id) == Hung && c.peers[id].report.SyncTime >= life.DemotionTime:
 			tick.LongHung = append(tick.LongHung, id)
+		case c.heardByOthers(c.peers[id]):
+			tick.HeardByOthers = append(tick.HeardByOthers, id)
 		}
 	}
 	c.tell(tick)

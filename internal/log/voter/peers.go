@@ -49,6 +49,8 @@ type peer struct {
 	restarted bool
 	// redialledAt is the uptime at which its links were last replaced for its silence.
 	redialledAt time.Duration
+	// heardOfAt is the uptime at which another voter last said that it was up.
+	heardOfAt time.Duration
 }
 
 // distance is the least round trip of the last minutes, which is the network's. The latest ones also hold the
@@ -109,6 +111,18 @@ func (c *core) otherVoters(test func(*peer) bool) (voters []*peer) {
 	return voters
 }
 
+func (c *core) upVoters() (ids []uint64) {
+	for _, p := range c.otherVoters(func(p *peer) bool { return c.isUp(p.id) }) {
+		ids = append(ids, p.id)
+	}
+	return ids
+}
+
+// heardByOthers reports whether another voter has heard a peer within life.DemotionTime. Its word outlasts that by up to healthyTime.
+func (c *core) heardByOthers(p *peer) bool {
+	return p != nil && c.uptime()-p.heardOfAt < life.DemotionTime-2*healthyTime
+}
+
 // connect makes links to a voter, in place of any to another address.
 func (c *core) connect(m Member) {
 	p := c.peers[m.ID()]
@@ -167,7 +181,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 		TimeSlack: c.reckoning.slack, TimeContested: c.reckoning.contested, Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), SendingLarge: c.sendingLarge(),
 		Limits: c.nodesLimits(), LacksKeys: c.lacksKeys() || !c.life.Warm(), LacksTrail: c.lacksTrail(), Least: c.room.Least(), RoomBytes: roomBytes,
-		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(), ShortHanded: c.shortHanded(),
+		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(), ShortHanded: c.shortHanded(), Hears: c.upVoters(),
 	}
 }
 
@@ -181,4 +195,9 @@ func (c *core) hearReport(p *peer, cluster life.Cluster, r *report) {
 	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], now-r.Ping.Uptime)
 	p.distance.add(now-r.Ping.Uptime, now)
 	c.tell(life.Answered{From: p.id, Cluster: cluster, Testimony: r.Testimony})
+	for _, id := range r.Hears {
+		if other := c.peers[id]; other != nil && c.members.Votes(p.id) && c.isUp(p.id) {
+			other.heardOfAt = now
+		}
+	}
 }

@@ -3,8 +3,6 @@ package voter
 import (
 	"testing"
 	"time"
-
-	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 func TestALeaderWhoseMajorityNeedsAHungVoterGivesWayToOneThatHasAnother(t *testing.T) {
@@ -40,25 +38,23 @@ func TestADemotedVoterGetsItsVoteBackBesideAVerySlowDisk(t *testing.T) {
 }
 
 func TestANewLeaderDemotesNoVoterThatOnlyItCannotHear(t *testing.T) {
-	knownbug.Expect(t, "handover-demotes-first", "three sound voters take no write", func(t *testing.T) {
-		withFrailGroup(t, 5, func(g frailGroup) {
-			time.Sleep(10 * time.Second)
-			leader, others := g.split()
-			heir, beyond, between, hung := others[0], others[1], others[2], others[3]
-			g.disks[hung].hang()
-			g.cut([]*host{heir}, []*host{beyond})
-			time.Sleep(40 * time.Second)
-			leader.post(g.Context(), func(c *core) {
-				for _, p := range c.otherVoters(func(p *peer) bool { return p.Name == heir.Status().Name }) {
-					c.raft.TransferLeader(p.id)
-				}
-			})
-			time.Sleep(time.Second)
-			g.kill(leader)
-			time.Sleep(time.Minute)
-			if _, err := between.Propose(g.within(time.Second), touch(between, "later")); err != nil {
-				g.Errorf("three sound voters take no write: %v", err)
+	withFrailGroup(t, 5, func(g frailGroup) {
+		time.Sleep(10 * time.Second)
+		leader, others := g.split()
+		heir, beyond, between, hung := others[0], others[1], others[2], others[3]
+		g.disks[hung].hang()
+		g.cut([]*host{heir}, []*host{beyond})
+		time.Sleep(40 * time.Second)
+		leader.post(g.Context(), func(c *core) {
+			for _, p := range c.otherVoters(func(p *peer) bool { return p.Name == heir.Status().Name }) {
+				c.raft.TransferLeader(p.id)
 			}
 		})
+		time.Sleep(time.Second)
+		g.kill(leader)
+		time.Sleep(time.Minute)
+		if _, err := between.Propose(g.within(time.Second), touch(between, "later")); err != nil {
+			g.Errorf("three sound voters take no write: %v", err)
+		}
 	})
 }

@@ -26,7 +26,7 @@ func (m *Machine) tendMembers(e Tick) {
 			m.say(slog.LevelInfo, "a demoted voter has caught up, and gets its vote back", "voter", demoted.Name)
 			m.do(Propose{members.Restored().List})
 		}
-	} else if p := m.dueForDemotion(e.LongHung); p != nil {
+	} else if p := m.dueForDemotion(e); p != nil {
 		m.say(slog.LevelWarn, "demoting a silent voter, so that the others can restart without it", "voter", p.Name)
 		m.do(Propose{members.withDemoted(p.Name).List})
 	}
@@ -38,7 +38,8 @@ func (m *Machine) follows(p *peer) bool {
 }
 
 // dueForDemotion returns the voter that has been silent for longest, if only a bare majority is left. A hung one counts as silent.
-func (m *Machine) dueForDemotion(hung []uint64) *peer {
+// One that another voter hears does not, since that voter may need it for a majority once this leader has gone.
+func (m *Machine) dueForDemotion(e Tick) *peer {
 	members := m.view.Members
 	// A majority of an even number would shrink, and is enough for a restart as it is.
 	if members.Voters()%2 == 0 || m.view.Now-m.membershipAt < DemotionTime {
@@ -46,7 +47,8 @@ func (m *Machine) dueForDemotion(hung []uint64) *peer {
 	}
 	var silent []*peer
 	for _, p := range m.peers {
-		if members.Votes(p.id) && (m.view.Now-p.heardAt >= DemotionTime || slices.Contains(hung, p.id)) {
+		unheard := m.view.Now-p.heardAt >= DemotionTime && !slices.Contains(e.HeardByOthers, p.id)
+		if members.Votes(p.id) && (unheard || slices.Contains(e.LongHung, p.id)) {
 			silent = append(silent, p)
 		}
 	}

@@ -37,6 +37,8 @@ type (
 		MayDemote, DemotedKeepsUp bool
 		// LongHung then holds the voters whose disks have not answered for DemotionTime. They can vouch for no new run.
 		LongHung []uint64
+		// HeardByOthers holds those that another voter has found up within about that time.
+		HeardByOthers []uint64
 	}
 	// Received comes before the contents of each envelope. Identity is nil if it is as before.
 	Received struct {
