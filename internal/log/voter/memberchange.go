@@ -16,6 +16,8 @@ import (
 type MemberChange struct {
 	Add    *Member
 	Remove string
+	// AsOf is the MembershipIndex that the caller last saw, or zero. Nobody is added if the members have changed since.
+	AsOf uint64 `cbor:",omitempty"`
 }
 
 // changeMembers proposes the first step of a change of members, unless it has been made. It is dropped if
@@ -26,6 +28,8 @@ func (c *core) changeMembers(r MemberChange) error {
 	}
 	leaver, leaving := c.members.Find(Member{Name: r.Remove}.ID())
 	switch {
+	case r.Add != nil && r.AsOf != 0 && r.AsOf < c.members.Index:
+		return nil
 	case r.Add != nil:
 		return c.addLearner(*r.Add, r.Remove, leaving)
 	case !leaving:

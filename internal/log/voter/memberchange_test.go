@@ -180,3 +180,35 @@ func loseARegionInASwap(g *group, ofLeader bool, delay time.Duration) {
 	g.mustHold(fresh, revision, "kept")
 	g.must(g.admin().ChangeMembers(g.within(time.Minute), swap))
 }
+
+func TestAnAddThatStillRunsDoesNotUndoTheRemovalOfItsLearner(t *testing.T) {
+	for name, c := range map[string]struct {
+		delay, learning time.Duration
+	}{
+		"it has seen the learner":          {learning: 3 * time.Second},
+		"it is too far away to see it":     {delay: 600 * time.Millisecond},
+		"its next request is on its way":   {delay: 600 * time.Millisecond, learning: 3 * time.Second},
+		"it has just looked for a learner": {delay: 600 * time.Millisecond, learning: 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 3, func(g *group) {
+				time.Sleep(10 * time.Second)
+				leader, _ := g.split()
+				fresh := g.startNewcomer()
+				g.cut(g.hosts[:3], g.hosts[3:])
+				for _, h := range g.hosts[:3] {
+					g.network.Delay("operator", h.machine(), c.delay)
+				}
+				done := make(chan error, 1)
+				go func() { done <- g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member}) }()
+				g.eventually("a learner", func() bool { return len(leader.Status().Peers) == 4 })
+				time.Sleep(c.learning)
+				_, err := leader.await(g.Context(), func(c *core, w waiter) { w.answer(0, c.changeMembers(MemberChange{Remove: fresh.member.Name})) })
+				g.must(err)
+				if err := <-done; !refused(err) || len(leader.Status().Peers) != 3 {
+					g.Errorf("the add gave %v, and left %d members", err, len(leader.Status().Peers))
+				}
+			})
+		})
+	}
+}
