@@ -2,9 +2,10 @@
 
 State: fixed.
 
-**Found by** an independent tester (a model), working on the operator's tools, as a lead. It was then reproduced on real processes.
+**Found by** an independent tester (a model), working on the operator's tools, as a lead. Another, working on the log, showed it in 8 runs of 8.
 
 **How it showed.** A new voter died while it caught up. `pemba voter remove` of it did not end, and `--can-stop` went on refusing every stop, for as long as the `pemba voter add` ran.
+More often the removal said that the voter could be stopped, and the swap was completed all the same, even of a lone voter.
 
 **Cause.** The command repeats its request four times a second, since the leader drops one that comes during another change. A repeat after the removal added the learner again.
 

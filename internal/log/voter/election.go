@@ -267,11 +267,13 @@ func (c *core) hearsMajority() bool {
 }
 
 // successor returns the best voter that this one could hand over to, or nil if there is none or it does not lead.
-func (c *core) successor() (best *peer) {
+func (c *core) successor() *peer { return c.successorAmong(c.soundVoters()) }
+
+func (c *core) successorAmong(sound []*peer) (best *peer) {
 	if !c.leads() {
 		return nil
 	}
-	for _, p := range c.soundVoters() {
+	for _, p := range sound {
 		better := best == nil || c.costOf(p) < c.costOf(best)
 		if best != nil && p.report.ShortHanded != best.report.ShortHanded {
 			better = best.report.ShortHanded

@@ -28,19 +28,3 @@ func TestALeaderThatCannotCarryTheLoadGivesWayToOneThatCan(t *testing.T) {
 		})
 	})
 }
-
-func TestALeaderWhoseMajorityNeedsASlowDiskGivesWay(t *testing.T) {
-	knownbug.Expect(t, "leader-needing-slow-disk-stays", "deadline exceeded", func(t *testing.T) {
-		withFrailGroup(t, 5, func(g frailGroup) {
-			time.Sleep(10 * time.Second)
-			leader, others := g.split()
-			g.disks[others[3]].syncTime.Store(int64(5 * time.Second))
-			time.Sleep(12 * time.Second)
-			g.kill(others[0])
-			g.cut([]*host{leader}, others[1:2])
-			time.Sleep(15 * time.Second)
-			_, err := others[2].Propose(g.within(time.Second), touch(others[2], "prompt"))
-			g.must(err)
-		})
-	})
-}

@@ -52,6 +52,8 @@ type leading struct {
 	prepared sequence.Prepared
 	// outshoneTicks counts the ticks for which another voter would have made a better leader.
 	outshoneTicks int
+	// slowMajorityTicks counts those for which every majority within reach has had a slow disk.
+	slowMajorityTicks int
 	// transferee, if set, is the voter that this one is about to hand over to. Nothing is appended meanwhile.
 	transferee uint64
 	// handedOver is set once it has tried to.

@@ -181,7 +181,8 @@ func (c *core) answerPing(p *peer, asked ping) {
 		TimeSlack: c.reckoning.slack, TimeContested: c.reckoning.contested, Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), SendingLarge: c.sendingLarge(),
 		Limits: c.nodesLimits(), LacksKeys: c.lacksKeys() || !c.life.Warm(), LacksTrail: c.lacksTrail(), Least: c.room.Least(), RoomBytes: roomBytes,
-		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(), ShortHanded: c.shortHanded(), Hears: c.upVoters(),
+		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(), ShortHanded: c.shortHanded(),
+		SyncsQuickly: c.syncsQuickly(), Hears: c.upVoters(),
 	}
 }
 

@@ -79,11 +79,34 @@ func (c *core) hasMajority(test func(*peer) bool) bool {
 // shortHanded reports whether this voter reaches no majority whose disks answer, so that it could commit nothing.
 func (c *core) shortHanded() bool { return !c.hasMajority(func(p *peer) bool { return c.isUp(p.id) }) }
 
+// syncsQuickly reports whether no disk that is nearly slow would hold this voter up if it led.
+func (c *core) syncsQuickly() bool {
+	majority, known := c.majoritysSyncTime()
+	return known && 2*max(majority, c.syncTime()) < slowDiskTime
+}
+
+// leaveSlowMajority hands over the lead if every majority that this voter reaches has a slow disk, and another voter's has none.
+func (c *core) leaveSlowMajority() {
+	if majority, _ := c.majoritysSyncTime(); majority <= slowDiskTime {
+		c.slowMajorityTicks = 0
+		return
+	}
+	if c.slowMajorityTicks++; c.slowMajorityTicks < 2*forgetTicks { // Another may be the first to hear that a common stall has ended.
+		return
+	}
+	quick := c.otherVoters(func(p *peer) bool { return c.sound(p) && c.inTouch(p) && p.report.SyncsQuickly })
+	if best := c.successorAmong(quick); best != nil && !c.transferring() {
+		c.config.Logger.Warn("handing over the lead, as this voter's majority needs a slow disk", "to", best.Name)
+		c.raft.TransferLeader(best.id)
+	}
+}
+
 // giveWay hands over the lead if this voter is outpaced, or if only a hung voter's answers keep it in office.
 // Unlike handOver, it cannot wait for its batches to be applied here.
 func (c *core) giveWay() {
 	outpaced, needsHung := c.outpaced(), c.shortHanded() && c.hasMajority(c.healthy)
 	if !outpaced && !needsHung {
+		c.leaveSlowMajority()
 		return
 	}
 	switch best := c.successor(); {

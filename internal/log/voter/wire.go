@@ -67,6 +67,8 @@ type report struct {
 	SyncTime time.Duration
 	// ShortHanded is set while it reaches no majority whose disks answer.
 	ShortHanded bool `cbor:",omitempty"`
+	// SyncsQuickly is set while its own disk is far from slow, and so are those of a majority that it reaches.
+	SyncsQuickly bool `cbor:",omitempty"`
 	// Hears holds the other voters that are up, as it sees them.
 	Hears []uint64 `cbor:",omitempty"`
 	// Pace and Objection are those of its fitness.Judge.
