@@ -9,10 +9,10 @@ More often the removal said that the voter could be stopped, and the swap was co
 
 **Cause.** The command repeats its request four times a second, since the leader drops one that comes during another change. A repeat after the removal added the learner again.
 
-**Fix.** Each request names the membership that the command last saw, and the leader adds nobody if there has been another since. The command fails once its voter has left, or once the members have changed and look as before, which means that it came and went unseen.
+**Fix.** Each request names the membership that the command last saw, and the leader adds nobody if there has been another since. The command fails once it has seen its voter join and leave.
 
-**What stays.** If the voter comes and goes between two looks, and another change falls there too, it is added again. A command of de224f49 behaves as before, and a leader of that release takes a request that was on its way.
+**What stays.** If the voter comes and goes between two of the command's looks, which are a quarter of a second apart on a sound network, it is added once more, as if the add had come second. A command of de224f49 behaves as before, and a leader of that release takes a request that was on its way.
 
-**Cost.** An add can fail, and have to be run again, if just as it begins the log records only another voter's new address.
+**What failed.** To cover that, a later membership that looked like the last was taken for a removal. The log also records new addresses that way, so an add just after `pemba voter move` failed.
 
-**Test.** All four cases of `TestAnAddThatStillRunsDoesNotUndoTheRemovalOfItsLearner` failed before the fix.
+**Test.** All three cases of `TestAnAddThatStillRunsDoesNotUndoTheRemovalOfItsLearner` failed before the fix.

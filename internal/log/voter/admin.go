@@ -117,8 +117,7 @@ func (a Admin) ChangeMembers(ctx context.Context, r MemberChange) error {
 		return err
 	}
 	var told string
-	var seen Status
-	mayHaveBegun := false
+	mayHaveBegun, hasJoined := false, false
 	fail := func(err error) error {
 		if mayHaveBegun {
 			return fmt.Errorf("%w; the change was sent before that and may still take effect, so check `pemba status`", err)
@@ -145,11 +144,12 @@ func (a Admin) ChangeMembers(ctx context.Context, r MemberChange) error {
 		if added && !leaving {
 			return nil
 		}
-		if leader.MembershipIndex > seen.MembershipIndex {
-			if r.Add != nil && mayHaveBegun && removedBetween(seen.Peers, leader.Peers, r.Add.Name) {
+		if leader.MembershipIndex > r.AsOf && r.Add != nil {
+			isMember := slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Add.Name })
+			if hasJoined && !isMember {
 				return fault.New(codes.FailedPrecondition, "", "voter %s was removed while it was being added: if you still want it, run this again", r.Add.Name)
 			}
-			seen, r.AsOf = leader, leader.MembershipIndex
+			hasJoined, r.AsOf = isMember, leader.MembershipIndex
 		}
 		obstacle := leader.ChangeObstacle
 		switch _, err := adminCall[struct{}](ctx, a, leader.Addr, changeMembersMethod, r); {
@@ -166,14 +166,6 @@ func (a Admin) ChangeMembers(ctx context.Context, r MemberChange) error {
 		}
 		time.Sleep(adminPause)
 	}
-}
-
-// removedBetween reports whether a voter that is being added has left between two different memberships. If they look
-// alike, it has both come and gone.
-func removedBetween(earlier, later []Peer, name string) bool {
-	named := func(p Peer) bool { return p.Name == name }
-	alike := func(a, b Peer) bool { return a.Member == b.Member && a.Votes() == b.Votes() }
-	return !slices.ContainsFunc(later, named) && (slices.ContainsFunc(earlier, named) || slices.EqualFunc(earlier, later, alike))
 }
 
 // SkipCopy has a voter go on without the idempotency keys or the audit trail that it cannot copy. It says which.

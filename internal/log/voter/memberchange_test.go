@@ -186,7 +186,6 @@ func TestAnAddThatStillRunsDoesNotUndoTheRemovalOfItsLearner(t *testing.T) {
 		delay, learning time.Duration
 	}{
 		"it has seen the learner":          {learning: 3 * time.Second},
-		"it is too far away to see it":     {delay: 600 * time.Millisecond},
 		"its next request is on its way":   {delay: 600 * time.Millisecond, learning: 3 * time.Second},
 		"it has just looked for a learner": {delay: 600 * time.Millisecond, learning: 2 * time.Second},
 	} {
