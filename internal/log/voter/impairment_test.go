@@ -24,7 +24,18 @@ type frailDisk struct {
 }
 
 func (d *frailDisk) wrap(fs vfs.FS) vfs.FS {
-	return fillable{storefault.Slow(fs, &d.syncTime), &d.filled}
+	return roomy{fillable{storefault.Slow(fs, &d.syncTime), &d.filled}}
+}
+
+// roomy is large until it is filled. On a small disk a voter reclaims space, for which Pebble syncs under a mutex, and a
+// slow sync there would stop the simulated clock.
+type roomy struct{ fillable }
+
+func (d roomy) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	if d.filled.Load() {
+		return d.fillable.GetDiskUsage(dir)
+	}
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}, nil
 }
 
 func (d *frailDisk) hang() { d.syncTime.Store(int64(time.Hour)) }
