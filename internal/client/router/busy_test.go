@@ -54,36 +54,3 @@ func TestOnlyANodeThatKeepsUpStandsInForAnOverloadedOwner(t *testing.T) {
 		}
 	}
 }
-
-// The node acknowledges each message late, and each later than the last. Only the client's own watch shows whose fault that is.
-func TestAClientDoesNotTakeItsOwnPausesForOverload(t *testing.T) {
-	for paused, want := range map[string]progress{"the client": behind, "the node": overloaded} {
-		synctest.Test(t, func(t *testing.T) {
-			r := &Router{group: &Group{}, ctx: t.Context()}
-			r.routes.Store(&routes{})
-			l, worst := newLink(&node{router: r}), keepingUp
-			defer l.sever(nil)
-			l.level2 = true
-			l.held.Store(leastBacklog)
-			for i, wait := range []time.Duration{100, 150, 200, 300, 400} {
-				if paused == "the client" { // Its watch comes due, and does not run.
-					l.mu.Lock()
-					l.watching, l.watchDue = true, time.Now().Add(watchInterval)
-					l.mu.Unlock()
-				}
-				l.takeUnsent(nil)
-				l.takeUnsent(nil)
-				time.Sleep(wait * time.Millisecond)
-				for _, read := range []int{2*i + 1, 2*i + 2} {
-					if err := l.take(checkstream.NodeMessage{Read: uint16(read)}); err != nil {
-						t.Fatal(err)
-					}
-					worst = max(worst, l.progress())
-				}
-			}
-			if worst != want {
-				t.Errorf("when %s pauses, the progress is at worst %d, and should be %d", paused, worst, want)
-			}
-		})
-	}
-}

@@ -50,13 +50,6 @@ type queue struct {
 
 func (q *queue) sent(now time.Time) { q.unread = append(q.unread, now) }
 
-// excuse takes a time for which the client did not run off the waits.
-func (q *queue) excuse(lost time.Duration, now time.Time) {
-	for i, sent := range q.unread {
-		q.unread[i] = sent.Add(min(lost, max(now.Sub(sent), 0)))
-	}
-}
-
 // newlyRead returns how many of the unread messages the node's count takes in.
 func (q *queue) newlyRead(read uint16) int { return min(int(read-q.read), len(q.unread)) }
 

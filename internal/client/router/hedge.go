@@ -36,7 +36,6 @@ func (l *link) noteRead(read uint16, now time.Time) {
 		counts.Trips.Add(1)
 		counts.TripNanos.Add(uint64(max(now.Sub(sent), 0)))
 	}
-	l.notePause(now)
 	p := l.queue.update(read, now, l.node.roundTrip())
 	// This node is getting an overloaded one's checks too, so its wait would be far too long by the time that it had been seen to grow.
 	if waitsLong := l.queue.last.Equal(now); waitsLong && p == behind && l.node.router.routes.Load().anyOverloaded() {

@@ -72,8 +72,6 @@ type link struct {
 	// holders counts the stream and the standard calls. At zero the connection is closed.
 	holders  int
 	watching bool
-	// watchDue is when the next watch should run.
-	watchDue time.Time
 	// roundTrip is this link's own, since the way to the node may have become longer than it once was.
 	roundTrip time.Duration
 	// silence counts watches rather than time, so that a client that was itself paused blames nobody.
@@ -187,20 +185,7 @@ func (l *link) startWatching() {
 	if !l.watching {
 		l.watching, l.silence = true, 0
 		l.received.Store(0)
-		l.watchLater()
-	}
-}
-
-func (l *link) watchLater() {
-	l.watchDue = time.Now().Add(watchInterval)
-	time.AfterFunc(watchInterval, l.watch)
-}
-
-// notePause keeps a pause of the client's own, which a late watch shows, from passing for a queue at the node.
-func (l *link) notePause(now time.Time) {
-	if lost := now.Sub(l.watchDue); l.watching && lost > lateTime {
-		l.queue.excuse(lost, now)
-		l.watchDue = now
+		time.AfterFunc(watchInterval, l.watch)
 	}
 }
 
@@ -233,8 +218,7 @@ func (l *link) watch() {
 	if !l.watching {
 		return
 	}
-	l.notePause(now)
-	l.watchLater()
+	time.AfterFunc(watchInterval, l.watch)
 	l.silence += watchInterval
 	if l.received.Swap(0) >= flowBytes {
 		l.silence = 0
