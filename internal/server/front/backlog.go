@@ -42,16 +42,10 @@ type backlog struct {
 	floodedUntil time.Time
 	// late is set if the requests that are being read have waited too long.
 	late bool
-	// lastRead shows a pause of this process, which is no sign of a flood.
-	lastRead time.Time
 }
 
 // read notes a read from the socket, and reports whether to send a ping. Only a busy connection needs one.
 func (b *backlog) read(now time.Time, busy bool, openLimit int) (ping bool) {
-	if gap := now.Sub(b.lastRead); gap > overdueDelay/2 && !b.pinged.IsZero() && b.roundTrip > 0 {
-		b.pinged = b.pinged.Add(gap)
-	}
-	b.lastRead = now
 	if b.pinged.IsZero() {
 		ping = busy || b.roundTrip == 0 || now.Before(b.floodedUntil)
 		if ping {
