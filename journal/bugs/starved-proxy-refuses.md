@@ -1,9 +1,24 @@
 # A proxy that is starved of CPU refuses checks
 
-State: open. No fix has been tried, and no test shows it yet.
+State: open. Two fixes were built, measured and taken out.
 
 **Found by** [the runs at the peak](../peak-on-real-machines.md), as a lead.
 
-**How it shows.** A proxy in front of `pemba serve` was sent 10,000 checks a second. It was stopped again and again for 100 to 400 ms, and ran for 30 ms in between. In one run, 2.1% of the checks got `UNAVAILABLE`.
+**How it shows.** A proxy in front of `pemba serve` was sent 10,000 checks a second. It was stopped again and again for 100 to 400 ms, and ran for 30 ms in between. In 4 runs of 9, up to 2.3% of the checks got `UNAVAILABLE`.
+With a busy loop on each of its three cores, as in all the runs below, 2 to 13% did in every run.
 
-**Likely cause.** `queue.update` times a message until the proxy has read the node's acknowledgement. So the proxy's own pauses look like a queue that grows at the node. A link's `silence` counts watches in place of time for the same reason, and that may work here too.
+**A wrong guess.** The router times a message until it has read the node's acknowledgement, so its own pauses can look like a queue at the node. The commit "router: take a client's own pauses off its messages' waits" measured those by the lateness of a timer.
+In five alternating runs, 0 to 9.0% were refused with it, and 2.1 to 6.8% without. A build of it that counted the router's refusals then found none. The next commit reverts it.
+
+**Cause.** The proxy's port times a ping to each busy caller, and takes an answer that is 250 ms late for a flood. It then refuses late checks for a second. Its own pause makes the answer just as late.
+
+**The attempt.** "front: take a process's own pauses off a connection's backlog" left out of that time each gap of over 50 ms between reads. These are three alternating runs of each.
+
+| Case | Before | With it |
+|---|---|---|
+| As above | 12.7%, 2.8% and 2.2% refused | 0.9%, 0% and 0% refused |
+| 25,000 checks a second and 10 ms of running, which is more than it can answer | 79 to 87% refused, and none timed out | 84 to 88% failed, and most of those only at their deadline of 3 s |
+
+A proxy that will catch up and one that never will pause alike. So the change spared a few checks in the first case, and made callers wait out their deadlines in the second, which the refusals exist to prevent. Nodes have the same port. The next commit reverts it.
+
+**Test.** `TestAServersOwnPauseIsNotTakenForAFlood` is expected to fail. It passes with the second attempt.
