@@ -462,3 +462,24 @@ func TestADeliverysTokenReflectsAChangeThatAnotherHasTaken(t *testing.T) {
 	}
 	servers.Wait()
 }
+
+func TestALongDeletionThatItsCallerGivesUpGoesOnAtOnce(t *testing.T) {
+	t.Parallel()
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder("wide")
+	must.Do(l.Delete(ctx, "wide"))
+	limited, expire := context.WithCancel(ctx)
+	defer expire()
+	rounds := 0
+	_, first := s.before(func(any) error {
+		if rounds++; rounds < 3 {
+			time.Sleep(3 * time.Second)
+		} else {
+			expire()
+		}
+		return limited.Err()
+	}).Deliver(limited)
+	if _, err := l.Deliver(ctx); first == nil || err != nil {
+		t.Errorf("the first delivery gave %v, and the second %v", first, err)
+	}
+}

@@ -22,7 +22,7 @@ const (
 	sendTime = time.Hour
 	// roundRows keeps a round of a deletion far shorter than a stall.
 	roundRows = 1000
-	// A change that has taken slowFailure to fail is left alone for restTime, or every delivery would take as long.
+	// A change whose last write has taken slowFailure to fail is left alone for restTime, or every delivery would take as long.
 	slowFailure, restTime = 5 * time.Second, 30 * time.Second
 	// claimTime is how long a row is left to a server that may have crashed or stalled. It is longer than any call.
 	claimTime = 15 * time.Second
@@ -102,15 +102,21 @@ func (d delivery) claim(ctx context.Context) (c change, err error) {
 
 // try sends a change, stores its token and only then deletes its row. If that fails, it notes when the row is next due.
 func (d delivery) try(ctx context.Context, c change) error {
-	began := time.Now()
-	failure := d.send(ctx, c, func(saved client.Token) error { return d.store(ctx, c, saved) })
+	advanced := time.Now()
+	failure := d.send(ctx, c, func(saved client.Token) error {
+		err := d.store(ctx, c, saved)
+		if err == nil {
+			advanced = time.Now()
+		}
+		return err
+	})
 	if failure == nil {
 		if _, failure = d.DB.Exec(ctx, "DELETE FROM outbox WHERE position = $1", c.position); failure == nil {
 			return nil
 		}
 	}
 	var rest time.Duration
-	if time.Since(began) > slowFailure {
+	if time.Since(advanced) > slowFailure {
 		rest = restTime
 	}
 	_, err := d.DB.Exec(context.WithoutCancel(ctx),
