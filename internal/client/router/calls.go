@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -129,10 +130,13 @@ func (l *link) failure(ctx context.Context, err error) error {
 	} else if checkstream.Outdated(err) {
 		l.cancel(err)
 	}
-	if status.Code(err) == codes.Canceled && ctx.Err() == nil && l.node.router.ctx.Err() == nil {
-		return status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
+	switch {
+	case status.Code(err) != codes.Canceled || errors.Is(ctx.Err(), context.Canceled) || l.node.router.ctx.Err() != nil:
+		return err
+	case ctx.Err() != nil:
+		return status.FromContextError(ctx.Err()).Err()
 	}
-	return err
+	return status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
 }
 
 // holdLink waits for a link that is up. The caller must release it.
