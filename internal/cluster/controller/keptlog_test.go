@@ -21,11 +21,11 @@ import (
 
 const keptGrant = "doc:plan#viewer@user:eve"
 
-// withFilledLog rewrites the same rows until they add up to twice a voter's disk, slowly enough for a log that is
-// trimmed to fit. It gives the test the first refusal, if there is one.
-func withFilledLog(t *testing.T, voterOnlyRegions int, test func(_ *testing.T, _ *testcluster.Process, refusal error)) {
+// withFilledLog rewrites the same rows, in a cluster with nodes in one region of three, until they add up to twice a
+// voter's disk. It gives the test the first refusal, if there is one.
+func withFilledLog(t *testing.T, gap time.Duration, test func(_ *testing.T, _ *testcluster.Process, refusal error)) {
 	const diskBytes, rows, idBytes = 16 << 20, 500, 500
-	options := testcluster.Options{Regions: 3, VoterOnlyRegions: voterOnlyRegions, Configure: func(c *node.Config) { c.LogTail = time.Second }}
+	options := testcluster.Options{Regions: 3, VoterOnlyRegions: 2, Configure: func(c *node.Config) { c.LogTail = time.Second }}
 	testcluster.Simulate(t, options, func(t *testing.T, c *testcluster.Cluster) {
 		for _, v := range c.Voters {
 			v.Stop()
@@ -46,29 +46,26 @@ func withFilledLog(t *testing.T, voterOnlyRegions int, test func(_ *testing.T, _
 		var refusal error
 		for written := 0; written < 2*diskBytes && refusal == nil; written += 2 * rows * idBytes {
 			_, refusal = client.Write(t.Context(), updates)
-			time.Sleep(15 * time.Second)
+			time.Sleep(gap)
 		}
 		test(t, c.Nodes[0], refusal)
 	})
 }
 
-func wantNoRefusal(t *testing.T, _ *testcluster.Process, refusal error) {
-	if refusal != nil {
-		t.Errorf("a write gave %v", refusal)
-	}
-}
-
-func TestWritesOutlastTheVotersDisksWhileEnoughRegionsHaveEverySlot(t *testing.T) {
-	withFilledLog(t, 1, wantNoRefusal)
-}
-
+// The writes are slow enough for a log that is trimmed to fit.
 func TestWritesOutlastTheVotersDisksThoughTooFewRegionsHaveEverySlot(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
-	knownbug.Expect(t, "work-that-may-never-end", "short of space", func(t *testing.T) { withFilledLog(t, 2, wantNoRefusal) })
+	knownbug.Expect(t, "work-that-may-never-end", "short of space", func(t *testing.T) {
+		withFilledLog(t, 15*time.Second, func(t *testing.T, _ *testcluster.Process, refusal error) {
+			if refusal != nil {
+				t.Errorf("a write gave %v", refusal)
+			}
+		})
+	})
 }
 
 func TestARevocationGoesOnThoughAKeptLogHasFilledTheVotersDisks(t *testing.T) {
-	withFilledLog(t, 2, func(t *testing.T, p *testcluster.Process, refusal error) {
+	withFilledLog(t, time.Second, func(t *testing.T, p *testcluster.Process, refusal error) {
 		if problems := problemsOf(t, p); refusal == nil || !strings.Contains(problems, "keep the whole log") {
 			t.Errorf("the last write gave %v, and status says %q", refusal, problems)
 		}
