@@ -11,6 +11,6 @@ A lone voter recovered in 90 s. In one run, 25 s of small writes brought the spa
 
 **Fix.** A voter frees the cut log whenever its disk lacks room for the largest proposal, and warns if it has refused one. In two runs, 44 MiB were free about 90 s after the restart.
 
-**Cost.** Within 96 MiB of its floor, a voter makes one more sync and one small compaction every 20 s. Status still names only a voter that is below its floor.
+**Cost.** Within 96 MiB of its floor, a voter makes a few more syncs and one small compaction every 20 s, and its writes wait for some of those syncs. Status still names only a voter that is below its floor.
 
 **Test.** `TestDisksThatRestAboveTheirFloorGetTheSpaceOfATrimmedLogBack` fails without the fix.
