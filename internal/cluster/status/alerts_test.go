@@ -75,6 +75,19 @@ func TestANodeThatHearsNoVoterGivesNoneAVote(t *testing.T) {
 	})
 }
 
+func TestANodeWhoseClockWouldFireTheAlertForLagNeedsALook(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		for _, v := range cluster.Voters {
+			v.Skew.Store(int64(-3 * time.Second))
+		}
+		time.Sleep(time.Minute)
+		report(t, cluster.Nodes[0], "Nothing is wrong")
+		time.Sleep(70 * time.Second)
+		wantPage(t, cluster.Nodes[0], "/metrics", `pemba_lag_seconds [23]`)
+		report(t, cluster.Nodes[0], "over 2 s behind its clock", "!Nothing is wrong", "!What is wrong")
+	})
+}
+
 func TestACleanReportHasAnEmptyListOfProblems(t *testing.T) {
 	simulate(t, testcluster.Options{Regions: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
 		time.Sleep(time.Minute)

@@ -7,8 +7,15 @@ import (
 	"quillhouse.example/pemba/internal/platform/meter"
 )
 
-// lateBackupAge is the age at which the alert PembaBackupBehind fires for a backup that has stopped.
-const lateBackupAge = 3 * time.Minute
+// The alert PembaBackupBehind fires at lateBackupAge for a backup that has stopped, and for one that stays past trailingBackupAge.
+const trailingBackupAge, lateBackupAge = time.Minute, 3 * time.Minute
+
+func warnOfBackup(r *Report) []string {
+	if ages := r.backupAges(); len(ages) == 0 || slices.Min(ages) <= trailingBackupAge || slices.Min(ages) >= lateBackupAge {
+		return nil
+	}
+	return []string{"The continuous backup is over a minute behind."}
+}
 
 func diagnoseBackup(r *Report) []string {
 	if ages := r.backupAges(); len(ages) == 0 || slices.Min(ages) < lateBackupAge {

@@ -17,3 +17,13 @@ func TestABackupThatHasStoppedIsAProblem(t *testing.T) {
 		}
 	}
 }
+
+func TestABackupThatStaysOverAMinuteBehindNeedsALook(t *testing.T) {
+	for age, want := range map[float64]bool{0: false, 59: false, 61: true, 179: true, 200: false} {
+		var n Node
+		n.BackupAgeSeconds = age
+		if got := gatherWarnings(&Report{Regions: []Region{{Nodes: []Node{n}}}}); (len(got) > 0) != want {
+			t.Errorf("at an age of %v s, the warnings are %q", age, got)
+		}
+	}
+}

@@ -91,5 +91,5 @@ func gatherWarnings(r *Report) (sentences []string) {
 	for _, g := range byWarning {
 		sentences = append(sentences, fmt.Sprintf("%s: %s.", list(g.names), g.reason))
 	}
-	return sentences
+	return append(sentences, warnOfBackup(r)...)
 }

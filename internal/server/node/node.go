@@ -222,6 +222,7 @@ func (n *Node) tend(host Host) {
 		n.Replica.Store().Governor().SetBusy(n.Meter.Load().ChecksPerSecond > busyChecksPerSecond)
 		usage, _ := host.FS.GetDiskUsage(host.Dir) // A disk that cannot be measured is not called full.
 		n.lookout.sample(usage.AvailBytes, usage.TotalBytes, n.Meter.Totals(), n.Budget.Usage())
+		n.lookout.sampleLag(time.Since(n.Replica.Head().Time.UTC()), n.Replica.Fresh())
 		is := n.Replica.Ready()
 		countRun(&n.readySeconds, is)
 		switch {

@@ -19,6 +19,8 @@ const (
 	leastFreeShare      = 0.15
 	slowCheckTime       = 10 * time.Millisecond
 	warnAfterSeconds    = 600
+	worryingLag         = 2 * time.Second
+	lagForSeconds       = 120
 	certificateLeadTime = 14 * 24 * time.Hour
 )
 
@@ -71,9 +73,9 @@ type lookout struct {
 	expiries console.Expiries
 	// windows has the latest tallies of each of the rateAlerts. Only sample uses it.
 	windows [len(rateAlerts)][]tally
-	// These count the latest samples in a row at which the disk was filling, and at which each rate was too high.
-	fillingSeconds atomic.Int64
-	highSeconds    [len(rateAlerts)]atomic.Int64
+	// These count the latest samples in a row at which the disk was filling, the node lagged, and each rate was too high.
+	fillingSeconds, laggingSeconds atomic.Int64
+	highSeconds                    [len(rateAlerts)]atomic.Int64
 }
 
 // sample is called once a second.
@@ -87,6 +89,11 @@ func (l *lookout) sample(freeBytes, totalBytes uint64, totals meter.Totals, memo
 	}
 }
 
+// sampleLag takes how far the newest record is behind the node's own clock, once a second.
+func (l *lookout) sampleLag(lag time.Duration, fresh bool) {
+	countRun(&l.laggingSeconds, fresh && lag > worryingLag) // Status has worse to say of a node that is not fresh.
+}
+
 func countRun(seconds *atomic.Int64, goesOn bool) {
 	if goesOn {
 		seconds.Add(1)
@@ -98,6 +105,9 @@ func countRun(seconds *atomic.Int64, goesOn bool) {
 func (l *lookout) warnings() (found []string) {
 	if l.fillingSeconds.Load() >= warnAfterSeconds {
 		found = append(found, "The disk is over 85% full, and a node stops when it cannot write")
+	}
+	if l.laggingSeconds.Load() >= lagForSeconds {
+		found = append(found, "For two minutes, the node's newest record has been over 2 s behind its clock. Unless it lags, correct its clock or the voters'")
 	}
 	for i, alert := range rateAlerts {
 		if l.highSeconds[i].Load() >= int64(alert.forSeconds) {
