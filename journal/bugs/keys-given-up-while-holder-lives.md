@@ -17,7 +17,8 @@ State: fixed.
 It now goes on asking the voter that has left, under the history's name as of then, and waits for it or for `pemba voter skip-copy` if that is down (`voter/departed.go`).
 Holding the removal back until the copy was done was rejected: a refilled voter learns what it lacks from its next batch, which may be behind the removal. `TestAVoterThatIsEmptiedAsTheOtherLeavesTakesItsKeys` commits a retry twice without the fix.
 
-**What is left.** That voter is forgotten if the one that stays restarts after the removal has left the part of its log that a start replays, which is some minutes.
+**A fourth way.** That voter was forgotten if the one that stayed restarted, with a config file that no longer listed it, after the removal had left the part of the log that a start replays.
+The log's marks now hold it for as long as the keys are lacking, in a field that earlier releases ignore. `TestAVoterThatLeftWithTheKeysIsRememberedLongAfter` commits a retry twice without the fix. This way was not run on real processes.
 
 **A lead that was false.** `skip-copy` was thought to report success on a learner, and do nothing. A learner never waits for a voter that is down, so the command gives up no keys there, and does not say so: `TestALearnerThatLacksKeysSkipsNoCopyInVain`.
 

@@ -35,6 +35,8 @@ type snapshot struct {
 	Version format.Level
 	State   sequence.State
 	Members membership
+	// Departed matters only to the voter that wrote it, which was the only one.
+	Departed *departed `cbor:",omitempty"`
 }
 
 func decodeSnapshot(data []byte) (*snapshot, error) {
@@ -52,7 +54,7 @@ func (c *core) mark() *raftlog.Mark {
 	c.markedIndex = c.appliedIndex
 	return &raftlog.Mark{
 		Index: c.appliedIndex, Term: c.appliedTerm, Revision: uint64(c.machine.Revision),
-		State: encode(snapshot{Version: max(c.machine.Format(), format.Level1), State: c.machine.State, Members: c.members}),
+		State: encode(snapshot{Version: max(c.machine.Format(), format.Level1), State: c.machine.State, Members: c.members, Departed: c.departed.Load()}),
 	}
 }
 
@@ -63,6 +65,7 @@ func (c *core) restore(m raftlog.Mark, s *snapshot) {
 	c.machine.FitLog(int(c.diskBytes / archiveShare))
 	c.appliedIndex, c.appliedTerm = m.Index, m.Term
 	c.tail.reset(c.machine.State, m.Index)
+	c.recallDeparture(s.Departed)
 }
 
 func (c *core) apply(entries []*raftpb.Entry) error {

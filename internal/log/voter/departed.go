@@ -8,8 +8,8 @@ import "slices"
 // departed is that voter.
 type departed struct {
 	Member
-	// lineage is the log's as it left. It hears of no later epoch.
-	lineage [8]byte
+	// Lineage is the log's as it left. It hears of no later epoch.
+	Lineage [8]byte
 }
 
 // noteDeparture is told of each change of members before it is applied.
@@ -20,16 +20,27 @@ func (c *core) noteDeparture(next membership) {
 	}
 	for _, s := range c.members.List {
 		if s.Voting() && !next.Has(s.ID()) {
-			// It is called only at an address from the config or from itself, since this disk may be in a staging copy.
-			s.Addr = ""
-			if p := c.peers[s.ID()]; p != nil {
-				s.Addr = p.Addr
-			} else if i := slices.IndexFunc(c.config.Members, func(m Member) bool { return m.Name == s.Name }); i >= 0 {
-				s.Addr = c.config.Members[i].Addr
-			}
-			c.departed.Store(&departed{s.Member, c.Lineage()})
+			c.awaitDeparted(departed{s.Member, c.Lineage()})
 		}
 	}
+}
+
+// recallDeparture takes what a mark holds, since a start replays only the last minutes of the log.
+func (c *core) recallDeparture(d *departed) {
+	if d != nil && c.members.OnlyVoter(c.id) && c.lacksKeys() {
+		c.awaitDeparted(*d)
+	}
+}
+
+// awaitDeparted calls it only at an address from the config or from itself, since this disk may be in a staging copy.
+func (c *core) awaitDeparted(d departed) {
+	d.Addr = ""
+	if p := c.peers[d.ID()]; p != nil {
+		d.Addr = p.Addr
+	} else if i := slices.IndexFunc(c.config.Members, func(m Member) bool { return m.Name == d.Name }); i >= 0 {
+		d.Addr = c.config.Members[i].Addr
+	}
+	c.departed.Store(&d)
 }
 
 // keepers returns the voters that may have keys which this one lacks.
@@ -44,7 +55,7 @@ func (v *Voter) keepers() []Peer {
 // lineageAt returns the name that the voter at an address has for this one's history.
 func (v *Voter) lineageAt(addr string) [8]byte {
 	if d := v.departed.Load(); d != nil && d.Addr == addr {
-		return d.lineage
+		return d.Lineage
 	}
 	return v.Lineage()
 }

@@ -334,28 +334,67 @@ func TestVotersThatAreMostlyShortOfSpaceStoreTheKeysOfRevocations(t *testing.T) 
 func TestAVoterThatIsEmptiedAsTheOtherLeavesTakesItsKeys(t *testing.T) {
 	for _, leaverStops := range []bool{false, true} {
 		withForgottenKey(t, 2, func(g *group, wantKept func(...*host)) {
-			leaver, others := g.split()
-			stayer := others[0]
-			heal := g.cut([]*host{leaver}, others)
-			_, err := leaver.await(g.Context(), func(c *core, w waiter) { w.answer(0, c.changeMembers(MemberChange{Remove: leaver.member.Name})) })
-			g.must(err)
-			g.kill(stayer)
-			wipe(stayer)
-			stayer.wrap = slowKeys
-			heal()
-			g.start(stayer)
-			g.eventually("the removal", func() bool { return len(stayer.Status().Peers) == 1 && stayer.Status().Serving })
+			leaver, stayer := g.emptyOneAsTheOtherLeaves()
 			if leaverStops {
 				g.kill(leaver, stayer)
 				g.start(stayer)
 				g.eventually("status names the leaver", func() bool { return strings.Contains(stayer.Status().StuckCopy, leaver.member.Name) })
 				g.start(leaver)
 			} else {
-				heal = g.cut([]*host{leaver}, others)
+				heal := g.cut([]*host{leaver}, []*host{stayer})
 				time.Sleep(time.Minute)
 				heal()
 			}
 			wantKept(stayer)
+		})
+	}
+}
+
+func (g *group) emptyOneAsTheOtherLeaves() (leaver, stayer *host) {
+	leaver, others := g.split()
+	stayer = others[0]
+	heal := g.cut([]*host{leaver}, others)
+	_, err := leaver.await(g.Context(), func(c *core, w waiter) { w.answer(0, c.changeMembers(MemberChange{Remove: leaver.member.Name})) })
+	g.must(err)
+	g.kill(stayer)
+	wipe(stayer)
+	stayer.wrap = slowKeys
+	heal()
+	g.start(stayer)
+	g.eventually("the removal", func() bool { return len(stayer.Status().Peers) == 1 && stayer.Status().Serving })
+	return leaver, stayer
+}
+
+func TestAVoterThatLeftWithTheKeysIsRememberedLongAfter(t *testing.T) {
+	for _, skipped := range []bool{false, true} {
+		withForgottenKey(t, 2, func(g *group, wantKept func(...*host)) {
+			leaver, stayer := g.emptyOneAsTheOtherLeaves()
+			restart := func(listed ...Member) {
+				g.kill(stayer)
+				g.members = listed
+				g.start(stayer)
+				time.Sleep(time.Minute)
+			}
+			g.kill(leaver)
+			time.Sleep(20 * time.Minute)
+			restart(stayer.member)
+			if again, err := g.keyed(stayer, 1, 0); err == nil {
+				g.Fatalf("the retry was committed again, at revision %d", again.Revision)
+			}
+			if skipped {
+				_, err := stayer.skipCopy()
+				g.must(err)
+			} else {
+				restart(stayer.member, leaver.member)
+				g.start(leaver)
+				g.awaitServing(stayer)
+				wantKept(stayer)
+			}
+			time.Sleep(10 * time.Minute)
+			g.kill(leaver)
+			if restart(stayer.member); stayer.Status().CopyingKeys {
+				g.Errorf("once that was settled, it waits again: %s", stayer.Status().StuckCopy)
+			}
 		})
 	}
 }
