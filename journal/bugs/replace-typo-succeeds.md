@@ -12,6 +12,7 @@ State: fixed.
 
 **What failed.** The first fix only added a sentence, with exit status 0, which a script could not tell from success.
 
-**Cost.** The repeat of a swap that the fourth release finished is refused, since that kept no record.
+**Cost.** The repeat of a swap that the fourth release finished is refused, since that kept no record. So is any repeat while a voter of the fifth leads, since that does not tell it, as an independent tester (a model) found.
+Nothing then tells a repeat from a misspelt name, so the refusal stays.
 
 **Test.** `TestOnlyTheRepeatOfASwapSucceedsWithoutAVoterToReplace` failed before the fix.
