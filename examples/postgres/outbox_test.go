@@ -483,3 +483,40 @@ func TestALongDeletionThatItsCallerGivesUpGoesOnAtOnce(t *testing.T) {
 		t.Errorf("the first delivery gave %v, and the second %v", first, err)
 	}
 }
+
+// waitTracer calls a function when a delivery looks whether others still have its rows.
+type waitTracer func()
+
+func (looks waitTracer) TraceQueryStart(ctx context.Context, _ *pgx.Conn, query pgx.TraceQueryStartData) context.Context {
+	if strings.Contains(query.SQL, "EXISTS") {
+		looks()
+	}
+	return ctx
+}
+
+func (waitTracer) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData) {}
+
+func TestADeliveryTakesOverTheRowOfOneThatIsCancelled(t *testing.T) {
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder("plan")
+	must.Do(l.Move(ctx, "plan", "private"))
+	limited, expire := context.WithCancel(ctx)
+	config, claimed := s.pool.Config(), make(chan struct{})
+	config.ConnConfig.Tracer = waitTracer(expire)
+	l.DB = must.Get(pgxpool.NewWithConfig(ctx, config))
+	defer l.DB.Close()
+	claim := sync.OnceFunc(func() { close(claimed) })
+	first := s.before(func(any) error {
+		claim()
+		<-limited.Done()
+		return limited.Err()
+	})
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer expire()
+	running.Go(func() { _, _ = first.Deliver(limited) })
+	<-claimed
+	if _, err := l.Deliver(ctx); err != nil || mayView(ctx, l, "ana", "plan") {
+		t.Errorf("the move has not revoked Ana's access: %v", err)
+	}
+}
