@@ -57,6 +57,8 @@ type link struct {
 	received atomic.Int64
 	// held counts the pending checks, and lastProgress is a progress. Routing reads both without the lock.
 	held, lastProgress atomic.Int32
+	// watches counts the open calls of Watch.
+	watches atomic.Int32
 	// busy repeats queue.isBusy for routing.
 	busy     atomic.Bool
 	position position

@@ -5,10 +5,13 @@ import (
 	"slices"
 	"sync"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
+
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // NewStream starts a standard streaming call, as the Go client's method of that name describes.
@@ -50,6 +53,9 @@ func (s *stream) open() error {
 			cancel()
 			l.release()
 		})
+		if s.method == v1.WatchService_Watch_FullMethodName {
+			l.countWatch(try)
+		}
 		s.link, s.cancel = l, cancel
 		s.tries++
 		err = s.watched(func() error {
@@ -66,6 +72,17 @@ func (s *stream) open() error {
 		if !s.mayRetry(err) {
 			return err
 		}
+	}
+}
+
+// manyWatches is half of the calls that a balancer which ends HTTP/2 usually allows on a connection. gRPC queues any past that limit.
+const manyWatches = 50
+
+// countWatch counts a watch until ctx ends. Watches last for ever, so a link that has many leaves later calls to a new one.
+func (l *link) countWatch(ctx context.Context) {
+	context.AfterFunc(ctx, func() { l.watches.Add(-1) })
+	if l.watches.Add(1) >= manyWatches && l.node.endpoint {
+		pause.Wake(l.renew)
 	}
 }
 

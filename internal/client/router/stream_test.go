@@ -1,0 +1,87 @@
+package router_test
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
+	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+)
+
+// watchBehindBalancer opens watches at an interval, through a balancer that ends HTTP/2 and allows 100 calls on a connection.
+// It requires a write to succeed after that, and returns how many watches have not heard of it a second later.
+func watchBehindBalancer(t *testing.T, cluster *testcluster.Cluster, interval time.Duration) (silent int) {
+	const watches = 150
+	node, protocols := cluster.Nodes[0], new(http.Protocols)
+	node.Client().MustWriteSchema("definition user {} definition doc { relation viewer: user }")
+	protocols.SetUnencryptedHTTP2(true)
+	onward := &http.Transport{Protocols: protocols, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return node.Dial(ctx, addr) }}
+	t.Cleanup(onward.CloseIdleConnections)
+	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "node"})
+	relay.Transport = onward
+	balancer := &http.Server{Handler: relay, Protocols: protocols, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 100}, ReadHeaderTimeout: time.Minute}
+	listener := must.Get(cluster.Network.Host("balancer").Listen("balancer"))
+	go func() { _ = balancer.Serve(listener) }()
+	t.Cleanup(func() { _ = balancer.Close() })
+	a := &addresses{T: t, group: must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
+		if addr != "balancer:1" {
+			return nil, net.ErrClosed
+		}
+		return cluster.Network.Host(testcluster.ClientHost).Dial(ctx, "balancer")
+	}}))}
+	r, heard := a.open(), make(chan struct{}, watches)
+	a.expect(r, "definition doc")
+	for range watches {
+		go func() {
+			if watch, err := v1.NewWatchServiceClient(r).Watch(t.Context(), &v1.WatchRequest{}); err == nil && watch.RecvMsg(new(v1.WatchResponse)) == nil {
+				heard <- struct{}{}
+			}
+		}()
+		time.Sleep(interval)
+	}
+	time.Sleep(time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	write := &v1.WriteRelationshipsRequest{Updates: []*v1.RelationshipUpdate{{Operation: v1.RelationshipUpdate_OPERATION_TOUCH, Relationship: &v1.Relationship{
+		Resource: &v1.ObjectReference{ObjectType: "doc", ObjectId: "plan"}, Relation: "viewer",
+		Subject: &v1.SubjectReference{Object: &v1.ObjectReference{ObjectType: "user", ObjectId: "ana"}},
+	}}}}
+	if _, err := v1.NewPermissionsServiceClient(r).WriteRelationships(ctx, write); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(time.Second)
+	return watches - len(heard)
+}
+
+func TestWatchesDoNotFillTheConnectionThatWritesNeed(t *testing.T) {
+	t.Run("opened one by one", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+			if silent := watchBehindBalancer(t, cluster, 10*time.Millisecond); silent > 0 {
+				t.Errorf("%d watches have not begun", silent)
+			}
+		})
+	})
+	t.Run("opened at once", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) { watchBehindBalancer(t, cluster, 0) })
+	})
+}
+
+func TestAllOfABurstOfWatchesBeginBehindABalancer(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "watches-block-writes-behind-balancer", "have not begun", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+			if silent := watchBehindBalancer(t, cluster, 0); silent > 0 {
+				t.Errorf("%d watches have not begun", silent)
+			}
+		})
+	})
+}
