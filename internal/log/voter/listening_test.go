@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/log/voter/life"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -120,6 +121,24 @@ func TestACallThatConnectsLateStillHasTheTimeToGreet(t *testing.T) {
 				g.Errorf("a call that connected after %s broke off: %v", after, err)
 			}
 			endpoint.Close()
+		}
+	})
+}
+
+// On this network the calls of voters that are cut off arrive, and never say who they are.
+func TestCallsThatKeepArrivingLeaveABareMajorityTheTimeToResume(t *testing.T) {
+	withGroup(t, 5, func(g *group) {
+		g.raiseFormat(format.Newest)
+		time.Sleep(10 * time.Second)
+		leader, others := g.split()
+		g.cut(others[2:], g.hosts)
+		time.Sleep(life.DemotionTime + 5*time.Second)
+		g.kill(leader)
+		time.Sleep(7 * time.Second)
+		g.start(leader)
+		began := time.Now()
+		if g.awaitServing(leader); time.Since(began) > 3500*time.Millisecond { // Its nodes need the rest of the 5 s.
+			g.Errorf("it served after %s", time.Since(began))
 		}
 	})
 }

@@ -12,7 +12,8 @@ const (
 	// A call takes four round trips, which may be long ones. Much more, and a short outage would outlast the nodes' proofs.
 	greetingTime = 1500 * time.Millisecond
 	// calledGreetingTime takes its place while a call is arriving, which shows after two of those trips.
-	calledGreetingTime = 3500 * time.Millisecond
+	// A bare majority must resume within 5 s of a voter's start. A lone voter has no election to fit into that.
+	calledGreetingTime, loneCalledGreetingTime = 2500 * time.Millisecond, 3500 * time.Millisecond
 )
 
 // findings are a survey, and the highest term and position in it.
@@ -184,7 +185,9 @@ func (m *Machine) awaited() (names []string) {
 func (m *Machine) listening() bool {
 	enough := greetingTime
 	if m.view.Called {
-		enough = calledGreetingTime
+		if enough = calledGreetingTime; m.membership.OnlyVoter(m.id) {
+			enough = loneCalledGreetingTime
+		}
 	}
 	return m.config.Reachable && m.view.Members.Index > 0 && m.view.Listened < enough && m.startsCold()
 }
