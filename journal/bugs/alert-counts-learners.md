@@ -15,4 +15,4 @@ State: fixed.
 **Test.** `TestMetricsSayWhichVotersCountAsStatusDoes` fails without the fix. The rule itself was run only by the tester's script, on Prometheus.
 
 **A second part.** Another independent tester (a model) had the alert fire in the same state, once one node was cut off from the voters but not from Prometheus. That node heard no voter, and reported a vote for every member, which brought the learner back into the count.
-Such a node now leaves `voter_has_vote` out, and the rule takes the votes from the nodes that report them. `TestANodeThatHearsNoVoterGivesNoneAVote` fails without that.
+Such a node now leaves `voter_has_vote` out, and the rule takes the votes from the nodes that report them. `TestANodeThatHearsNoVoterGivesNoneAVote` fails without that, and that tester's script passes on Prometheus.

@@ -14,4 +14,4 @@ If none is in touch with an old voter, its room is unknown: `--can-stop` says so
 **Cost.** If a node is upgraded before any voter, its `--can-stop` refuses the first voter's restart, and the operator must look at the disks. The changelog has that step. A clean status, which the rolling restart waits for, is not affected.
 A node could find out by proposing a write to each old voter. That was not built, since a look at the status should not write to the log.
 
-**Test.** `TestOnlyAnUpgradedVoterKnowsWhetherOneOfTheFifthReleaseIsFull` fails without the fix.
+**Test.** `TestOnlyAnUpgradedVoterKnowsWhetherOneOfTheFifthReleaseIsFull` fails without the fix. With three real voters of de224f49, one on a filled tmpfs, the stop was allowed and six of six writes were then refused. It is now refused as unknown, and with one voter upgraded, status names the full one.

@@ -14,6 +14,7 @@ In the room that is left of 1,024 characters, it keeps the furthest of each epoc
 **Cost.** A token may have 29 parts, or 1,014 characters, where it had 839. One with parts of over 29 clusters is longer than programs were told to allow, so a column may refuse it.
 
 **Tests.** `TestNewerNeverDropsTheTokenOfAWriteThatARestoreLost` and `TestNewerKeepsTheTokenOfAWriteThatOldDisksLostThroughElections` fail without the fix.
+On three regions of real processes, a revocation was lost by a restore, and in another run by putting back all the disks. After 30 elections the old `Newer`'s token allowed the user in both, and the new one's was refused. After a restore that lost nothing, both were answered.
 
 ## What is left
 
