@@ -2,9 +2,13 @@ package condition_test
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/schema"
 )
 
@@ -46,4 +50,21 @@ func TestTypesThatDoubleByInferenceAreRefused(t *testing.T) {
 			t.Errorf("%s gave %.200v", step, err)
 		}
 	}
+}
+
+func TestAFirstEvaluationsWorkGrowsNoFasterThanItsCaveat(t *testing.T) {
+	knownbug.Expect(t, "diffschema-takes-all-memory", "times the work", func(t *testing.T) {
+		allocatedBytes := func(comparisons int) uint64 {
+			loaded := condition.Load("test", []condition.Parameter{{Name: "x", Type: condition.Type{Name: "int"}}}, numbered("x == %d || ", comparisons)+"false")
+			var before, after runtime.MemStats
+			runtime.ReadMemStats(&before)
+			must.Get(loaded.Eval("", map[string]any{"x": 0.0}))
+			runtime.ReadMemStats(&after)
+			return after.TotalAlloc - before.TotalAlloc
+		}
+		allocatedBytes(2) // The process's first caveat also builds CEL's library.
+		if ratio := allocatedBytes(400) / allocatedBytes(50); ratio > 16 {
+			t.Errorf("8 times the comparisons take %d times the work", ratio)
+		}
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
@@ -45,6 +46,32 @@ func grants(doc string, from, count int) (updates []tuple.Update) {
 		updates = append(updates, tuple.Update{Tuple: t})
 	}
 	return updates
+}
+
+func TestSmallWritesInFlightLeaveAnObjectWithinWhatChecksCanRead(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "object-past-its-limit", "over half as much again", func(t *testing.T) {
+		withSmallObjects(t, func(t *testing.T, c *testcluster.Cluster) {
+			const first, each, writes = 15_000, fullRows/1024 - 1, 1000 // Each is just too small to heed the others.
+			client := c.Nodes[0].Client()
+			for from := 0; from < first; from += 1000 {
+				client.MustWrite(grants("big", from, 1000))
+			}
+			c.Network.Delay(c.Nodes[0].Name, c.Voters[0].Name, 200*time.Millisecond)
+			var stored atomic.Int64
+			var writers sync.WaitGroup
+			for i := range writes {
+				writers.Go(func() {
+					if _, err := client.Write(t.Context(), grants("big", first+i*each, each)); err == nil {
+						stored.Add(each)
+					}
+				})
+			}
+			if writers.Wait(); first+stored.Load() > fullRows*3/2 {
+				t.Errorf("the object has %d rows, which is over half as much again as its limit", first+stored.Load())
+			}
+		})
+	})
 }
 
 func TestWritesStopAtAnObjectsLimitAndGoOnAfterDeletions(t *testing.T) {
