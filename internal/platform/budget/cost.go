@@ -18,8 +18,6 @@ const (
 	Copies = 6
 	// PieceBytes is about how much of an import's message is decoded at a time.
 	PieceBytes = 256 << 10
-	// PackedItemBytes is a decoded update or check whose context is left encoded.
-	PackedItemBytes = 8 * valueBytes
 	// valueBytes is a decoded message or list item, however short it was on the wire.
 	valueBytes = 96
 	// maxDepth is past where protobuf's decoder gives up.

@@ -2,19 +2,15 @@ package api
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -54,47 +50,6 @@ func (s *Server) CheckBulkPermissions(ctx context.Context, req *v1.CheckBulkPerm
 	if len(items) > maxBulkChecks {
 		return nil, exceeds("TOO_MANY_CHECKS_IN_REQUEST", "the number of checks", len(items), maxBulkChecks, "check_count", "maximum_checks_allowed")
 	}
-	if slices.ContainsFunc(items, func(item *v1.CheckBulkPermissionsRequestItem) bool {
-		return len(item.GetContext().GetFields()) == 0 && proto.Size(item.GetContext()) > 0
-	}) {
-		return s.checkPacked(ctx, req)
-	}
-	return s.checkBulk(ctx, req)
-}
-
-// checkPacked decodes a few contexts at a time. Each part is answered at the snapshot of the first.
-func (s *Server) checkPacked(ctx context.Context, req *v1.CheckBulkPermissionsRequest) (*v1.CheckBulkPermissionsResponse, error) {
-	whole := new(v1.CheckBulkPermissionsResponse)
-	for at := req.Consistency; len(whole.Pairs) < len(req.Items); at = wire.Exactly(whole.CheckedAt) {
-		part, rest := &v1.CheckBulkPermissionsRequest{Consistency: at, WithTracing: req.WithTracing}, req.Items[len(whole.Pairs):]
-		for i, sizeBytes := 0, 0; i < len(rest) && sizeBytes < budget.PieceBytes; i++ {
-			arguments, err := wire.Unpacked(rest[i].Context)
-			if err != nil {
-				return nil, invalid(err)
-			}
-			sizeBytes += proto.Size(rest[i])
-			part.Items = append(part.Items, &v1.CheckBulkPermissionsRequestItem{Resource: rest[i].Resource, Permission: rest[i].Permission, Subject: rest[i].Subject, Context: arguments})
-		}
-		reply, err := s.checkBulk(ctx, part)
-		if err != nil {
-			return nil, err
-		}
-		for i, pair := range reply.Pairs {
-			pair.Request = rest[i]
-			if c := rest[i].Context; c != nil { // The generated encoder drops a Struct's unknown fields, but not an item's.
-				item := rest[i].ProtoReflect()
-				tag := protowire.AppendTag(item.GetUnknown(), item.Descriptor().Fields().ByName("context").Number(), protowire.BytesType)
-				item.SetUnknown(protowire.AppendBytes(tag, c.ProtoReflect().GetUnknown()))
-				rest[i].Context = nil
-			}
-		}
-		whole.CheckedAt, whole.Pairs = reply.CheckedAt, append(whole.Pairs, reply.Pairs...)
-	}
-	return whole, nil
-}
-
-func (s *Server) checkBulk(ctx context.Context, req *v1.CheckBulkPermissionsRequest) (*v1.CheckBulkPermissionsResponse, error) {
-	items := req.GetItems()
 	requests := make([]check.Request, len(items))
 	for i, item := range items {
 		var err error

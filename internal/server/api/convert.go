@@ -57,12 +57,6 @@ func contextOf(arguments *structpb.Struct) (map[string]any, error) {
 
 // tupleOf converts a relationship and validates its syntax and size. A restore may bring any nesting that was once stored.
 func (s *Server) tupleOf(r *v1.Relationship) (tuple.Tuple, error) {
-	if c := r.GetOptionalCaveat().GetContext(); c != nil && len(c.Fields) == 0 { // The port may have left it encoded.
-		defer c.Reset()
-		if err := proto.Unmarshal(c.ProtoReflect().GetUnknown(), c); err != nil {
-			return tuple.Tuple{}, invalid(err)
-		}
-	}
 	if err := wire.CheckNesting("the caveat context", r.GetOptionalCaveat().GetContext()); err != nil && !s.Replica.Head().Restoring {
 		return tuple.Tuple{}, err
 	}

@@ -11,7 +11,6 @@ import (
 
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
-	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // stepBytes of a message take about 100 µs to decode.
@@ -48,9 +47,6 @@ func (s *stream) decode(message []byte, into proto.Message) error {
 		step = pace.Pacer(s.paced)
 	}
 	sizeBytes := copiesBytes(s.wholeBytes, len(message))
-	if wire.PackedList(into) != "" && len(message) > budget.PieceBytes {
-		return s.decodePacking(message, into, sizeBytes, step)
-	}
 	for fields := range steps(message) {
 		step()
 		sizeBytes += budget.ValueBytes(fields, into.ProtoReflect().Descriptor())
@@ -64,28 +60,6 @@ func (s *stream) decode(message []byte, into proto.Message) error {
 		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(fields, into); err != nil {
 			return status.Errorf(codes.InvalidArgument, "the request is not a valid message: %v", err)
 		}
-	}
-	return nil
-}
-
-// decodePacking holds the values of only a few items at a time.
-func (s *stream) decodePacking(message []byte, into proto.Message, sizeBytes int, step func()) error {
-	proto.Reset(into)
-	for fields := range steps(message) {
-		step()
-		if err := s.request.Resize(s.ctx, sizeBytes+budget.ValueBytes(fields, into.ProtoReflect().Descriptor())); err != nil {
-			return err
-		}
-		part := into.ProtoReflect().New().Interface()
-		if err := proto.Unmarshal(fields, part); err != nil {
-			return status.Errorf(codes.InvalidArgument, "the request is not a valid message: %v", err)
-		}
-		items, err := wire.Pack(part)
-		if err != nil {
-			return err
-		}
-		proto.Merge(into, part)
-		sizeBytes += items * budget.PackedItemBytes
 	}
 	return nil
 }

@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"io"
 	"net/http"
 	"slices"
@@ -244,9 +243,6 @@ func (x *exchange) chargeReply(m any) error {
 		if mayBeEscaped(c) {
 			sizeBytes += escapeBytes
 		}
-	}
-	if bulk, ok := m.(*v1.CheckBulkPermissionsResponse); ok && !slices.ContainsFunc(bulk.Pairs, func(p *v1.CheckBulkPermissionsPair) bool { return p.GetItem().GetDebugTrace() != nil }) {
-		return x.grant.Cover(sizeBytes + len(bulk.Pairs)*budget.PackedItemBytes) // Its contexts are decoded one at a time.
 	}
 	return x.grant.Cover(sizeBytes + budget.ValueBytes(wire, r.ProtoReflect().Descriptor()))
 }

@@ -9,21 +9,18 @@ import (
 
 // piece is some of the rows of an import's message, with the commas between them.
 type piece struct {
-	list string
 	rows []byte
 	// first is the number of its first row in the message.
 	first int
 }
 
 func (p piece) message() []byte {
-	return bytes.Join([][]byte{[]byte(`{"` + p.list + `":[`), p.rows, []byte("]}")}, nil)
+	return bytes.Join([][]byte{[]byte(`{"relationships":[`), p.rows, []byte("]}")}, nil)
 }
 
 // piecesOf cuts the valid JSON of an import's message after each budget.PieceBytes. It returns nothing for
 // one that is short, or that has anything but its list of relationships.
-func piecesOf(text []byte) []piece { return piecesOfList(text, "relationships") }
-
-func piecesOfList(text []byte, list string) (pieces []piece) {
+func piecesOf(text []byte) (pieces []piece) {
 	if len(text) <= budget.PieceBytes {
 		return nil
 	}
@@ -36,7 +33,7 @@ func piecesOfList(text []byte, list string) (pieces []piece) {
 		}
 		return true
 	}
-	if !skip(json.Delim('{'), list, json.Delim('[')) {
+	if !skip(json.Delim('{'), "relationships", json.Delim('[')) {
 		return nil
 	}
 	var row json.RawMessage
@@ -45,7 +42,7 @@ func piecesOfList(text []byte, list string) (pieces []piece) {
 			return nil
 		}
 		if end := d.InputOffset(); end-start >= budget.PieceBytes || !d.More() {
-			pieces = append(pieces, piece{list, bytes.TrimLeft(text[start:end], ", \t\r\n"), first})
+			pieces = append(pieces, piece{bytes.TrimLeft(text[start:end], ", \t\r\n"), first})
 			start, first = end, next
 		}
 	}

@@ -21,7 +21,6 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/listing"
-	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/methods"
 )
 
@@ -72,7 +71,7 @@ func (d *decoder) Decode(message any) error {
 		d.whole = d.exchange.nextMessage()
 		return d.decodePiece(message)
 	}
-	if err := d.unmarshalPacking(text, message); err != nil {
+	if err := d.unmarshal(text, message, 0); err != nil {
 		return err
 	}
 	switch _, err := d.values.Token(); {
@@ -83,37 +82,6 @@ func (d *decoder) Decode(message any) error {
 	default:
 		return errTrailingText
 	}
-}
-
-// unmarshalPacking holds the values of only a piece of a large write or bulk check at a time.
-func (d *decoder) unmarshalPacking(text []byte, message any) error {
-	list, fields := wire.PackedList(message), map[string]json.RawMessage{}
-	if list == "" || len(text) <= budget.PieceBytes || json.Unmarshal(text, &fields) != nil {
-		return d.unmarshal(text, message, 0)
-	}
-	pieces := piecesOfList(fmt.Appendf(nil, `{%q:%s}`, list, fields[list]), list)
-	if pieces == nil {
-		return d.unmarshal(text, message, 0)
-	}
-	delete(fields, list)
-	rest, err := json.Marshal(fields)
-	if err = cmp.Or(err, d.unmarshal(rest, message, 0)); err != nil {
-		return err
-	}
-	into, heldBytes := message.(proto.Message), budget.JSONValueBytes(rest)
-	for _, p := range pieces {
-		part := into.ProtoReflect().New().Interface()
-		if err := d.unmarshal(p.message(), part, heldBytes); err != nil {
-			return fmt.Errorf("in the text from %s[%d] on: %w", list, p.first, err)
-		}
-		items, err := wire.Pack(part)
-		if err != nil {
-			return err
-		}
-		proto.Merge(into, part)
-		heldBytes += items*budget.PackedItemBytes + budget.Copies*max(proto.Size(part)-len(p.rows), 0) // A digit takes 11 bytes once encoded.
-	}
-	return nil
 }
 
 func (d *decoder) decodePiece(message any) error {
