@@ -44,6 +44,8 @@ These are single runs of the same load on shared cores, with `GOMEMLIMIT` at 420
 
 On starved cores the new peaks were at most 492 MiB too, and as few as 48 checks of the 40 MiB were answered.
 
+An independent tester (a model) then found that deleted and replaced rows count until they are merged, so an object that had been cut down stayed refused for a minute. Such a refusal now asks for that merge, and `TestAListThatWasTooLongForItsNodeIsReadSoonAfterItIsCut` fails without this.
+
 **What is left.** A list is still read whole, so the smallest node refuses checks of an object of over 80 MiB, which writes allow. A lower limit for small nodes would make one write legal in one region and not in another. The whole fix is to walk lists in pieces, which changes every reader of a list.
 A list that waits to be sent to a peer is not charged, and a list with contexts in several unmerged imports takes more than it is charged.
 

@@ -34,6 +34,16 @@ A change that writes 15 MiB and deletes 99,000 rows is refused there too.
 But those four, each sent alone and then deleted, took the process to 249, 371, 410 and 503 MiB, and a JSON write of the last one's rows to 566. So in a cgroup it could trade a refusal for a kill. That was one run, and we did not find what held the rest.
 An encoded context also looks empty to any reader that does not know, which could store a ban without its arguments. JSON and bulk checks were still refused.
 
+"gateway, api: leave the contexts of large JSON requests and bulk checks encoded", which the next commit reverts, took on those two. It decoded JSON in pieces, and answered a bulk check 256 KiB at a time at one snapshot. These are single runs on a real node with `GOMEMLIMIT` at 420 MiB, standing in for a cgroup of 512.
+
+| Requests of up to 16 MiB | Outcome |
+|---|---|
+| Three bulk checks over gRPC | All 30,000 answers were right, in 3 to 12 s each, at a peak of 247 MiB |
+| The same as JSON | Still refused, and only after all the work: the reply repeats each context, and is charged over 160 MiB |
+| Nine writes, five of them JSON, one after another | All were saved, and the rows that were read back were whole, but the process reached 518 MiB |
+
+It was also unsound. The generated encoder drops what a context holds encoded, so the first build's replies had lost their contexts, with no error. The same encoder hands a check to a peer, which would have answered it without its context.
+
 **Cost.** Caches may have 65% of a large limit, not 72%, and 110 MiB of a `pemba serve` in 512 MiB, not 220. The smallest node keeps about 1,000 connections of HTTP/2, or 680 with TLS, and while they are open it has less room for calls. A large JSON import is scanned once more, and a JSON reply of over 1 MiB is encoded once more. Neither was timed.
 
 **Test.** These fail without the fix: `TestAllKindsTogetherStayWithinTheRoom`, `TestALongCheckIsChargedForItsWorkingMemory`, `TestALongSearchOfTheSkeletonIsCharged`, `TestAnIdleConnectionIsCharged`, `TestIdleConnectionsMakeRoomInMemory`, `TestAnIdleConnectionDropsItsLargeBuffers`, `TestALargeMessageOfAnImportIsDecodedInPieces` and `TestALargeJSONReplyTakesThePlaceOfItsRequest`. `TestAWriteOfManyValuesFitsAloneOnTheSmallestNode` is marked as expected to fail. The first script passes, since its requests are refused or fit.

@@ -114,6 +114,14 @@ func TestLongListsAreReadOneAtATimeAndHoldUpNoShortOne(t *testing.T) {
 	})
 }
 
+func expectNoRoom(t *testing.T, c *testcluster.Client) {
+	k := tuple.MustParse("doc:plan#view@user:ana")
+	q := reference.Query{Resource: k.Resource, Permission: k.Relation, Subject: k.Subject}
+	if _, _, err := c.Check(t.Context(), wire.Latest(), q); err == nil || !strings.Contains(err.Error(), "no room to read") {
+		t.Errorf("with no room, the check gave %v", err)
+	}
+}
+
 func TestALongListIsReadOnlyOnceTheNodeHasRoomForIt(t *testing.T) {
 	options := testcluster.Options{MemoryBytes: 2 << 20, RequestBytes: budget.LeastRoomFor(0)}
 	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
@@ -122,11 +130,7 @@ func TestALongListIsReadOnlyOnceTheNodeHasRoomForIt(t *testing.T) {
 		importRows(t, c, append(paddedRows("doc:plan#owner@group:", "", 400), "group:7#member@user:ana"))
 		other := cluster.Nodes[0].Node.Budget.Open("other", budget.Checks)
 		must.Do(other.Take(160 << 20)) // That leaves an account 16 MiB, in which a check of 9 MiB fits, and its read does not.
-		k := tuple.MustParse("doc:plan#view@user:ana")
-		q := reference.Query{Resource: k.Resource, Permission: k.Relation, Subject: k.Subject}
-		if _, _, err := c.Check(t.Context(), wire.Latest(), q); err == nil || !strings.Contains(err.Error(), "no room to read") {
-			t.Errorf("on a full node, the check gave %v", err)
-		}
+		expectNoRoom(t, c)
 		other.Close()
 		for range 3 {
 			if !c.MustAllow(wire.Latest(), "doc:plan#view@user:ana") || c.MustAllow(wire.Latest(), "doc:plan#view@user:bo") {

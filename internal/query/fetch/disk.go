@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/resident"
@@ -141,7 +144,7 @@ func (d *diskReader) read(view *resident.View, name *list.Name) (resident.Readin
 	}
 	if name.Side == list.Resource {
 		defer d.endRead()
-		if err := d.admit(d.fetcher.Replica.Store().ResourceBytes(name.Type.Name, name.ID)); err != nil {
+		if err := d.admit(name, d.fetcher.Replica.Store().ResourceBytes(name.Type.Name, name.ID)); err != nil {
 			return resident.Reading{}, err
 		}
 	}
@@ -159,7 +162,7 @@ func (d *diskReader) read(view *resident.View, name *list.Name) (resident.Readin
 }
 
 // admit takes the memory for the present read, if its list is known to have a size that is long.
-func (d *diskReader) admit(sizeBytes int) error {
+func (d *diskReader) admit(name *list.Name, sizeBytes int) error {
 	f := d.fetcher
 	switch {
 	case sizeBytes > d.mostBytes:
@@ -169,7 +172,10 @@ func (d *diskReader) admit(sizeBytes int) error {
 	case d.grant == nil:
 		d.grant = f.Budget.Open(longAccount, budget.Checks)
 	}
-	if d.grant.Await(f.ctx, readCopies*(sizeBytes-d.admittedBytes)) != nil {
+	if err := d.grant.Await(f.ctx, readCopies*(sizeBytes-d.admittedBytes)); err != nil {
+		if fault.From(err).Code == codes.ResourceExhausted { // It will never fit, unless a merge drops rows that were deleted or replaced.
+			f.Replica.Store().MergeSoon(name.Type.Name, name.ID)
+		}
 		return fmt.Errorf("this node has no room to read %d MiB of its subgroups, parents and groups; "+
 			"divide them among several objects, or raise the process's memory limit", sizeBytes>>20)
 	}
@@ -193,7 +199,7 @@ func (d *diskReader) build(view *resident.View, name *list.Name) (_ resident.Rea
 	}
 	var admit func(int) error
 	if name.Side == list.Resource { // After a new arrow, no index has its size.
-		admit = d.admit
+		admit = func(sizeBytes int) error { return d.admit(name, sizeBytes) }
 	}
 	if r.List, err = node.BuildList(view.Plan, name, at, admit); err != nil {
 		return r, err

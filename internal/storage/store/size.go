@@ -30,6 +30,13 @@ func (s *Store) ResourceBytes(typeName string, id ident.ID) int {
 	return size
 }
 
+// MergeSoon asks for the merge of a resource's list, if that has parts above its base. It may then be shorter.
+func (s *Store) MergeSoon(typeName string, id ident.ID) {
+	if _, merged := s.layers.Load().resourceBytes(typeName, id); !merged {
+		s.reportDead(id.Slot())
+	}
+}
+
 func (v *Layers) resourceBytes(typeName string, id ident.ID) (size int, merged bool) {
 	t := v.plan.Type(typeName)
 	if t == nil {
