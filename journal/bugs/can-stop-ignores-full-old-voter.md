@@ -2,7 +2,7 @@
 
 State: fixed.
 
-**Found by** an independent tester (a model), working on the operator's tools.
+**Found by** the fix of [can-stop-ignores-full-voter](can-stop-ignores-full-voter.md), which left it as a known issue.
 
 **How it showed.** During a rolling upgrade, one voter of de224f49 was short of space. Status was clean, and allowed the stop of another. Every write was then refused.
 

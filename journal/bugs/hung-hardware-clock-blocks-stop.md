@@ -2,7 +2,7 @@
 
 State: fixed. It was in no release.
 
-**Found by** an independent tester (a model), reading the change that had voters [read that clock](reused-revisions.md).
+**Found by** a review (by a model) of the change that had voters [read that clock](reused-revisions.md).
 
 **How it showed.** A voter whose read of the hardware clock did not return went on working, but did not end at SIGTERM.
 

@@ -2,7 +2,7 @@
 
 State: fixed, from a reading of ntpd's source. No time service was run, since that would set the machine's clock.
 
-**Found by** an independent tester (a model), as a lead.
+**Found by** a review (by a model) of the wait for a time service, as a lead.
 
 **How it would show.** A machine boots with a wrong clock, and its lone voter [waits for the time service](lone-voter-clock-ahead.md). The wait ends as ntpd starts, some seconds before it steps the clock, so the log's time follows the wrong one.
 
