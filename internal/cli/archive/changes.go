@@ -244,6 +244,9 @@ func (w *changesWriter) commit() error {
 	if err := cmp.Or(w.file.Truncate(w.wholeBytes), w.file.Sync()); err != nil {
 		return err
 	}
+	if _, err := os.Stat(w.file.Name()); errors.Is(err, os.ErrNotExist) { // To follow on would tell the cluster that it has a backup.
+		return fmt.Errorf("the backup has lost its newest changes, so follow into a new directory: %w", err)
+	}
 	return w.note()
 }
 

@@ -52,3 +52,13 @@ func TestAFollowerEndsIfItsOnlyBaseHasLostAFileAndItGetsNoOther(t *testing.T) {
 		}
 	})
 }
+
+func TestAFollowerEndsIfTheFileThatItWritesIsRemoved(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		must.Do(os.Remove(f.changesFiles()[0]))
+		time.Sleep(2 * time.Second)
+		if err := f.stop(); err == nil || !strings.Contains(err.Error(), "follow into a new directory") {
+			f.Errorf("the follower ended with %v", err)
+		}
+	})
+}
