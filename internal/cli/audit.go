@@ -32,7 +32,7 @@ func newAuditCommand() *cobra.Command {
 			changes, doubted := 0, false
 			err := f.call(cmd, trail.ListMethod, args, func(e *trail.Entry) {
 				if e.TimeInDoubt && !doubted {
-					fmt.Fprintf(cmd.ErrOrStderr(), "From %s on, the times may be too early, since the voters' clocks were in doubt.\n", e.Token)
+					fmt.Fprintf(cmd.ErrOrStderr(), "From %s on, the times may be wrong, since the voters' clocks were in doubt.\n", e.Token)
 				} else if doubted && !e.TimeInDoubt {
 					fmt.Fprintf(cmd.ErrOrStderr(), "From %s on, the times are not in doubt.\n", e.Time.Format(trailTime))
 				}

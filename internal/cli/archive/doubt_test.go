@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/token"
@@ -175,5 +176,23 @@ func TestABaseThatWasTakenInDoubtDoesNotPassForAnEarlierMoment(t *testing.T) {
 			f.Error("a base was taken for a moment before its last write")
 		}
 		must.Get(Open(f.dir, Until{Time: d.moments[1]}))
+	})
+}
+
+func TestNoTimeMisplacesAWriteFromWhileTheLogWasAhead(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "doubted-time-dates-writes-late", "with error <nil>", func(t *testing.T) {
+		withFollower(t, testcluster.Options{}, 24*time.Hour, func(f *followed) {
+			d, voter := &dated{followed: f}, f.cluster.Voters[0]
+			voter.StepClock(30 * time.Second)
+			d.write()
+			d.write()
+			voter.Skew.Store(0)
+			d.write()
+			d.write()
+			time.Sleep(40 * time.Second)
+			voter.StepClock(0)
+			d.wantRefusalsOnlyAt(0, 1, 2, 3)
+		})
 	})
 }

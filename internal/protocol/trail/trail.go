@@ -60,7 +60,7 @@ type Entry struct {
 	Time  time.Time `json:"time,omitzero"`
 	Token string    `json:"token,omitempty"`
 	Key   string    `json:"key,omitempty"`
-	// TimeInDoubt says that the change may have been made later than its Time.
+	// TimeInDoubt says that the change may not have been made at its Time.
 	TimeInDoubt bool `json:"time_in_doubt,omitempty"`
 	// First and Last are set in a preview of a period. They are the tokens that select the same writes.
 	First string `json:"first,omitempty"`
