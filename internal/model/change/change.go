@@ -64,8 +64,6 @@ type Record struct {
 	// Latest is zero unless the voters' clocks were in doubt. The record may then have been made at any time from Time
 	// until Latest, which may be Forever. It needs format.Level5.
 	Latest tuple.Time
-	// Earliest goes with Latest. It is what the clocks showed, which may be before Time.
-	Earliest tuple.Time
 	// Terms is set in the Tick that begins a leader's term, and is for token.Terms.Then. At format.Level4 it lists them all.
 	Terms token.Terms
 	Body

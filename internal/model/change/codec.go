@@ -44,7 +44,7 @@ func AppendRecord(b []byte, r *Record) []byte {
 	if r.Kind == Genesis && r.Cluster.HasSlotKey() {
 		b = append(append(b, slotKeyVersion), r.Cluster.SlotKey[:]...)
 	} else if r.Latest != 0 {
-		b = appendTime(appendTime(append(b, doubtedVersion), r.Latest), r.Earliest)
+		b = appendTime(append(b, doubtedVersion), r.Latest)
 	}
 	switch {
 	case len(r.Terms) > 0:
@@ -131,7 +131,7 @@ func (d *decoder) records(records []Record) ([]Record, error) {
 			slotKey = d.Fixed(uint64(len(ident.Cluster{}.SlotKey)))
 			v, err = d.version(termsVersion)
 		case doubtedVersion:
-			r.Latest, r.Earliest = tuple.Time(d.Uint64()), tuple.Time(d.Uint64())
+			r.Latest = tuple.Time(d.Uint64())
 			v, err = d.version(termsVersion)
 		}
 		if err != nil {

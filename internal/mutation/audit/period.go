@@ -31,9 +31,6 @@ func (t *Trail) checkPeriod(ctx context.Context, head *replica.Snapshot, s *Sele
 		if err == nil && whole {
 			err = t.settle(ctx, b, min(last, head.Revision), head.Revision)
 		}
-		if err == nil {
-			err = t.checkLater(ctx, b.At, last, head.Revision)
-		}
 		if err != nil && !errors.Is(err, change.ErrTrimmed) {
 			return err
 		}
@@ -47,9 +44,6 @@ func (t *Trail) checkPeriod(ctx context.Context, head *replica.Snapshot, s *Sele
 // CheckAsOf refuses the last snapshot that bears a time through asOf, if it may hold a change that was made later.
 func (t *Trail) CheckAsOf(ctx context.Context, at *replica.Snapshot, asOf tuple.Time) error {
 	if err := t.Replica.AwaitDisk(ctx, at.Revision); err != nil {
-		return err
-	}
-	if err := t.checkLater(ctx, asOf, at.Revision, t.Replica.Head().Revision); err != nil {
 		return err
 	}
 	latest, err := t.Replica.Store().LatestAt(at.Revision)
@@ -94,20 +88,4 @@ func (t *Trail) settle(ctx context.Context, b *change.Boundary, from, through tu
 		through = after // If it is not settled, those records have made no difference.
 	}
 	return nil
-}
-
-// checkLater refuses a time if a change that bears a later one is followed by a record that may have been made by then.
-func (t *Trail) checkLater(ctx context.Context, at tuple.Time, after, through tuple.Revision) error {
-	var changed tuple.Time
-	return t.replay(ctx, after, through, func(r *change.Record) error {
-		if r.Time > at && (r.Kind == change.Write || r.Kind == change.Import || r.Kind == change.Schema) {
-			changed = r.Time
-		}
-		if changed == 0 || r.Latest == 0 || r.Earliest > at {
-			return nil
-		}
-		b := change.Boundary{At: changed}
-		b.NoteUnknown(changed, change.Forever)
-		return b.Check(periodAdvice)
-	})
 }

@@ -39,7 +39,7 @@ type Sequencer struct {
 	// timeInDoubt is set while that may be far from the true time.
 	timeInDoubt bool
 	// latest is the records' change.Record.Latest.
-	latest, clocks tuple.Time
+	latest tuple.Time
 	// owedEpoch, if set, is to begin with the next placement whose format allows it. It doubts so many records.
 	owedEpoch token.EpochID
 	doubted   uint32
@@ -70,7 +70,7 @@ func (s *Sequencer) BoundTime(latest tuple.Time) { s.latest = latest }
 // Begin starts a batch whose records bear the given time, unless the log's time is already later.
 // Elapsed is how long ago this sequencer began the batch before, by a monotonic clock.
 func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
-	s.now, s.clocks = max(s.state.Time, now), now
+	s.now = max(s.state.Time, now)
 	if s.state.Uptime != 0 {
 		s.state.Uptime += elapsed
 	}
@@ -243,8 +243,8 @@ func (s *Sequencer) addWithTerms(p *Prepared, terms token.Terms) {
 		invariants.Assert(!s.timeInDoubt || !p.DependsOnExpiry(), "a proposal that depends on an expiry is given a time that is in doubt")
 	}
 	r := change.Record{Revision: s.state.Revision + 1, Time: s.now, Terms: terms, Body: p.Body}
-	if s.state.Format() >= format.Level5 && s.latest != 0 {
-		r.Latest, r.Earliest = s.latest, s.clocks
+	if s.state.Format() >= format.Level5 {
+		r.Latest = s.latest
 	}
 	if s.changesSchema(&r.Body) {
 		s.schemaChanged = r.Revision
