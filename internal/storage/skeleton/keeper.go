@@ -291,6 +291,9 @@ func (k *Keeper) begin(ctx context.Context) *follower {
 	}
 	k.wide = k.wide || slices.ContainsFunc(k.followers, func(f *follower) bool { return f.narrow.Load() })
 	f := newFollower(ctx, k, k.head, k.omitted)
+	if len(k.followers) > 0 {
+		f.inheritPause(k.followers[0])
+	}
 	f.beginGraph()
 	k.add(f)
 	return f

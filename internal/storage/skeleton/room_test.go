@@ -24,12 +24,17 @@ type crowd struct {
 	users, groupsEach int
 	// These are what its keeper is told of the room for subjects, and the most that that has reserved.
 	neededBytes, roomBytes, peakBytes atomic.Int64
+	// readings counts the times that its memberships have been asked for.
+	readings atomic.Int64
 }
 
 func (c *crowd) EachEdge(_ context.Context, q replica.EdgeQuery, visit func([]list.Edge) error) error {
 	idOf := func(n int) ident.ID {
 		random := rand.NewPCG(uint64(n), 1)
 		return ident.ID{Hi: random.Uint64(), Lo: random.Uint64()}
+	}
+	if !q.Kinds[0].Walked {
+		c.readings.Add(1)
 	}
 	const pageEdges = 500
 	random := rand.New(rand.NewPCG(1, 2))
@@ -93,6 +98,17 @@ func TestSubjectsThatWereShedAreNotChargedTwiceForTheirNumbers(t *testing.T) {
 		c.roomBytes.Store(sizeBytes * 11 / 10)
 		if time.Sleep(2 * time.Minute); !k.State().Subjects {
 			t.Errorf("subjects that took %d bytes have not come back to %d: %+v", sizeBytes, c.roomBytes.Load(), k.State())
+		}
+	})
+}
+
+// The numbers of subjects that were shed are garbage, for which their graph is replaced.
+func TestSubjectsThatDoNotFitAreTriedEverMoreRarely(t *testing.T) {
+	c := &crowd{users: 70_000, groupsEach: 1}
+	c.keep(t, 1<<20, func(k *skeleton.Keeper) {
+		time.Sleep(10 * time.Minute)
+		if n := c.readings.Load(); n != 4 || k.State().Subjects {
+			t.Errorf("they were read %d times, and not at the start and after 1, 3 and 7 minutes. The skeleton is %+v", n, k.State())
 		}
 	})
 }

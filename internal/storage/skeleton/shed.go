@@ -50,6 +50,16 @@ func (f *follower) servesBetterThan(successor *follower) bool {
 	return awaits && f.keepsSubjects
 }
 
+// inheritPause keeps subjects out for as long as a predecessor that has shed them would have. Their numbers may be
+// the garbage for which it is replaced, so each new graph would otherwise fail in the same way, at once.
+func (f *follower) inheritPause(predecessor *follower) {
+	predecessor.mu.Lock()
+	defer predecessor.mu.Unlock()
+	if !predecessor.keepsSubjects && !predecessor.narrow.Load() {
+		f.subjectKeeping = predecessor.subjectKeeping
+	}
+}
+
 // weighSubjects takes subjects in if there is room to spare, and sheds them if there is none.
 func (f *follower) weighSubjects() {
 	if f.keeper.config.SubjectRoom == nil || !f.filled.Load() {
