@@ -347,6 +347,9 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 		if peer.Healthy {
 			v.inTouch = append(v.inTouch, peer.Name)
 		}
+		if peer.Impairment == voter.Absent {
+			v.unheard = append(v.unheard, peer.Name)
+		}
 		if peer.Healthy && peer.Impairment != voter.Able {
 			v.impaired = append(v.impaired, peer)
 		}

@@ -114,8 +114,11 @@ func (q quorum) remedy() string {
 	case len(q)-len(silent) < q.majority():
 		return fmt.Sprintf("That lasts until more of them answer: start or reconnect %s.", list(silent))
 	case len(q.names(func(v *Voter) bool { return v.leaderless })) >= q.majority() && q.standsStill():
-		return fmt.Sprintf("Enough of them answer this node, but they do not reach each other: mend the links between %s.", list(q.names(func(v *Voter) bool { return v.leaderless })))
+		return mendLinks(q.names(func(v *Voter) bool { return v.leaderless }))
 	case len(able) >= q.majority() && slices.ContainsFunc(q.names(q.couldLead), func(name string) bool { return slices.Contains(able, name) }):
+		if apart := q.names(q.isKeptApart); len(apart) > 0 {
+			return mendLinks(apart)
+		}
 		return "Enough of them answer, so that ends once they have reached each other, recovered and elected a leader."
 	case slices.ContainsFunc(q, func(v *Voter) bool { return v.starting }):
 		return "Some have only just started, and are waiting for the others: start any that are not running."
@@ -130,6 +133,18 @@ func (q quorum) remedy() string {
 	default:
 		return fmt.Sprintf("That does not end by itself: start or reconnect %s. %s", list(silent), voter.OverrideAdvice)
 	}
+}
+
+func mendLinks(between []string) string {
+	return fmt.Sprintf("Enough of them answer this node, but they do not reach each other: mend the links between %s.", list(between))
+}
+
+// isKeptApart reports whether a voter is one of a pair of which one needs a witness, and has had time to hear the other in vain.
+func (q quorum) isKeptApart(v *Voter) bool {
+	misses := func(suspect, witness *Voter) bool {
+		return suspect.Unvouched && witness.Reachable && !suspect.starting && !witness.starting && slices.Contains(suspect.unheard, witness.Name)
+	}
+	return slices.ContainsFunc(q, func(other *Voter) bool { return misses(v, other) || misses(other, v) })
 }
 
 // couldLead reports whether a voter needs no entries from another before it can stand.

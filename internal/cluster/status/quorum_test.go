@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/format"
 )
 
@@ -88,6 +89,20 @@ func TestOnlyAnUpgradedVoterKnowsWhetherOneOfTheFifthReleaseIsFull(t *testing.T)
 		}
 		if got := q.ifStopped(q[0]); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
 			t.Errorf("if %s, the harm of a stop is %q; want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestTheLinkThatKeepsRestartedVotersWaitingIsNamed(t *testing.T) {
+	for sees, named := range map[voter.Impairment]bool{voter.Absent: true, voter.Unvouched: false} {
+		q := quorum(soundVoters(func(s *voter.Status) {
+			s.Serving, s.Leader, s.Testimony.Standing = false, "", recovery.Sound
+			if other, restarted := map[string]int{"b": 2, "c": 1}[s.Name]; restarted {
+				s.Recovering, s.Unvouched, s.Testimony.Standing, s.Peers[other].Impairment = true, true, recovery.Suspect, sees
+			}
+		}, "a", "b", "c"))
+		if got := q.remedy(); strings.Contains(got, "mend the links between b, c") != named || strings.Contains(got, "that ends") == named {
+			t.Errorf("if each finds that the other %s, the remedy is %q", sees, got)
 		}
 	}
 }

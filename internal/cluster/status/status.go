@@ -112,6 +112,8 @@ type Voter struct {
 	progress progress
 	// inTouch names the recovered voters that it hears from, itself included.
 	inTouch []string
+	// unheard names the members that it does not hear at all. A voter of the fifth release does not say.
+	unheard []string
 	// impairment is its own judgement of itself, and impaired holds those of inTouch that it would not count on.
 	impairment voter.Impairment
 	impaired   []voter.Peer
