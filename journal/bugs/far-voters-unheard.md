@@ -13,7 +13,7 @@ State: fixed for round trips of up to 500 ms, or about 700 ms if a lone voter's 
 **Cost.** Distant nodes, or a connection that stays silent, can make a lone voter's restart take 3.5 s.
 
 **A second fix.** Old disks of a whole membership of several still listened for one second. A log of three grew to five, and the three were put back, 450 ms from the others.
-In 4 runs of 4 on real processes they led, about 200 checks missed an acknowledged ban, and the two sound voters stopped. Every cold start now has the lone voter's rule, up to 2.5 s.
+In 4 runs of 4 on real processes they led, about 200 checks missed an acknowledged ban, and the two sound voters stopped. Every cold start now has the lone voter's rule, up to 2.5 s, and none of 6 runs at 300 to 500 ms led.
 That costs it half a second more, or up to 1.5 s more while calls keep arriving.
 
 **What failed.** They were first given the lone voter's 3.5 s. A bare majority then took 5.17 s to resume in seed 1400052 of `TestOutageSeeds`, where 5 s are promised. `TestCallsThatKeepArrivingLeaveABareMajorityTheTimeToResume` holds that.

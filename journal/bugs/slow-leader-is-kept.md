@@ -25,4 +25,5 @@ The commit "fitness: give every trial a third of a second again" took it out.
 
 Two things in those runs were not traced. One run of the present rule had an election at 40%. And a new leader with only 30% to spare often did not work off the backlog while the writes went on, since [nothing makes the log take fewer writes for its links](../slow-leader.md#what-is-left).
 
-**Test.** `TestALeaderThatCannotCarryTheLoadGivesWayToOneThatCan` is expected to fail.
+**Tests.** `TestALeaderThatCannotCarryTheLoadGivesWayToOneThatCan` is expected to fail. So is `TestASuccessorWithLittleToSpareWorksOffItsBacklog`, whose links have a tenth to spare.
+There two voters trail by 12 s and 7 s, half a minute after a cut of the leader that lasted 12 s. Without the cut they trail by 0.3 s.

@@ -30,6 +30,7 @@ const (
 func (c *core) ask(e life.Event) (refusal error) {
 	view := life.View{
 		Now: c.uptime(), Listened: time.Duration(c.ticksAwake) * tickInterval, Called: c.ticks < c.calledUntil,
+		AnswerIsDue: c.answerIsDue(), OthersListen: c.othersListen(),
 		Term: max(c.term, c.log.HardState().GetTerm()), Leader: c.leader, Last: c.lastPosition(),
 		History: historyOf(&c.machine.Checkpoint), AppliedIndex: c.appliedIndex, Members: c.members, Unapplied: c.unapplied,
 	}

@@ -67,10 +67,16 @@ func (v *Voter) dial(ctx context.Context, addr string, greeting life.Hello) (*me
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, stream.Close)()
+	v.ungreeted.Add(1)
+	defer v.ungreeted.Add(-1)
+	sent := time.Now()
 	if err := stream.Send(encode(greeting)); err != nil {
 		return nil, err
 	}
 	answer, err := stream.Recv()
+	if trip := time.Since(sent); err == nil {
+		v.post(ctx, func(c *core) { c.expectAnswer(greeting.To, trip) })
+	}
 	if err == nil && len(answer) > 0 {
 		refused := new(life.Refusal)
 		err = errors.Join(refused, decode(answer, refused))

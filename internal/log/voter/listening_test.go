@@ -114,10 +114,12 @@ func TestACallThatConnectsLateStillHasTheTimeToGreet(t *testing.T) {
 		g.must(err)
 		g.network.Delay("far", called.machine(), 250*time.Millisecond)
 		g.network.Delay(called.machine(), "far", 250*time.Millisecond)
+		stopped, stop := context.WithCancel(g.Context())
+		stop() // The callers below have no core to post to.
 		for after := time.Duration(0); after < 5*time.Second; after += 200 * time.Millisecond {
 			endpoint, err := mesh.Listen(slowToConnect{g.network.Host("far"), after}, "", nil)
 			g.must(err)
-			if _, err := (&Voter{config: Config{Endpoint: endpoint}}).dial(g.Context(), called.member.Addr, greeting); err != nil {
+			if _, err := (&Voter{config: Config{Endpoint: endpoint}, running: stopped}).dial(g.Context(), called.member.Addr, greeting); err != nil {
 				g.Errorf("a call that connected after %s broke off: %v", after, err)
 			}
 			endpoint.Close()
@@ -141,4 +143,57 @@ func TestCallsThatKeepArrivingLeaveABareMajorityTheTimeToResume(t *testing.T) {
 			g.Errorf("it served after %s", time.Since(began))
 		}
 	})
+}
+
+// swapOut replaces voters with new ones, and leaves them stopped.
+func (g *group) swapOut(hosts ...*host) {
+	for _, old := range hosts {
+		fresh := g.addHost("new-"+old.member.Name, old.member.Region)
+		g.members = append(g.members, fresh.member)
+		g.start(fresh)
+		g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member, Remove: old.member.Name}))
+	}
+	g.kill(hosts...)
+	time.Sleep(15 * time.Second)
+}
+
+// Nobody calls a voter that has been removed, so it can learn of that only from one that has not.
+func TestOldDisksOfReplacedVotersWaitWhileAnotherListens(t *testing.T) {
+	for _, later := range []time.Duration{0, 5 * time.Second} {
+		withGroup(t, 3, func(g *group) {
+			first := slices.Clone(g.hosts)
+			old := []*vfs.MemFS{first[0].copyDisk(), first[1].copyDisk(), first[2].copyDisk()}
+			g.swapOut(first[:2]...)
+			g.kill(first[2])
+			first[0].disk, first[1].disk, first[2].disk = old[0], old[1], old[2]
+			g.separate(first, first, time.Millisecond)
+			g.separate(first, g.hosts[3:], 600*time.Millisecond)
+			time.Sleep(5 * time.Second)
+			g.members = g.members[:3]
+			g.start(first[:2]...)
+			time.Sleep(later)
+			g.start(first[2])
+			g.mustStayDown(first[:2]...)
+		})
+	}
+}
+
+func TestOldDisksOfReplacedVotersWaitForTheAnswerOfADistantDemotedOne(t *testing.T) {
+	for _, delay := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond} {
+		withGroup(t, 3, func(g *group) {
+			g.raiseFormat(format.Newest)
+			pair, demoted := slices.Clone(g.hosts[:2]), g.hosts[2]
+			g.kill(demoted)
+			time.Sleep(life.DemotionTime + 10*time.Second)
+			old := []*vfs.MemFS{pair[0].copyDisk(), pair[1].copyDisk()}
+			g.start(demoted)
+			g.eventually("its vote", func() bool { return demoted.Status().Ready() })
+			g.swapOut(pair...)
+			pair[0].disk, pair[1].disk, g.members = old[0], old[1], g.members[:3]
+			g.separate(pair, pair, time.Millisecond)
+			g.separate(pair, g.hosts[2:], delay)
+			g.start(pair...)
+			g.mustStayDown(pair...)
+		})
+	}
 }

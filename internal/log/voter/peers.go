@@ -51,6 +51,8 @@ type peer struct {
 	redialledAt time.Duration
 	// heardOfAt is the uptime at which another voter last said that it was up.
 	heardOfAt time.Duration
+	// answerDueAt is the uptime by which it should report, since it has taken a call.
+	answerDueAt time.Duration
 }
 
 // distance is the least round trip of the last minutes, which is the network's. The latest ones also hold the
@@ -182,7 +184,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), SendingLarge: c.sendingLarge(),
 		Limits: c.nodesLimits(), LacksKeys: c.lacksKeys() || !c.life.Warm(), LacksTrail: c.lacksTrail(), Least: c.room.Least(), RoomBytes: roomBytes,
 		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(), ShortHanded: c.shortHanded(),
-		SyncsQuickly: c.syncsQuickly(), Hears: c.upVoters(),
+		SyncsQuickly: c.syncsQuickly(), Hears: c.upVoters(), Listening: c.life.Listening(),
 	}
 }
 

@@ -69,6 +69,8 @@ type report struct {
 	ShortHanded bool `cbor:",omitempty"`
 	// SyncsQuickly is set while its own disk is far from slow, and so are those of a majority that it reaches.
 	SyncsQuickly bool `cbor:",omitempty"`
+	// Listening is set while its cold start gives others the time to call.
+	Listening bool `cbor:",omitempty"`
 	// Hears holds the other voters that are up, as it sees them.
 	Hears []uint64 `cbor:",omitempty"`
 	// Pace and Objection are those of its fitness.Judge.

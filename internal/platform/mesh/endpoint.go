@@ -46,7 +46,7 @@ type Endpoint struct {
 	running     sync.WaitGroup
 	oldPeerLog  rate.Sometimes
 	format      atomic.Pointer[func() format.Level]
-	// arriving counts the connections that have been accepted, and have yet to ask for a service.
+	// arriving counts the connections in either direction that have been made, and have yet to agree on a service.
 	arriving atomic.Int64
 
 	mu       sync.Mutex // guards the fields below, and orders additions to running before Close
@@ -125,6 +125,8 @@ func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Strea
 	}
 	// The handshake has its own time, since the address may have been silent for nearly all of the other.
 	defer time.AfterFunc(openTimeout, cancel).Stop()
+	e.arriving.Add(1)
+	defer e.arriving.Add(-1)
 	s := e.track(raw, true)
 	stop := context.AfterFunc(ctx, func() { _ = s.fail(errSilent) })
 	defer stop()
@@ -214,7 +216,7 @@ func (e *Endpoint) welcome(raw net.Conn, greeting *lobby) {
 	})
 }
 
-// Arriving reports whether a caller is still opening its connection.
+// Arriving reports whether a connection to or from this endpoint has been made, and is not yet open.
 func (e *Endpoint) Arriving() bool { return e.arriving.Load() > 0 }
 
 // greet returns the handler of the service that a new stream asks for, or nil.

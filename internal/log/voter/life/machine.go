@@ -50,8 +50,10 @@ type View struct {
 	Now time.Duration
 	// Listened is for how long it has been taking calls, since it loaded its disk or last woke from a pause.
 	Listened time.Duration
-	// Called is set while somebody has begun a call, and has yet to say who it is.
+	// Called is set while a call to or from this voter has connected, and its greetings are not over.
 	Called bool
+	// AnswerIsDue is set while a peer that has taken a call has not had the time to answer, and OthersListen while another voter is Listening.
+	AnswerIsDue, OthersListen bool
 	// Term is the latest that the voter knows, and Leader is zero if it knows of none.
 	Term, Leader uint64
 	// Last covers every entry that this run has acknowledged.

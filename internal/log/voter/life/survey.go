@@ -88,7 +88,8 @@ func (m *Machine) conclude() (_ findings, vouched bool) {
 		m.overruledNodes = true
 		return s, true
 	}
-	return s, m.vouched(s) && !m.listening()
+	tooSoon := m.Listening() || (m.view.OthersListen && m.startsCold())
+	return s, m.vouched(s) && !tooSoon
 }
 
 func (m *Machine) vouched(s findings) bool {
@@ -181,13 +182,13 @@ func (m *Machine) awaited() (names []string) {
 	return names
 }
 
-// listening reports whether a cold start is still giving others the time to call.
-func (m *Machine) listening() bool {
+// Listening reports whether a cold start is still giving others the time to call.
+func (m *Machine) Listening() bool {
 	enough := greetingTime
 	if m.view.Called {
 		if enough = calledGreetingTime; m.membership.OnlyVoter(m.id) {
 			enough = loneCalledGreetingTime
 		}
 	}
-	return m.config.Reachable && m.view.Members.Index > 0 && m.view.Listened < enough && m.startsCold()
+	return m.config.Reachable && m.view.Members.Index > 0 && (m.view.Listened < enough || m.view.AnswerIsDue) && m.startsCold()
 }
