@@ -96,6 +96,7 @@ The [manual](../README.md#documentation) describes the product as it is now.
 
 ## Storage
 
+- [Leads on the log](leads-on-the-log.md)
 - [Leads on the store and on loads](leads-on-storage.md)
 - [Leads on checks, crashes and hangs](leads-on-checks.md)
 - [The limits, tried at their values and past them](limits-tried.md)
