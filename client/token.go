@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// recentHistories is how many Newer keeps for being recent. One begins at each restore, cold start and change of leader.
-	recentHistories = 24
+	// A history begins at each restore, cold start and change of leader. Newer keeps the latest, and the recent if they fit.
+	latestHistories, recentHistories = 5, 24
 	// roomChars is what programs are told to leave for a token.
 	roomChars = 1024
 )
@@ -45,7 +45,7 @@ func Join(a, b Token) Token {
 // use Join for one that may have been altered.
 //
 // Tokens from either side of a restore, a cold start or a change of leader have no order, and nor has one that it
-// cannot read. It joins those, and keeps the last of each history, for the 24 that reach furthest. So that a lost
+// cannot read. It joins those, and keeps the last of each history, for up to 24 that reach furthest. So that a lost
 // write stays refused, it also keeps the last from before each restore, and each cold start that fits in 1,024 characters.
 func Newer(a, b Token) Token {
 	var unread []string
@@ -86,8 +86,9 @@ type part struct {
 type worth int
 
 const (
-	endsEpoch worth = iota
-	recent
+	recent worth = iota
+	endsEpoch
+	latest
 	endsCluster
 )
 
@@ -100,10 +101,12 @@ func lastOfEachHistory(parts []part) (kept []part) {
 			continue
 		case !slices.ContainsFunc(kept, func(later part) bool { return p.SameIssuer(later.Claim) }):
 			p.worth = endsCluster
-		case len(kept) < recentHistories:
-			p.worth = recent
+		case len(kept) < latestHistories:
+			p.worth = latest
 		case !slices.ContainsFunc(kept, func(later part) bool { return p.LikelySameEpoch(later.Claim) }):
 			p.worth = endsEpoch
+		case len(kept) < recentHistories:
+			p.worth = recent
 		default:
 			continue
 		}

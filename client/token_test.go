@@ -228,6 +228,22 @@ func TestNewerKeepsTheTokenOfAWriteThatOldDisksLostThroughElections(t *testing.T
 	}
 }
 
+func TestElectionsDoNotTakeTheRoomOfEarlierColdStarts(t *testing.T) {
+	h, kept := loseWrites(0)
+	if !h.refuses(h.keep(h.keep(kept, 23, h.coldStart), 50, h.elect)) {
+		t.Error("the lost write's token was dropped")
+	}
+}
+
+func TestNewerKeepsTheLastFewTermsHoweverManyColdStartsCameBefore(t *testing.T) {
+	h := newHistory(rand.New(rand.NewPCG(0, 0)), "")
+	kept := h.keep("", 50, h.coldStart)
+	putBack := h // With its memory, so it goes on in the same epoch.
+	if !putBack.refuses(putBack.keep(h.keep(kept, 1, h.elect), 4, putBack.elect)) {
+		t.Error("the lost write's token was dropped")
+	}
+}
+
 func TestNewerLeavesRoomForATokenThatItCannotRead(t *testing.T) {
 	h, unread := newHistory(rand.New(rand.NewPCG(0, 0)), ""), strings.Repeat("x", 100)
 	kept := string(h.keep(client.Token(unread), 100, h.coldStart))

@@ -8,10 +8,12 @@ State: fixed for restores. Narrowed for disks that are put back, and open for th
 
 **Cause.** `Newer` took every term's token to be as likely lost as any other, and dropped the oldest. But what is lost is always the end of something. A restore loses the end of a cluster's log, and old disks the end of an epoch, so its last token is refused if any is.
 
-**Fix.** Beside the 24 furthest parts, `Newer` keeps the furthest of each cluster, which the last half of a name shows. It never drops one of those.
-In the room that is left of 1,024 characters, it keeps the furthest of each epoch. A token does not show its epoch, but the names of one epoch differ in their low 18 bits only as Raft's numbers do, and those of two epochs at random.
+**Fix.** `Newer` keeps the furthest part of each cluster, which the last half of a name shows. It never drops one of those.
+In the room that is left of 1,024 characters, it keeps the five furthest parts, then the furthest of each epoch, and then the rest of the 24 furthest. A token does not show its epoch, but the names of one epoch differ in their low 18 bits only as Raft's numbers do, and those of two epochs at random.
 
-**Cost.** A token may have 29 parts, or 1,014 characters, where it had 839. One with parts of over 29 clusters is longer than programs were told to allow, so a column may refuse it.
+A first form put all 24 ahead of the epochs. An independent tester (a model) then lost the token with five cold starts and 23 elections, as `TestElectionsDoNotTakeTheRoomOfEarlierColdStarts` does with more.
+
+**Cost.** A token with many epochs keeps as few as five terms of the last, where it kept 24. A token may have 29 parts, or 1,014 characters, where it had 839. One with parts of over 29 clusters is longer than programs were told to allow, so a column may refuse it.
 
 **Tests.** `TestNewerNeverDropsTheTokenOfAWriteThatARestoreLost` and `TestNewerKeepsTheTokenOfAWriteThatOldDisksLostThroughElections` fail without the fix.
 On three regions of real processes, a revocation was lost by a restore, and in another run by putting back all the disks. After 30 elections the old `Newer`'s token allowed the user in both, and the new one's was refused. After a restore that lost nothing, both were answered.
@@ -20,9 +22,9 @@ On three regions of real processes, a revocation was lost by a restore, and in a
 
 The part is still dropped in three cases. In each, every check with the token has been refused until then, and nobody has replaced it.
 
-- Disks were put back, and the token has since been joined with those of about 28 later epochs. Every 256 elections count as one more. `TestNewerKeepsATokenThatMayBeOfALostWrite` is expected to fail.
-- The lost epoch passes for a later one, as one pair in 1,024 does, and 24 terms have followed.
-- The voters were put back with their memory, which begins no epoch, and 24 terms have followed.
+- Disks were put back, and the token has since been joined with those of about 24 later epochs. Every 256 elections count as one more, and so does each earlier cluster. `TestNewerKeepsATokenThatMayBeOfALostWrite` is expected to fail.
+- The lost epoch passes for a later one, as one pair in 1,024 does, and 5 to 24 terms have followed.
+- The voters were put back with their memory, which begins no epoch, and 5 to 24 terms have followed.
 
 `Newer` makes no call, and cannot tell a cold start that lost writes from one that did not. The node must learn which of any number of epochs the token had parts of, and how far each reached, so no text of a fixed length is enough.
 
@@ -31,5 +33,5 @@ The part is still dropped in three cases. In each, every check with the token ha
 | Keep the last part of every epoch | Each restart of `pemba serve` begins one, so after 29 a sound token would not fit its column |
 | Mark the token when a part is dropped, and have nodes refuse it | Every document that is written in 30 epochs would be locked for good, though nothing was lost. A node cannot spare those, since it does not know which cold start lost writes either |
 | Fold the old parts into their revisions and one hash of their names | Not built. It holds about six times as many, and then has the same choice. The fifth version's nodes and clients could not read it |
-| Drop first whichever part looks most like a later one's epoch, among the 24 too | Not built. It would drop at once the token that voters forgot with their memory, which 24 terms now protect |
+| Drop first whichever part looks most like a later one's epoch, however recent | Not built. It would drop at once the token that voters forgot with their memory, which at least five terms now protect |
 | Ask a node which parts it has | A `Session` does so with each check, and keeps few. It cannot mend programs that call `Newer` |
