@@ -103,7 +103,7 @@ Independent testers (models) read most of these. The last column is their verdic
 | `TestRandomCasesMatchTheReferenceAcrossRestarts` | Such a skeleton may read from the owners until it is saved again | As strict on answers, and weaker on cost |
 | The sample "spreadsheet" in `archive` | Its padded id has a padded type beside it, since a space beside an id alone is now refused | Weaker, on purpose |
 | `TestOneClockOfTwoThatIsAheadDoesNotMoveTheTime` | It expects a dispute, and allows the time 5 s | Stricter in one way, and looser in the other |
-| `TestAVoterThatDoesNotKnowOfItsVoteCommitsNothing` | Its emptied voter starts at its own address | A first form, with an override, was weaker. This one replaced it, and has had no second reader |
+| `TestAVoterThatDoesNotKnowOfItsVoteCommitsNothing` | Its emptied voter starts at its own address | A first form, with an override, was weaker. This one is as strict: it loses the write in 5 runs of 5 with the pause of writes taken out |
 | `TestNoCutOfTheFileMakesANewKey`, `TestTheHeaderOfAssumedRelationships` | They expect the new refusals | Stricter |
 | `TestAddingAVoterSaysIfThereWasNoneToReplace` | It asserted the fault. `TestOnlyTheRepeatOfASwapSucceedsWithoutAVoterToReplace` replaces it | None was called weaker |
 | The witness of `pemba chaos` | If both watchers have lost the log, the run still fails, but only what the log covers is judged | As strict, or stricter |
@@ -208,3 +208,22 @@ A second reader (a model) compared these, and those of the last three sections, 
 `TestAWriteBearsTheTrueTimeThoughThatIsDisputed` was an expected failure that asked for a time which nobody knows. `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` has the same fault, and asks for [a span that holds it](bugs/doubted-time-dates-writes-early.md).
 
 `TestAStoredNumberIsNotComparedWithDigitsThatRoundToIt` and the expected failure `TestArithmeticUsesNoRoundedNumber` became `TestNoConditionReadsAStoredNumberThatMayHaveBeenRounded`, with all their cases. Three of those, and one of `TestNumbersInAContextArriveAsTheyWereGiven`, wanted an answer from [a number that may have been rounded](bugs/import-rounds-large-int.md), and now want the refusal.
+
+## The last changes to existing tests
+
+A second reader (a model), which wrote none of these, compared each with its older form by reading.
+
+| Test | Was the old one wrong? | Verdict |
+|---|---|---|
+| `TestManyRowsThatFailSlowlyDelayNoLaterRevocation` | It asked for a design, and made no revocation | Stricter |
+| `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` | It asked for a time that nobody knows | As strict on what can be known. It runs at format 5, so no test shows the unmarked records of earlier formats |
+| `TestNoConditionReadsAStoredNumberThatMayHaveBeenRounded`, `TestNumbersInAContextArriveAsTheyWereGiven` | No: four cases had right answers | Stricter on wrong answers, and weaker on availability on purpose, since those four are now refused |
+| The scenarios' evaluator | No | Stricter: it refuses what a write now does |
+| The voters' `frailDisk`, which has 100 GiB in place of 50 MiB until it is filled | It could stop the simulated clock, which is no fault of a voter | The same faults and assertions, but **it covers less**: they no longer meet a disk that is both small and slow, on which a voter now reclaims space |
+| `TestARevocationGoesOnThoughAKeptLogHasFilledTheVotersDisks`, which writes every second in place of every 15 | No, only slow | As strict on the revocation. The control of the expected failure beside it was removed, which is **weaker**: no test shows that the same writes fit where the log is trimmed |
+| `TestALongListIsNotGrownBySteps`, `TestAnAddressThatWasSilentIsReachedWithinHalfASecondOfItsReturn`, `TestAPlainCheckAfterAnImportDoesNotWaitForAnOwnerThatTrails`, the records' codec | No | Stricter, by tighter bounds or more cases |
+| `TestALeaderWhoseMajorityNeedsASlowDiskGivesWay`, `TestANewLeaderDemotesNoVoterThatOnlyItCannotHear`, `TestAVoterJustAboveItsFloorRefusesNoWriteThatAMajorityHasRoomFor` | No | Stricter: they are unchanged, and must now pass |
+
+The rest only share helpers or follow a signature.
+
+The expected failure `TestNewerKeepsATokenThatMayBeOfALostWrite` now has 100 cold starts in place of 100 terms, and judges the token as a node does. The case of terms must now pass, in `TestNewerKeepsTheTokenOfAWriteThatOldDisksLostThroughElections`. That change has had no second reader.
