@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** Writes and syncs of an open file succeed though it has no name.
 
-**Fix.** Before it notes its progress, the follower sees that the file is still there, and otherwise ends with an error. The loss of an earlier file of changes is still found only by a restore.
+**Fix.** Before it notes its progress, the follower sees that the file of that name is as long as it should be, and otherwise ends with an error. A first form looked only for the name, and another tester (a model) showed on real processes that it missed a file which was emptied, or replaced by a copy. The loss of an earlier file of changes is still found only by a restore.
 
-**Test.** `TestAFollowerEndsIfTheFileThatItWritesIsRemoved` fails without the fix.
+**Test.** `TestAFollowerEndsIfTheFileThatItWritesIsLost` fails without the fix.

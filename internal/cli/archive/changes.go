@@ -240,12 +240,13 @@ func (w *changesWriter) append(encoded []byte) error {
 
 // commit removes what follows the last whole change, makes the rest durable, and only then notes how far that is.
 func (w *changesWriter) commit() error {
+	// A file that has been replaced lacks what was appended since. To follow on would tell the cluster that it has a backup.
+	if named, err := os.Stat(w.file.Name()); errors.Is(err, os.ErrNotExist) || (err == nil && named.Size() < w.wholeBytes) {
+		return fmt.Errorf("%s has been removed, replaced or cut short; keep what is left, and follow into a new directory", w.file.Name())
+	}
 	w.sizeBytes, w.unsure = w.wholeBytes, false
 	if err := cmp.Or(w.file.Truncate(w.wholeBytes), w.file.Sync()); err != nil {
 		return err
-	}
-	if _, err := os.Stat(w.file.Name()); errors.Is(err, os.ErrNotExist) { // To follow on would tell the cluster that it has a backup.
-		return fmt.Errorf("the backup has lost its newest changes, so follow into a new directory: %w", err)
 	}
 	return w.note()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -53,12 +54,21 @@ func TestAFollowerEndsIfItsOnlyBaseHasLostAFileAndItGetsNoOther(t *testing.T) {
 	})
 }
 
-func TestAFollowerEndsIfTheFileThatItWritesIsRemoved(t *testing.T) {
-	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
-		must.Do(os.Remove(f.changesFiles()[0]))
-		time.Sleep(2 * time.Second)
-		if err := f.stop(); err == nil || !strings.Contains(err.Error(), "follow into a new directory") {
-			f.Errorf("the follower ended with %v", err)
-		}
-	})
+func TestAFollowerEndsIfTheFileThatItWritesIsLost(t *testing.T) {
+	for name, lose := range map[string]func(path string) error{
+		"removed":  os.Remove,
+		"emptied":  func(path string) error { return os.Truncate(path, 0) },
+		"replaced": func(path string) error { return replaceFile(path, must.Get(os.ReadFile(path))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+				synctest.Wait()
+				must.Do(lose(f.changesFiles()[0]))
+				time.Sleep(2 * time.Second)
+				if err := f.stop(); err == nil || !strings.Contains(err.Error(), "follow into a new directory") {
+					f.Errorf("the follower ended with %v", err)
+				}
+			})
+		})
+	}
 }
