@@ -20,6 +20,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
@@ -252,10 +253,25 @@ func TestNewerLeavesRoomForATokenThatItCannotRead(t *testing.T) {
 	}
 }
 
-func TestNewerKeepsATokenThatMayBeOfALostWrite(t *testing.T) {
+func TestNewerKeepsALostWritesTokenThroughAnyColdStarts(t *testing.T) {
 	knownbug.Expect(t, "newer-drops-lost-token", "token was dropped", func(t *testing.T) {
 		if h, kept := loseWrites(0); !h.refuses(h.keep(kept, 100, h.coldStart)) {
 			t.Error("the lost write's token was dropped")
+		}
+	})
+}
+
+// These terms are of one epoch, as they are if the voters were put back with their memory.
+func TestNewerKeepsATokenThatMayBeOfALostWrite(t *testing.T) {
+	knownbug.Expect(t, "newer-drops-lost-token", "dropped after 24 terms", func(t *testing.T) {
+		inTerm := func(term int) client.Token {
+			return client.Token(token.Lineage("").Encode(new(ident.Cluster), token.Stamp{Revision: tuple.Revision(100 + term), Epoch: token.EpochID(term)}))
+		}
+		kept := inTerm(0)
+		for term := 1; term <= 100; term++ {
+			if kept = client.Newer(kept, inTerm(term)); !strings.Contains(string(kept), string(inTerm(0))) {
+				t.Fatalf("the first token was dropped after %d terms", term)
+			}
 		}
 	})
 }

@@ -225,5 +225,3 @@ A second reader (a model), which wrote none of these, compared each with its old
 | `TestALeaderWhoseMajorityNeedsASlowDiskGivesWay`, `TestANewLeaderDemotesNoVoterThatOnlyItCannotHear`, `TestAVoterJustAboveItsFloorRefusesNoWriteThatAMajorityHasRoomFor` | No | Stricter: they are unchanged, and must now pass |
 
 The rest only share helpers or follow a signature.
-
-The expected failure `TestNewerKeepsATokenThatMayBeOfALostWrite` now has 100 cold starts in place of 100 terms, and judges the token as a node does. The case of terms must now pass, in `TestNewerKeepsTheTokenOfAWriteThatOldDisksLostThroughElections`. That change has had no second reader.

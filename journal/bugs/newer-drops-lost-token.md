@@ -22,9 +22,9 @@ On three regions of real processes, a revocation was lost by a restore, and in a
 
 The part is still dropped in three cases. In each, every check with the token has been refused until then, and nobody has replaced it.
 
-- Disks were put back, and the token has since been joined with those of about 24 later epochs. Every 256 elections count as one more, and so does each earlier cluster. `TestNewerKeepsATokenThatMayBeOfALostWrite` is expected to fail.
+- Disks were put back, and the token has since been joined with those of about 24 later epochs. Every 256 elections count as one more, and so does each earlier cluster. `TestNewerKeepsALostWritesTokenThroughAnyColdStarts` is expected to fail.
 - The lost epoch passes for a later one, as one pair in 1,024 does, and 5 to 24 terms have followed.
-- The voters were put back with their memory, which begins no epoch, and 5 to 24 terms have followed.
+- The voters were put back with their memory, which begins no epoch, and 5 to 24 terms have followed. `TestNewerKeepsATokenThatMayBeOfALostWrite` is expected to fail.
 
 `Newer` makes no call, and cannot tell a cold start that lost writes from one that did not. The node must learn which of any number of epochs the token had parts of, and how far each reached, so no text of a fixed length is enough.
 
