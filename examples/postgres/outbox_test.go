@@ -520,3 +520,30 @@ func TestADeliveryTakesOverTheRowOfOneThatIsCancelled(t *testing.T) {
 		t.Errorf("the move has not revoked Ana's access: %v", err)
 	}
 }
+
+func TestADeliveryThatIsCancelledAsItClaimsARowLeavesThatFree(t *testing.T) {
+	s, ctx := startStores(t), t.Context()
+	l := s.withOpenFolder("plan")
+	must.Do(l.Move(ctx, "plan", "private"))
+	// A claim waits for a lock, and like one that is being committed, it cannot be cancelled meanwhile.
+	must.Get(l.DB.Exec(ctx, `CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$
+		BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NULL; EXCEPTION WHEN query_canceled THEN RETURN NULL; END $$;
+		CREATE TRIGGER hold AFTER UPDATE ON outbox FOR EACH ROW EXECUTE FUNCTION hold()`))
+	holder := must.Get(l.DB.Begin(ctx))
+	must.Get(holder.Exec(ctx, "SELECT pg_advisory_xact_lock(1)"))
+	limited, expire := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { _, _ = l.Deliver(limited) })
+	for must.Get(l.DB.Exec(ctx, "SELECT FROM pg_locks WHERE locktype = 'advisory' AND NOT granted")).RowsAffected() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	expire()
+	time.Sleep(100 * time.Millisecond)
+	must.Do(holder.Rollback(ctx))
+	running.Wait()
+	var claimed bool
+	must.Do(l.DB.QueryRow(ctx, "SELECT claimed_until > clock_timestamp() FROM outbox FOR UPDATE").Scan(&claimed))
+	if claimed {
+		t.Error("the row is still claimed")
+	}
+}

@@ -93,7 +93,14 @@ func (l Library) Deliver(ctx context.Context) (token client.Token, failures erro
 // claim takes a row that no other delivery has: the newest that has never failed, or else the one that is due first.
 // A claim only saves work. It is the row's key that makes a second send harmless.
 func (d delivery) claim(ctx context.Context) (c change, err error) {
-	err = d.DB.QueryRow(ctx, `UPDATE outbox SET claimed_until = clock_timestamp() + $3::interval WHERE position = (
+	conn, err := d.DB.Acquire(ctx)
+	if err != nil {
+		return c, err
+	}
+	defer conn.Release()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), claimTime) // A claim that nobody hears of would hold up every delivery.
+	defer cancel()
+	err = conn.QueryRow(ctx, `UPDATE outbox SET claimed_until = clock_timestamp() + $3::interval WHERE position = (
 			SELECT position `+owed+` AND claimed_until < clock_timestamp() ORDER BY due NULLS FIRST, position DESC LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED)
 		RETURNING position, idempotency_key, document, coalesce(old_folder::text, ''), coalesce(new_folder::text, ''), due IS NOT NULL`,
 		d.last, d.dueBy, claimTime).Scan(&c.position, &c.key, &c.document, &c.oldFolder, &c.newFolder, &c.failedBefore)
