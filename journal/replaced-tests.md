@@ -216,7 +216,7 @@ A second reader (a model), which wrote none of these, compared each with its old
 | Test | Was the old one wrong? | Verdict |
 |---|---|---|
 | `TestManyRowsThatFailSlowlyDelayNoLaterRevocation` | It asked for a design, and made no revocation | Stricter |
-| `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` | It asked for a time that nobody knows | As strict on what can be known. It runs at format 5, so no test shows the unmarked records of earlier formats |
+| `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` | It asked for a time that nobody knows | As strict on what can be known. It runs at format 5, so `TestNoTimeMisplacesADoubtedWriteFromBeforeFormat5` was added for the unmarked records of earlier formats |
 | `TestNoConditionReadsAStoredNumberThatMayHaveBeenRounded`, `TestNumbersInAContextArriveAsTheyWereGiven` | No: four cases had right answers | Stricter on wrong answers, and weaker on availability on purpose, since those four are now refused |
 | The scenarios' evaluator | No | Stricter: it refuses what a write now does |
 | The voters' `frailDisk`, which has 100 GiB in place of 50 MiB until it is filled | It could stop the simulated clock, which is no fault of a voter | The same faults and assertions, but **it covers less**: they no longer meet a disk that is both small and slow, on which a voter now reclaims space |

@@ -19,4 +19,4 @@ State: fixed from format 5 on. Earlier records have no mark, and nothing can sup
 
 **Limits.** A base has no mark of its own, so a backup's first base is judged by the record after it. Undo's five minutes between the rounds of a deletion still go by the times that they bear.
 
-**Tests.** `TestNoTimeMisplacesAWriteFromBeforeAStepWasAccepted`, `TestNoTimeMisplacesAWriteFromWhileAClockWasSetBack`, `TestABaseThatWasTakenInDoubtDoesNotPassForAnEarlierMoment` and `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` fail without the mark.
+**Tests.** `TestNoTimeMisplacesAWriteFromBeforeAStepWasAccepted`, `TestNoTimeMisplacesAWriteFromWhileAClockWasSetBack`, `TestABaseThatWasTakenInDoubtDoesNotPassForAnEarlierMoment` and `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` fail without the mark. `TestNoTimeMisplacesADoubtedWriteFromBeforeFormat5` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -193,6 +194,19 @@ func TestNoTimeMisplacesAWriteFromWhileTheLogWasAhead(t *testing.T) {
 			time.Sleep(40 * time.Second)
 			voter.StepClock(0)
 			d.wantRefusalsOnlyAt(0, 1, 2, 3)
+		})
+	})
+}
+
+func TestNoTimeMisplacesADoubtedWriteFromBeforeFormat5(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "doubted-time-dates-writes-early", "with error <nil>", func(t *testing.T) {
+		withFollower(t, testcluster.Options{Format: format.Level4}, 24*time.Hour, func(f *followed) {
+			d := &dated{followed: f}
+			f.cluster.Voters[0].Skew.Store(int64(-time.Hour))
+			d.write()
+			f.cluster.Voters[0].Skew.Store(0)
+			d.wantRefusalsOnlyAt(0)
 		})
 	})
 }
