@@ -67,7 +67,7 @@ func Newer(a, b Token) Token {
 			}
 		}
 		whole := joined(append(texts, unread...))
-		if len(whole) <= roomChars || len(kept) <= recentHistories || kept[least].worth >= endsEpoch {
+		if len(whole) <= roomChars || len(kept) <= recentHistories || kept[least].worth == endsCluster {
 			return whole
 		}
 		kept = slices.Delete(kept, least, least+1)

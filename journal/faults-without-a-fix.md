@@ -31,7 +31,7 @@ Four of those faults were later narrowed. Another reader (a model), who wrote no
 | Fault | What the argument shows | What is left to try |
 |---|---|---|
 | stray-taken-for-successor | A stray that is made in the outage looks like a successor. But both could be refused until one is declared, so to follow it is a choice | Declare every restore. Save the time at which a history began, since a stray that merely restarts now passes for declared. Greet more often than every five minutes. Let a new client be told its cluster |
-| newer-drops-lost-token | No text of a fixed length can name any number of epochs. But the token could grow, or be marked and refused, so to drop a part is a choice | Let it grow past its limit, as it does for clusters. Have tokens name their epoch, since the one pair in 1,024 comes from their encoding alone |
+| newer-drops-lost-token | No text of a fixed length can name any number of epochs. But the token could grow, or be marked and refused, so to drop a part is a choice | Letting it grow has since been built and reverted, as it refuses sound tokens. Have tokens name their epoch, since the one pair in 1,024 comes from their encoding alone |
 | stopped-node-clock | It holds for a freeze that stops every clock | The last 50 ms are a cost, and no proof: the hardware clock could be read for each batch of checks. A clock that runs slow could be compared with it over seconds, where only one reading's gain now counts |
 | grown-old-disk | It holds if no message from the real log can arrive | Have the voters go on calling the addresses of those that were replaced, since a wholly replaced membership leads with nothing cut off. Listen longer, for callers that are very distant. Redial beside an old connection that is silent |
 

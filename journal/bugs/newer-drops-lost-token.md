@@ -30,7 +30,7 @@ The part is still dropped in three cases. In each, every check with the token ha
 
 | Design | How it fails |
 |---|---|
-| Keep the last part of every epoch | Each restart of `pemba serve` begins one, so after 29 a sound token would not fit its column |
+| Keep the last part of every epoch | Built in "client: let a token grow to keep the end of every epoch", and reverted in "client: keep a token within its room again". It keeps the lost part through 100 cold starts. But each restart of `pemba serve` begins an epoch: with nothing lost, a real one's token passed the promised 1,024 characters at the 30th start, and from the 127th every check with it was refused, as over 4,096. The present form was answered through 140 |
 | Mark the token when a part is dropped, and have nodes refuse it | Every document that is written in 30 epochs would be locked for good, though nothing was lost. A node cannot spare those, since it does not know which cold start lost writes either |
 | Fold the old parts into their revisions and one hash of their names | Not built. It holds about six times as many, and then has the same choice. The fifth version's nodes and clients could not read it |
 | Drop first whichever part looks most like a later one's epoch, however recent | Not built. It would drop at once the token that voters forgot with their memory, which at least five terms now protect |
