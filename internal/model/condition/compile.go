@@ -137,7 +137,7 @@ func check(env *cel.Env, tree *cel.Ast) (*cel.Ast, error) {
 func (c *Compiled) prepare() (*program, error) {
 	defer c.prepared.Store(true)
 	env, tree, err := c.parse()
-	if err == nil && len(c.source) <= quickSourceBytes && isCheckable(tree.NativeRep(), c.parameters) { // A long one was checked when it was written.
+	if err == nil && isCheckable(tree.NativeRep(), c.parameters) {
 		tree, err = check(env, tree)
 	}
 	if err != nil {
