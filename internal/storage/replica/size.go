@@ -51,7 +51,7 @@ func (r *Replica) LimitGrowth(ctx context.Context, snapshot *Snapshot, p *change
 			return list.Overfull(object, limit)
 		}
 		r.fullObjects.Delete(object)
-		if nearlyFull := stored[object] > limit/4*3; nearlyFull || list.Crowds(stored[object], added[object], limit, roomyWrites) {
+		if list.Crowds(stored[object], added[object], limit, roomyWrites) {
 			claim := change.Crowds(object)
 			if snapshot.Format < format.Level5 { // An earlier leader can only have it conflict with every addition.
 				claim.Variant = nil
