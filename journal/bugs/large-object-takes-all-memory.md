@@ -24,7 +24,7 @@ These are single runs of that load for 15 s, with `GOMEMLIMIT` standing in for a
 **A second fix**, for the third cause. Heap profiles showed more copies, and each is gone or paid for.
 
 - A merge or an import built each list only to learn its size. It now counts.
-- To keep a table in memory through a merge took over five times its longest list. A list of over an eighth of the memory for lists now keeps its table on disk.
+- To keep a table in memory through a merge took over five times its longest list. A list that is too long for that now keeps its table on disk.
 - Edits copied the payloads twice, and an imported list was first turned into edits. They are now applied in one copy.
 - The cache of copies took a list that was larger than itself, and kept a scratch copy for good.
 - Each check copied the list that it had waited for. Checks now share a long one, though each is still charged for it.
@@ -45,6 +45,10 @@ These are single runs of the same load on shared cores, with `GOMEMLIMIT` at 420
 On starved cores the new peaks were at most 492 MiB too, and as few as 48 checks of the 40 MiB were answered.
 
 An independent tester (a model) then found that deleted and replaced rows count until they are merged, so an object that had been cut down stayed refused for a minute. Such a refusal now asks for that merge, and `TestAListThatWasTooLongForItsNodeIsReadSoonAfterItIsCut` fails without this.
+
+Another found a regression. At first any list of over an eighth of the memory for lists stayed on disk, however much room the process had. One of 11 million plain parents then took longer to read than a check waits, so every check failed where de224f49 answered.
+The size is now a fifth of that memory and of what the process has to spare, which is about 16 MiB on the smallest node. `TestALongListStaysInMemoryIfTheProcessHasRoomToMergeIt` fails without this. The table above was measured before it.
+That tester also saw an object that was too large stay refused after its rows had expired, since they count until they leave the history, and for up to 69 s after a deletion on busy cores. Neither is fixed.
 
 **What is left.** A list is still read whole, so the smallest node refuses checks of an object of over 80 MiB, which writes allow. A lower limit for small nodes would make one write legal in one region and not in another. The whole fix is to walk lists in pieces, which changes every reader of a list.
 A list that waits to be sent to a peer is not charged, and a list with contexts in several unmerged imports takes more than it is charged.

@@ -3,6 +3,7 @@
 package check_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -26,4 +27,20 @@ func TestAListThatWasTooLongForItsNodeIsReadSoonAfterItIsCut(t *testing.T) {
 			t.Error("ana may not view the plan")
 		}
 	})
+}
+
+func TestALongListStaysInMemoryIfTheProcessHasRoomToMergeIt(t *testing.T) {
+	for requestBytes, wanted := range map[int]bool{budget.LeastRoomFor(0): false, budget.LeastRoomFor(0) + 40<<20: true} {
+		t.Run(fmt.Sprint(wanted), func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{MemoryBytes: 32 << 20, RequestBytes: requestBytes}, func(t *testing.T, cluster *testcluster.Cluster) {
+				c := cluster.Nodes[0].Client()
+				c.MustWriteSchema(paddedSchema)
+				importRows(t, c, paddedRows("doc:plan#owner@group:", "", 400))
+				time.Sleep(time.Minute)
+				if m := cluster.Nodes[0].Node.Replica.Store().Layers().Memory(); (m.ResidentBytes > 9<<20) != wanted {
+					t.Errorf("its lists take %+v", m)
+				}
+			})
+		})
+	}
 }

@@ -5,8 +5,10 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"slices"
@@ -204,6 +206,7 @@ func (c Config) divideMemory() (_ store.Config, listBytes int) {
 	sizes.SortBytes = int(max(c.MemoryBytes/16, leastSortBytes))
 	listBytes = int(c.MemoryBytes) - sizes.CacheBytes - sizes.DeltaBytes
 	sizes.ListBytes = listBytes - listBytes/8
+	sizes.SlackBytes = max(cmp.Or(c.RequestBytes, math.MaxInt/2)-budget.LeastRoomFor(0), 0)
 	return sizes, listBytes
 }
 

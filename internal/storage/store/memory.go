@@ -347,17 +347,17 @@ func (c candidate) isNeeded() bool { return c.class <= startingLists }
 const stretchShare = 8
 
 // listRoom is what the skeleton and the lists have of their own, and what they may borrow.
-type listRoom struct{ ownBytes, copyBytes, deltaBytes int }
+type listRoom struct{ ownBytes, copyBytes, deltaBytes, slackBytes int }
 
 func (s *Store) listRoom() listRoom {
 	stretch := s.listBytes / stretchShare
-	return listRoom{s.listBytes, stretch, min(stretch, s.deltaBytes/2)}
+	return listRoom{s.listBytes, stretch, min(stretch, s.deltaBytes/2), s.slackBytes}
 }
 
 func (r listRoom) mostBytes() int { return r.ownBytes + r.copyBytes + r.deltaBytes }
 
-// longestBytes is the size past which one list keeps its table on disk. To load it or keep it through a merge takes several times its size.
-func (r listRoom) longestBytes() int { return max(r.ownBytes/8, 8<<20) }
+// longestBytes is the size past which one list keeps its table on disk. To load it or keep it through a merge takes about five times its size.
+func (r listRoom) longestBytes() int { return max((r.ownBytes+r.slackBytes)/5, 8<<20) }
 
 // StretchedListBytes returns the most that the skeleton and numbered lists may take together.
 func (s *Store) StretchedListBytes() int { return s.listRoom().mostBytes() }

@@ -56,6 +56,8 @@ type Config struct {
 	Dir string
 	// ListBytes is the budget for the segments' lists, and DeltaBytes that for the delta. Zero means 64 MiB.
 	ListBytes, DeltaBytes int
+	// SlackBytes is what the process may take beyond the least that a node needs.
+	SlackBytes int
 	// SortBytes is what the parts that are sorted alone may take together, and the least that a pile may. Zero means 64 MiB.
 	SortBytes int
 	// CacheBytes is the budget for Pebble's block cache and write buffers. Zero means MaxCacheBytes.
@@ -89,9 +91,9 @@ type Store struct {
 
 	logger *slog.Logger
 
-	compile                                 func(tuple.Revision, string) (*plan.Plan, error)
-	limits                                  list.Limits
-	listBytes, deltaBytes, mergeRowsAtLeast int
+	compile                                             func(tuple.Revision, string) (*plan.Plan, error)
+	limits                                              list.Limits
+	listBytes, deltaBytes, slackBytes, mergeRowsAtLeast int
 	// These are the constants, unless a test has lowered them.
 	largeListBytes, firstGatherBytes int
 	gatherRoom                       *semaphore.Weighted
@@ -164,7 +166,7 @@ func Open(config Config) (*Store, error) {
 		dir: config.Dir, fs: config.FS, failure: disk.NewGuard(), logger: config.Logger, compile: config.Compile,
 		limits: cmp.Or(config.Limits, list.DefaultLimits), mergeRowsAtLeast: cmp.Or(config.MergeRows, DefaultMergeRows),
 		largeListBytes: largeListBytes, firstGatherBytes: firstGatherBytes, gatherRoom: semaphore.NewWeighted(sharedGatherBytes),
-		listBytes: cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes),
+		listBytes: cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes), slackBytes: config.SlackBytes,
 		linked: map[tuple.Revision]linked{}, mergeTurn: semaphore.NewWeighted(1), importing: semaphore.NewWeighted(importsAtOnce),
 		mergeWanted: make(chan struct{}, 1), joinWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
 		prefixSought: make(chan struct{}, 1),
