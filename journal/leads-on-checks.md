@@ -14,7 +14,9 @@ Testers of the fifth release left leads that they had no time to show. This is w
 | Assumed memberships through homes, saved halos past the log's tail, and negative cycles across nodes were untested | No fault. See `TestAHomeSearchesWithAssumedMemberships`, `TestASavedHaloIsUsedOnlyIfItIsBeyondDoubt` and `TestWhatDependsOnItsOwnNegationIsAnErrorInACell` |
 | A voter's open files rise | See [its entry](bugs/voter-open-files-rise.md) and [the soak](soak.md) |
 | Large changes fill the leader's core | True: 147 a second, of 100 replacements each, took 0.6 of a lone voter's core for 8 s, and all were saved. The elections that were seen on saturated cores were not tried again |
-| A connection holds 1.5 MiB uncharged | Not measured. What it holds within a second, and 512 KiB of unread replies, [are known to be uncharged](bugs/requests-pass-memory-limit.md) |
+| A connection holds 1.5 MiB uncharged | Not seen. 900 gRPC connections each asked for eight replies of 100, 200 or 400 KB, and read none. The node grew from 57 MiB to at most 299, or 275 KiB for each with what it was charged, and went on checking and writing. Up to 512 KiB of unread replies [is uncharged](bugs/requests-pass-memory-limit.md) |
+| `pemba serve` refuses heavy writes in a run's seventh minute | Not seen in one repeat on two cores: all 12.1 million writes of ten minutes were saved, and 60,334 answers were verified |
+| A watch through a lagging node never ends | Not seen in one small run: a node that trailed by 3 s delivered 100,000 changes in 3 s. That node was not short of CPU |
 | Silent connections shut peers out | [True](bugs/silent-connections-shut-peers-out.md) |
 | The covers' cache holds memory for requests for days | [True, and fixed](bugs/cover-cache-keeps-room.md) |
 | Large HTTP imports at once get a reset, and no status | Not seen at a node in one run: of 40 with 12,000 long rows each, 31 were saved and 9 got 503 |
@@ -24,6 +26,6 @@ Testers of the fifth release left leads that they had no time to show. This is w
 ## Not settled
 
 These were each seen once, in large or starved runs that were not repeated: unrelated checks that failed beside a dead node, direct refusals and the tail that grew at the peak, halos and homes that recovered late,
-a wide cell that failed after a load, watches through a lagging node, and writes that were refused in a run's seventh minute.
+and a wide cell that failed after a load.
 
 A later tester saw three more, which were not repeated either: slow delivery to 1,500 watchers of which six stalled, a restarted node with tangled groups that stayed unhealthy for two minutes on starved cores, and a Go client that connected anew while [its stream was left unread](bugs/costly-checks-refuse-cheap-ones.md). All of these are delays or refusals.

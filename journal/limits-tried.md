@@ -48,7 +48,24 @@ A real node with `GOMEMLIMIT` at 460 MiB got most of the rest. It met no panic.
 | The age of an answer | The last came 4.1 s after the only voter was paused |
 | Machines that share an import or a backup | Part 4,096 of an import was staged, and 4,097 and 40,960 parts were refused |
 
+## A third run
+
+These were each tried once, on real processes and shared cores.
+
+| Limit | What happened |
+|---|---|
+| The memory of one lookup, and of one cover | Served through one and two million folders, and refused by name at five million |
+| A DiffSchema's 64 MiB | 1,500 new subjects of one relation were served, and 3,000 and 20,000 refused by name. 2,000 were refused for one call's memory first |
+| The wait for a snapshot | Refused after 5.0 s at a node that was cut off |
+| Bytes without a key | Four connections got 250 KiB/s between them |
+| TLS handshakes | 180 a second on one thread that shared its core. That is under the limit, so it does not show it |
+| The age of a connection | Five were asked to connect again after 159 to 261 s |
+| A socket that is not read | Closed after 121 s |
+| An exact snapshot, with `history: 2m` | Refused after 120 s |
+| A Watch's cursor, with `log_tail: 1m` | Still served after 330 s, on a nearly idle log |
+| The file of keys | Taken at 1 MiB, and refused one byte past it and at ten times |
+| Voters in a region | A config file with two was refused |
+
 ## What they do not show
 
-The limit on a check's visits was not reached, since its time ran out first. These were not tried on real processes: the memory of one lookup or cover, the rates of handshakes and bytes without a key, the queues of writes and bulk checks, the count of idempotency keys,
-a DiffSchema's 64 MiB, the wait for a snapshot, every time of over 30 s, and the limits on a cell's nodes, a region's voters and the file of keys.
+The limit on a check's visits was not reached, since its time ran out first. These were not tried on real processes: the queues of writes and bulk checks, the count of idempotency keys and their 24 hours, and a cell's 4,096 nodes.

@@ -1,6 +1,6 @@
 # A short caveat took the type checker for ever
 
-State: fixed. X95.
+State: fixed, but for the first check's wait. X95.
 
 **Found by.** An independent tester (a model), working on limits and overload.
 
@@ -19,6 +19,9 @@ stalls the log, and a cached schema of 5,000 caveats holds only their text.
 **Cost.** The first check that meets a caveat on a node prepares it, which takes about 2 s at the limit. That is not stopped if the check gives up, since every later check needs the result.
 
 **A second fix** stops the work inside one caveat too. CEL's checker takes no context, so the operands in the parsed tree are wrapped, and unwind it with a panic of their own once the call has ended (`condition/stop.go`). Each compilation has its own environment, so nothing shared is left half changed. If a later CEL copies the tree first, the test below fails. Preparing in a goroutine of its own would free the caller but not the core.
+
+**Tried, for the first check.** "condition: prepare a long caveat without checking its types again", which the next commit reverts, cut the first evaluation of 1,000 comparisons from 545 ms to 58, in one run of each.
+But CEL prices an operation by its types. A caveat with `in` inside two loops, which the limit on cost stops after 0.3 s, then ran to its end in 4.1 s. `TestAFirstEvaluationsWorkGrowsNoFasterThanItsCaveat` counts allocated bytes, and is expected to fail.
 
 **Test.** `TestCompilingEndsWithItsCallInsideOneCaveat` fails without the second fix. `TestACaveatThatWouldTakeLongToCheckIsRefused` failed without the fix. See also `TestAStoredCaveatThatIsTooComplexToCheckStillRuns` and
 `TestCompilingEndsWithItsCall`. The script passes.

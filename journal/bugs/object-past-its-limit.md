@@ -30,6 +30,9 @@ To have every such stream conflict with all other imports would need nothing of 
 **Tried, for the arrow.** "write: measure the objects under a new arrow", which the next commit reverts, read each relation that a schema begins to walk. On a real node it refused an arrow over an object of 404 MiB.
 But an ordinary arrow over a million relationships then took 1.2 s, against under 0.1 s. At that rate it would take 20 minutes for each billion, which passes any client's deadline. So it would keep every large data set from adding an arrow, to guard against one object whose checks fail safely. Writes during the read would also escape it.
 
+**Tried, for the race.** In a simulation with a small limit and 200 ms to the leader, 1,000 writes in flight took an object from 92% of its limit to 183%. "replica: have every measured write to a nearly full object heed the others", which the next commit reverts, stopped that at the limit.
+But the writes then conflicted for 34 s, and the same load from 67% still reached 159% in about 1 s. Only a leader that knew each object's size could close the race. `TestSmallWritesInFlightLeaveAnObjectWithinWhatChecksCanRead` is expected to fail.
+
 **Cost.** A write that is measured waits for an owner, and fails if none answers. Large writes to one object go one at a time. A stream's verification reads its share once more. A merge may hold a list half as large again as before. A TOUCH of rows that exist is refused like an addition, once the object is full.
 
 **Tests.** `TestWritesStopAtAnObjectsLimitAndGoOnAfterDeletions`, `TestAnImportThatWouldTakeAnObjectPastItsLimitIsRefused` and `TestDirectSubjectsNeverMakeAListTooLong` fail without the fix. `TestAnObjectCanBeReadAfterAnArrowIsAddedOverItsRelation` shows what remains, and is marked as expected to fail. The script passes.

@@ -23,3 +23,8 @@ The commit "replica: give up slots that lack an import once they crowd the delta
 It loses acknowledged imports. Where two nodes had each missed the other's import and could not reach each other, both gave up, and neither could read the slots once they met again. A node that is cut off cannot learn whether its copy is the last. So the next commit reverts it, and `TestCrowdedNodesKeepTheImportsThatOthersLack` keeps it out.
 
 Two other designs were not built. To drop the slots only once the log has been trimmed past them is what happens already, since a node that the log has passed starts over. To keep their writes only in the delta's files would put the stop off, but each row still takes memory, and whole slots of the same shard would lose their lists.
+
+## A seed that shows the wait
+
+Seed 1400254 of `TestSeeds`, which is outside the default range, fails because a node in a region with no fault refuses a listing. A power cut took a slot's owners in three regions just before an import committed. Its owners in the other two answered that they did not hold the slot.
+They had been down or cut off three seconds earlier, so we infer that they had missed the import. No live node could then answer. The simulation's judge does not allow for that, and has not been changed.
