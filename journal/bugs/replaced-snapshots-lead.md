@@ -15,6 +15,9 @@ State: fixed, unless every voter of that membership has been replaced. That is a
 
 The second wait has a limit because a voter whose disk hangs takes calls, and never answers a new run.
 
+**What failed.** The first wait had no limit at first. Another tester found that a voter which kept restarting then kept any other from starting. It now lasts 3 s from the first such report, as `TestAVoterThatKeepsRestartingHoldsUpNoOthersStart` requires.
+So a C that restarts or is paused while it listens can still vouch too soon.
+
 **Cost.** After all voters have stopped, the log resumes 1.5 s after the last one's start at the soonest. A voter of de224f49 does not say that it is listening.
 
 **Tests.** `TestOldDisksOfReplacedVotersWaitWhileAnotherListens` and `TestOldDisksOfReplacedVotersWaitForTheAnswerOfADistantDemotedOne` failed before the fix.

@@ -13,6 +13,8 @@ const (
 	answerTrips = 6
 	// longestAnswerTicks bounds that wait, since a voter may refuse call after call.
 	longestAnswerTicks = int(StartingTime / tickInterval)
+	// othersListeningTime outlasts another voter's listening. One that keeps restarting listens for ever.
+	othersListeningTime = 3 * time.Second
 )
 
 // expectAnswer is told that a peer has accepted or refused a hello, and how long that took.
@@ -35,5 +37,7 @@ func (c *core) answerIsDue() bool {
 }
 
 func (c *core) othersListen() bool {
-	return c.raft == nil && slices.ContainsFunc(c.healthyVoters(), func(p *peer) bool { return p.report.Listening })
+	return c.raft == nil && slices.ContainsFunc(c.healthyVoters(), func(p *peer) bool {
+		return p.report.Listening && c.uptime()-p.listensSince < othersListeningTime
+	})
 }

@@ -197,3 +197,19 @@ func TestOldDisksOfReplacedVotersWaitForTheAnswerOfADistantDemotedOne(t *testing
 		})
 	}
 }
+
+func TestAVoterThatKeepsRestartingHoldsUpNoOthersStart(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		_, others := g.split()
+		g.kill(others...)
+		g.start(others...)
+		for range 8 {
+			time.Sleep(time.Second)
+			g.kill(others[1])
+			g.start(others[1])
+		}
+		if s := others[0].Status(); s.Recovering {
+			g.Error(s.Problem)
+		}
+	})
+}

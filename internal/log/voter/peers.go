@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -53,6 +54,8 @@ type peer struct {
 	heardOfAt time.Duration
 	// answerDueAt is the uptime by which it should report, since it has taken a call.
 	answerDueAt time.Duration
+	// listensSince is the uptime since which all its reports have said Listening, in any of its runs, or zero.
+	listensSince time.Duration
 }
 
 // distance is the least round trip of the last minutes, which is the network's. The latest ones also hold the
@@ -195,6 +198,9 @@ func (c *core) hearReport(p *peer, cluster life.Cluster, r *report) {
 	}
 	now := c.uptime()
 	p.report, p.doubted, p.restarted = r, false, p.restarted && c.leader == raft.None
+	if p.listensSince = cmp.Or(p.listensSince, now); !r.Listening {
+		p.listensSince = 0
+	}
 	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], now-r.Ping.Uptime)
 	p.distance.add(now-r.Ping.Uptime, now)
 	c.tell(life.Answered{From: p.id, Cluster: cluster, Testimony: r.Testimony})
