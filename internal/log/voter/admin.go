@@ -164,7 +164,11 @@ func (a Admin) ChangeMembers(ctx context.Context, r MemberChange) error {
 			a.Waiting(obstacle)
 			told = obstacle
 		}
-		time.Sleep(adminPause)
+		if r.Add != nil && !hasJoined { // At a removal's pace, each could miss what the other does for ever.
+			time.Sleep(tickInterval)
+		} else {
+			time.Sleep(adminPause)
+		}
 	}
 }
 

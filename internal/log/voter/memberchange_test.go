@@ -211,3 +211,19 @@ func TestAnAddThatStillRunsDoesNotUndoTheRemovalOfItsLearner(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAddAndARemovalThatRunInStepBothEnd(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.separate(g.hosts, g.hosts, time.Millisecond)
+		time.Sleep(10 * time.Second)
+		fresh := g.startNewcomer()
+		g.cut(g.hosts[:3], g.hosts[3:])
+		added := make(chan error, 1)
+		go func() { added <- g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member}) }()
+		time.Sleep(adminPause / 2)
+		err := g.admin().ChangeMembers(g.within(10*time.Second), MemberChange{Remove: fresh.member.Name})
+		if addErr := <-added; err != nil || !refused(addErr) {
+			g.Errorf("the removal gave %v, and the add %v", err, addErr)
+		}
+	})
+}
