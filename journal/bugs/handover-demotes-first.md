@@ -17,4 +17,7 @@ If not, the two majorities share a voter that hears X, so more than a bare major
 
 **Cost.** About 40 bytes in a report. A voter of de224f49 does not say whom it hears, and demotes as before.
 
+**During an upgrade.** Another tester found that such a voter could still take the lead after an allowed stop, and halt the log, since it neither gives way nor asks the others.
+`--can-stop` now refuses if a voter of that release would reach a majority, but none that works. `TestNoVoterCanStopIfAnOldOneMightThenLeadInVain` fails without that.
+
 **Test.** `TestANewLeaderDemotesNoVoterThatOnlyItCannotHear` failed before the fix.

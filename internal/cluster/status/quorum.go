@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // quorum is the voters that count towards a majority of the log. Its methods only compute.
@@ -175,7 +176,7 @@ func (q quorum) ifStopped(stopped *Voter) string {
 	witnesses := q.names(func(v *Voter) bool { return v != stopped && v.testifies() && !v.Unvouched })
 	switch {
 	case q.canElect(carriers):
-		return q.doubtAbout(carriers)
+		return q.doubtAbout(carriers, stopped)
 	case q.electing():
 		return "the log is electing a leader"
 	case !q.works():
@@ -188,7 +189,7 @@ func (q quorum) ifStopped(stopped *Voter) string {
 }
 
 // doubtAbout says why writes or checks might fail if the log rested on some voters that can elect a leader, or returns "".
-func (q quorum) doubtAbout(carriers []string) (doubt string) {
+func (q quorum) doubtAbout(carriers []string, stopped *Voter) (doubt string) {
 	able, keysAreKept := slices.Clone(carriers), false
 	distrust := func(name string, why any) {
 		if i := slices.Index(able, name); i >= 0 {
@@ -217,11 +218,19 @@ func (q quorum) doubtAbout(carriers []string) (doubt string) {
 	for _, name := range staying.names(func(v *Voter) bool { return v.roomIsUnknown }) {
 		distrust(name, "runs the fifth version, so it is unknown whether its disk has room. Only an upgraded voter can tell: until there is one, look at the disks yourself")
 	}
+	// Unlike later ones, a leader of the fifth release stays for as long as any majority answers it.
+	mayCling := q.names(func(old *Voter) bool {
+		reached := q.names(func(v *Voter) bool { return v != stopped && slices.Contains(old.inTouch, v.Name) })
+		useful := slices.DeleteFunc(slices.Clone(reached), func(name string) bool { return !slices.Contains(able, name) })
+		return old.Format == format.Level4 && slices.Contains(able, old.Name) && len(reached) >= q.majority() && len(useful) < q.majority()
+	})
 	switch {
 	case slices.ContainsFunc(q, func(v *Voter) bool { return v.Works() && v.changingVotes }):
 		return "the voters are being changed"
 	case !q.canElect(able):
 		return doubt
+	case len(mayCling) > 0:
+		return list(mayCling) + " could come to lead without a majority that works, and must be upgraded first"
 	case !keysAreKept:
 		return "no other voter has all the idempotency keys, so writes that have a key would fail until it was back"
 	}
