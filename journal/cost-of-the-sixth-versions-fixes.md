@@ -19,4 +19,17 @@ TUPLES=2000000 SETTLE=10 NODES=2 CELLS=1 SERVER_CORES=12-17 OTHER_CORES=18-25 GE
 | Five regions, 100,000 a second | `de224f49` | 39, 39, 42 | 3.8, 3.8, 3.4 | 265 in each |
 | | `94edcf80` | 40, 38, 40 | 3.6, 3.8, 3.6 | 265 in each |
 
-**Result.** No cost shows above the spread between runs, which is up to 12%. These loads are smaller and shorter than those of the manual, have no cap on memory, and make no lookups, imports or backups. So they say nothing of halos, homes or those calls.
+The same was run again at `0162c8e6`, which has nearly all of the later fixes.
+
+| Load | Build | Thousands of checks a CPU-second | p99, ms | Writes' p99, ms |
+|---|---|---|---|---|
+| One node, 200,000 a second | `de224f49` | 122, 131, 129 | 3.1, 2.8, 2.9 | 5.6, 5.8, 6.1 |
+| | `0162c8e6` | 136, 112, 130 | 2.8, 3.1, 2.8 | 5.6, 5.9, 5.8 |
+| One node, `heavy-writes` | `de224f49` | 84, 87, 86 | 3.0, 3.1, 3.1 | 9.1 in each |
+| | `0162c8e6` | 94, 75, 88 | 2.9, 3.2, 3.1 | 8.8, 9.4, 8.9 |
+| Five regions, 100,000 a second | `de224f49` | 38, 38, 39 | 4.0, 3.9, 3.9 | 265 in each |
+| | `0162c8e6` | 40, 36, 40 | 3.5, 3.9, 3.8 | 265 in each |
+
+The worst run of each build was the one in which the machine waited longest for its host's processors. The new build's also had one slow second.
+
+**Result.** No cost shows above the spread between runs, which was up to 12% in the first set and 26% in the second. These loads are smaller and shorter than those of the manual, have no cap on memory, and make no lookups, imports or backups. So they say nothing of halos, homes or those calls.
