@@ -7,3 +7,8 @@ An independent tester (a model), working on the log, left these leads. None has 
 | Two runs of `pemba voter add --replace` for one voter both succeed | Likely true if the new voters are in different regions. The second then adds a vote. Each step is still a change of one member, but the log ends with one voter more than either command meant |
 | A leader beside a hung disk can propose a demotion that it cannot commit | Likely true while that disk has hung for under 30 s. It now also takes a voter that [no other has heard](bugs/handover-demotes-first.md) for 30 s, so the log has already stopped. That voter's return then [does not resume it](demotion.md) |
 | A swap within a region whose clocks are fast makes two clocks of three wrong | The tester saw a ban lapse early that way, in a log of two voters. A majority of wrong clocks is outside the promises, but nothing refuses the vote that makes one |
+
+## A lookup that missed its deadline in `TestRollingUpgrade`
+
+That happened once, with the test's three orders and other tests on four cores. The likely cause is a lack of CPU. One order alone was measured to use 1.4 to 3.3 cores.
+In the failed run, lookups slowed on all twelve nodes while imports were in flight, and checks, which come first, mostly did not. Run one after another on four cores, all three orders pass. The failure was not reproduced.
