@@ -26,6 +26,7 @@ import (
 
 	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/examples/postgres/library"
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -542,8 +543,27 @@ func TestADeliveryThatIsCancelledAsItClaimsARowLeavesThatFree(t *testing.T) {
 	must.Do(holder.Rollback(ctx))
 	running.Wait()
 	var claimed bool
-	must.Do(l.DB.QueryRow(ctx, "SELECT claimed_until > clock_timestamp() FROM outbox FOR UPDATE").Scan(&claimed))
+	must.Do(l.DB.QueryRow(ctx, "SELECT claimed_until > clock_timestamp() OR due IS NOT NULL FROM outbox FOR UPDATE").Scan(&claimed))
 	if claimed {
-		t.Error("the row is still claimed")
+		t.Error("the row is still claimed, or has gone behind those that have failed")
 	}
+}
+
+func TestARowThatHasFailedOnceDoesNotWaitBehindThoseThatAlwaysFail(t *testing.T) {
+	findPrograms(t)
+	knownbug.Expect(t, "outbox-cancelled-row-queues-behind-failing", "the move waits", func(t *testing.T) {
+		s, ctx := startStores(t), t.Context()
+		l := s.withOpenFolder("gone", "plan")
+		must.Do(errors.Join(l.Delete(ctx, "gone"), l.Move(ctx, "plan", "private")))
+		must.Get(l.DB.Exec(ctx, "UPDATE outbox SET due = now() - interval '1h' + position * interval '1s'"))
+		_, _ = s.before(func(request any) error {
+			if _, deletes := request.(*v1.DeleteRelationshipsRequest); deletes {
+				return errors.New("its node is down")
+			}
+			return nil
+		}).Deliver(ctx)
+		if mayView(ctx, l, "ana", "plan") {
+			t.Error("the move waits for another delivery")
+		}
+	})
 }

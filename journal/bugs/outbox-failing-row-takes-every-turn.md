@@ -1,6 +1,6 @@
 # Rows that failed slowly delayed every revocation in the PostgreSQL example
 
-State: fixed. It is what [another fix](outbox-deletion-blocks-moves.md) left.
+State: fixed, but for [a change that has itself failed once](outbox-cancelled-row-queues-behind-failing.md). It is what [another fix](outbox-deletion-blocks-moves.md) left.
 
 **Found by** an independent tester (a model), working on that fix.
 

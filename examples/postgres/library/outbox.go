@@ -126,10 +126,11 @@ func (d delivery) try(ctx context.Context, c change) error {
 	if time.Since(advanced) > slowFailure {
 		rest = restTime
 	} else if ctx.Err() != nil { // That is no fault of the row's, so the deliveries that wait for it still owe it.
-		rest = -restTime
+		_, err := d.DB.Exec(context.WithoutCancel(ctx), "UPDATE outbox SET claimed_until = DEFAULT WHERE position = $1", c.position)
+		return errors.Join(failure, err)
 	}
 	_, err := d.DB.Exec(context.WithoutCancel(ctx),
-		"UPDATE outbox SET due = greatest(clock_timestamp() + $2::interval, $3), claimed_until = DEFAULT WHERE position = $1", c.position, rest, d.dueBy.Add(rest))
+		"UPDATE outbox SET due = greatest(clock_timestamp() + $2::interval, $3), claimed_until = DEFAULT WHERE position = $1", c.position, rest, d.dueBy)
 	return errors.Join(failure, err)
 }
 
