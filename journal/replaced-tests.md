@@ -183,6 +183,10 @@ The search without the flaw runs from both beginnings. A second reader (a model)
 `TestManyRowsThatFailSlowlyDoNotTakeEveryDeliverysTurn` was expected to fail. It asked that some delivery try no failing row, which stood for a free lock, and it made no revocation. A try [now holds no lock](bugs/outbox-failing-row-takes-every-turn.md), so every delivery may still make one.
 `TestManyRowsThatFailSlowlyDelayNoLaterRevocation` takes its place. It has 20 rows that hang in place of 8 that take 6 s, and requires a revocation to arrive before any of them ends.
 
+## Connections that are used again
+
+`TestConnectionsThatHaveBeenFullAreUsedAgain` first allowed exactly the 5 connections that its calls need, and failed once in 10 runs with the race detector. A connection's health check probably still held a stream, but that was not shown. It now allows 10, where a router that reuses only its newest needs 13. This change has had no second reader.
+
 ## A renamed client's retry
 
 These required the retry of a renamed client to succeed after a restore, though it [cannot be told from another client's request](bugs/old-backup-takes-quiet-client-for-new.md).

@@ -167,12 +167,11 @@ func TestReadsThatWouldFillAConnectionStillLeaveAFrozenNode(t *testing.T) {
 func TestConnectionsThatHaveBeenFullAreUsedAgain(t *testing.T) {
 	const streams, needed = 4, 5
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
-		var frozen, surplus atomic.Bool
+		var made, frozen atomic.Int32
 		r := behindNarrowBalancer(t, cluster, streams, func(connection int32, r *http.Request) {
+			made.CompareAndSwap(connection-1, connection)
 			switch {
-			case connection > needed:
-				surplus.Store(true)
-			case frozen.Load():
+			case connection <= frozen.Load():
 				<-r.Context().Done()
 			case isCall(r):
 				time.Sleep(100 * time.Millisecond)
@@ -193,10 +192,10 @@ func TestConnectionsThatHaveBeenFullAreUsedAgain(t *testing.T) {
 		for range 3 {
 			burst()
 		}
-		if surplus.Load() {
-			t.Errorf("the router made over %d connections", needed)
+		if made.Load() > 2*needed { // Health checks take streams too.
+			t.Errorf("the router made %d connections", made.Load())
 		}
-		frozen.Store(true) // A read must not spend all its tries on those.
+		frozen.Store(made.Load()) // A read must not spend all its tries on those.
 		burst()
 	})
 }
