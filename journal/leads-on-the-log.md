@@ -12,3 +12,8 @@ An independent tester (a model), working on the log, left these leads. None has 
 
 That happened once, with the test's three orders and other tests on four cores. The likely cause is a lack of CPU. One order alone was measured to use 1.4 to 3.3 cores.
 In the failed run, lookups slowed on all twelve nodes while imports were in flight, and checks, which come first, mostly did not. Run one after another on four cores, all three orders pass. The failure was not reproduced.
+
+## A write that took over 3.5 s in `TestSlowSeeds`
+
+In seed 1401828, the leader's delay rises to 393 ms, the lead moves, and four regions take no write within 3.5 s. Nothing is lost or answered wrongly.
+It failed in 5 runs of 8, both before and after the fixes of [the listening](bugs/far-voters-unheard.md) and [the handover](bugs/leader-needing-slow-disk-stays.md). It has not been traced.
