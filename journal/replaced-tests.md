@@ -185,7 +185,7 @@ The search without the flaw runs from both beginnings. A second reader (a model)
 
 ## Connections that are used again
 
-`TestConnectionsThatHaveBeenFullAreUsedAgain` first allowed exactly the 5 connections that its calls need, and failed once in 10 runs with the race detector. A connection's health check probably still held a stream, but that was not shown. It now allows 10, where a router that reuses only its newest needs 13. This change has had no second reader.
+`TestConnectionsThatHaveBeenFullAreUsedAgain` first allowed exactly the 5 connections that its calls need, and failed once in 10 runs with the race detector. A connection's health check probably still held a stream, but that was not shown. It then allowed 10, which a second reader found less strict: routers that reuse only their newest three or four passed. On that reader's advice it now makes eight bursts in place of three, so that those fail too. The reader could not make the first form fail in 277 runs.
 
 ## A renamed client's retry
 

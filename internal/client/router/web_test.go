@@ -189,7 +189,7 @@ func TestConnectionsThatHaveBeenFullAreUsedAgain(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		time.Sleep(time.Second)
-		for range 3 {
+		for range 8 {
 			burst()
 		}
 		if made.Load() > 2*needed { // Health checks take streams too.

@@ -1,0 +1,11 @@
+# A finished swap cannot be repeated while a voter of the fifth release leads
+
+State: open. It is a cost of the fix of [replace-typo-succeeds](replace-typo-succeeds.md).
+
+**Found by** an independent tester (a model), working on upgrades.
+
+**How it showed.** `pemba voter add X --replace Y` was run again after the swap had finished, and failed with "X is not known to have replaced one". Nothing is harmed, but a script that retries never ends.
+
+**Cause.** The command asks the leader whether X replaced a voter, and one of de224f49 does not say.
+
+**Why it stays.** Without that answer, a repeat looks exactly like a misspelt name, which must not succeed. So no attempt was built.
