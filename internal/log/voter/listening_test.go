@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -196,6 +197,23 @@ func TestOldDisksOfReplacedVotersWaitForTheAnswerOfADistantDemotedOne(t *testing
 			g.mustStayDown(pair...)
 		})
 	}
+}
+
+// No voter that the old disks know of is still a member, so none is called, though nothing is cut off.
+func TestOldDisksOfVotersThatWereAllReplacedAcknowledgeNothing(t *testing.T) {
+	knownbug.Expect(t, "replaced-snapshots-lead", "acknowledged a write", func(t *testing.T) {
+		withGroup(t, 3, func(g *group) {
+			first := slices.Clone(g.hosts)
+			old := []*vfs.MemFS{first[0].copyDisk(), first[1].copyDisk(), first[2].copyDisk()}
+			g.swapOut(first...)
+			g.write(g.hosts[3], "kept")
+			first[0].disk, first[1].disk, first[2].disk = old[0], old[1], old[2]
+			g.members = g.members[:3]
+			g.start(first...)
+			time.Sleep(15 * time.Second)
+			g.mustNotWrite(first[0])
+		})
+	})
 }
 
 func TestAVoterThatKeepsRestartingHoldsUpNoOthersStart(t *testing.T) {
