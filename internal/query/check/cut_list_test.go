@@ -4,9 +4,11 @@ package check_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -43,4 +45,27 @@ func TestALongListStaysInMemoryIfTheProcessHasRoomToMergeIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAListThatWasTooLongForItsNodeIsReadSoonAfterItsRowsExpire(t *testing.T) {
+	knownbug.Expect(t, "cut-object-still-refused", "no room to read", func(t *testing.T) {
+		options := testcluster.Options{MemoryBytes: 110 << 20, RequestBytes: budget.LeastRoomFor(0)}
+		testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+			c := cluster.Nodes[0].Client()
+			c.MustWriteSchema("use expiration\n" + strings.Replace(paddedSchema, "group with padded", "group with padded | group with padded and expiration", 1))
+			rows, expiry := paddedRows("doc:plan#owner@group:", "", 3500), time.Now().Add(2*time.Minute)
+			for i := 10; i < len(rows); i++ {
+				rows[i] += "[expiration:" + expiry.UTC().Format(time.RFC3339) + "]"
+			}
+			importRows(t, c, append(rows, "group:7#member@user:ana"))
+			time.Sleep(time.Minute)
+			if expectNoRoom(t, c); t.Failed() {
+				t.FailNow()
+			}
+			time.Sleep(time.Until(expiry) + 100*time.Second)
+			if !c.MustAllow(wire.Latest(), "doc:plan#view@user:ana") {
+				t.Error("ana may not view the plan")
+			}
+		})
+	})
 }
