@@ -9,3 +9,5 @@ State: open. It is a cost of the fix of [large-object-takes-all-memory](large-ob
 **Cause.** A read is charged by the size of the object's rows on disk, and expired rows stay there until they leave the `history`. The delay after deletions was not traced.
 
 **Attempts.** A refusal now asks for a merge, which ends it within seconds for deleted rows on an idle node. Nothing has been built for expired ones. The fix stays, since the old fault could end the whole process.
+
+**Test.** `TestAListThatWasTooLongForItsNodeIsReadSoonAfterItsRowsExpire` is expected to fail.

@@ -9,3 +9,5 @@ State: open. It is a cost of the fix of [replace-typo-succeeds](replace-typo-suc
 **Cause.** The command asks the leader whether X replaced a voter, and one of de224f49 does not say.
 
 **Why it stays.** Without that answer, a repeat looks exactly like a misspelt name, which must not succeed. So no attempt was built.
+
+**Test.** `TestASwapCanBeRepeatedUnderALeaderOfTheFifthRelease` is expected to fail.

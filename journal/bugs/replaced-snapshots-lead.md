@@ -21,3 +21,5 @@ So a C that restarts or is paused while it listens can still vouch too soon.
 **Cost.** After all voters have stopped, the log resumes 1.5 s after the last one's start at the soonest. A voter of de224f49 does not say that it is listening.
 
 **Tests.** `TestOldDisksOfReplacedVotersWaitWhileAnotherListens` and `TestOldDisksOfReplacedVotersWaitForTheAnswerOfADistantDemotedOne` failed before the fix.
+
+`TestOldDisksOfVotersThatWereAllReplacedAcknowledgeNothing` is expected to fail.
