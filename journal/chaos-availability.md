@@ -23,6 +23,13 @@ Three later runs had the same five cores, and again no wrong answer or lost writ
 | Seed 12, 35 minutes, 130 faults, at daa7ce6d | 1,207 refusals and two long pauses. Those that it listed came as [emptied voters were refilled](bugs/refill-unseats-leaders.md), first in `reseat-leader`. So seed 3's refusal was probably that fault, and starvation a wrong guess |
 | Seed 12, 20 minutes, 81 faults, at c235ea2c, with that fixed | Nothing |
 
+Two longer runs followed, on those cores. Neither found a wrong answer or a lost write, and neither passed.
+
+| Run | What it reported |
+|---|---|
+| Seed 21, an hour, 216 faults, at acc47b61 | 1,285 refusals, and in `large-writes` five nodes that stopped serving and a change of leader. In its last eight minutes every node [kept reading its skeleton](bugs/unfit-subjects-reread-skeleton.md). Only three nodes' final contents were compared: other tests starved the check, and its snapshot left the history |
+| Seed 21, 46 minutes, 170 faults, at bbba6f72 | 30 refusals. The 20 that it listed were [in `hoard`](bugs/exports-delay-other-regions.md), as in the first run. One node stopped serving in `large-writes`, which was not traced. Every node's contents were compared |
+
 Short runs of `large-writes` also reported two orderly handovers, which followed such refills. Two clusters at once on those cores both stopped serving in `large-writes`, which was not traced.
 
 **The simulation** now takes HTTP, AuthZEN, the Go client's retries and the audit trail, in `TestWaySeeds`. At first it passed with the client's idempotency keys taken out, since its faults seldom left a write in doubt. With that client's connections cut every 3 s, all four seeds caught it.
