@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -37,8 +38,18 @@ func Assume(ctx context.Context, relationships ...Relationship) (context.Context
 	if len(keys) == 0 {
 		return ctx, nil
 	}
-	return metadata.AppendToOutgoingContext(ctx, wire.AssumeHeader, wire.FormatAssumed(keys)), nil
+	md, _ := metadata.FromOutgoingContext(ctx)
+	md = metadata.Join(md, metadata.Pairs(wire.AssumeHeader, wire.FormatAssumed(keys), wire.PlainAssumeHeader, wire.FormatPlainAssumed(keys)))
+	// The plain header is for nodes of version 6, during an upgrade. It lists every relationship or is left out.
+	encoded, plain := md[wire.AssumeHeader], md[wire.PlainAssumeHeader]
+	if len(plain) < len(encoded) || len(strings.Join(encoded, ""))+len(strings.Join(plain, "")) > bothHeadersBytes {
+		md.Delete(wire.PlainAssumeHeader)
+	}
+	return metadata.NewOutgoingContext(ctx, md), nil
 }
+
+// bothHeadersBytes leaves room for a call's other headers, in the 64 KiB that a node takes.
+const bothHeadersBytes = 56 << 10
 
 // request returns the check as a standard call, which can have headers of its own.
 func (check *Check) request() (request *v1.CheckPermissionRequest, err error) {
@@ -81,7 +92,7 @@ func (c *Client) startAlone(ctx context.Context, check *Check, receiver router.R
 		}
 		err := consistently(bounded, token, fully, check, check)
 		if deadline, _ := bounded.Deadline(); status.Code(err) == codes.DeadlineExceeded && !endsBy(ctx, deadline) {
-			err = c.router.Explain(fault.Unavailable("no node answered in time")) // So does a check that shares a message.
+			err = c.router.Load().Explain(fault.Unavailable("no node answered in time")) // So does a check that shares a message.
 		}
 		receiver.Checked(reply, err)
 	}()

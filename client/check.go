@@ -51,7 +51,7 @@ func (c *Client) Check(ctx context.Context, check Check) (Result, error) {
 		c.idleWaits.Put(answered)
 		return o.Result, o.err
 	case <-ctx.Done():
-		return Result{}, c.router.Explain(ctx.Err())
+		return Result{}, c.router.Load().Explain(ctx.Err())
 	}
 }
 
@@ -71,7 +71,7 @@ func (c *Client) start(ctx context.Context, check *Check, receiver router.Receiv
 		receiver.Checked(nil, err)
 		return
 	}
-	c.router.Start(&k, nil)
+	c.router.Load().Start(&k, nil)
 }
 
 func (check *Check) fill(q *checkstream.Query) (err error) {

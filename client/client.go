@@ -8,10 +8,9 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
-	"strings"
 	"sync"
+	"sync/atomic"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -25,9 +24,14 @@ type Config struct {
 	// The first that has answered decides which region is home.
 	Endpoints []string
 	Key       string
+	// KeyFile takes the place of Key, for a secret or an OIDC token that is replaced while the client runs.
+	KeyFile string
 	// RoutingKey, if set, is the secret of a key with route access. The client then knows the node that holds each
 	// resource, and need not learn that one resource at a time. See docs/proxy.md for who should have it.
 	RoutingKey string
+	// Cluster, if set, is the ID that `pemba status` shows. The client then starts only with that cluster, or with one
+	// that has been promoted in its place. Otherwise it takes the first cluster that answers.
+	Cluster string
 	// TLS configures encryption. If it is nil, loopback addresses are reached in plaintext, and all
 	// others over TLS with the system's authorities.
 	TLS *tls.Config
@@ -41,7 +45,10 @@ type Config struct {
 //
 // It is also a [grpc.ClientConnInterface], so the generated authzed.api.v1 clients work on top of it.
 type Client struct {
-	router *router.Router
+	// router is under the present key.
+	router atomic.Pointer[router.Router]
+	// stopRereading, if there is a key file, returns once the routers of earlier keys are closed.
+	stopRereading func()
 	// idleWaits holds empty waits, whose checks have ended.
 	idleWaits sync.Pool
 }
@@ -49,31 +56,41 @@ type Client struct {
 // New returns a client. It connects in the background.
 func New(config Config) (*Client, error) {
 	group, err := router.NewGroup(router.Config{
-		Endpoints: config.Endpoints, RoutingKey: config.RoutingKey, TLS: config.TLS, Plaintext: config.Plaintext, DialOptions: config.DialOptions,
+		Endpoints: config.Endpoints, RoutingKey: config.RoutingKey, Cluster: config.Cluster,
+		TLS: config.TLS, Plaintext: config.Plaintext, DialOptions: config.DialOptions,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("pemba: %w", err)
 	}
-	key := strings.TrimSpace(config.Key)
-	if key == "" {
-		return nil, errors.New("pemba: the client needs a key")
+	key, err := config.readKey()
+	if err != nil {
+		return nil, fmt.Errorf("pemba: %w", err)
 	}
-	if strings.ContainsFunc(key, func(c rune) bool { return c < ' ' || c > '~' }) {
-		return nil, errors.New("pemba: the key must be printable ASCII")
+	c := new(Client)
+	c.router.Store(group.Open("Bearer " + key))
+	if config.KeyFile != "" {
+		c.stopRereading = c.rereadKey(group, config, key)
 	}
-	return &Client{router: group.Open("Bearer " + key)}, nil
+	return c, nil
 }
 
-// Close ends the client's connections. Checks in flight fail.
-func (c *Client) Close() { c.router.Close() }
+// Close ends the client's connections. Calls in flight fail.
+func (c *Client) Close() {
+	if c.stopRereading != nil {
+		c.stopRereading()
+	}
+	c.router.Load().Close()
+}
 
 // RoutingKeyRefusal returns why the nodes refuse the routing key, or nil. The client then works as it does without one.
-func (c *Client) RoutingKeyRefusal() error { return c.router.RoutingKeyRefusal() }
+func (c *Client) RoutingKeyRefusal() error { return c.router.Load().RoutingKeyRefusal() }
 
 // Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
 // refused or its node goes down. So is a write, under an idempotency key.
 func (c *Client) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	invoke := func(ctx context.Context) error { return c.router.Invoke(ctx, method, request, reply, options...) }
+	invoke := func(ctx context.Context) error {
+		return c.router.Load().Invoke(ctx, method, request, reply, options...)
+	}
 	if deleted, ok := reply.(*v1.DeleteRelationshipsResponse); ok {
 		return inRound(ctx, deleted, invoke)
 	}
@@ -84,5 +101,5 @@ func (c *Client) Invoke(ctx context.Context, method string, request, reply any, 
 // tried elsewhere if it is refused or its node goes down before it has begun to answer. So CloseSend waits for that.
 // If it fails later, resume it from its last cursor.
 func (c *Client) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	return c.router.NewStream(ctx, desc, method, options...)
+	return c.router.Load().NewStream(ctx, desc, method, options...)
 }

@@ -18,7 +18,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -108,11 +107,12 @@ func TestAClientFollowsItsEndpointWhole(t *testing.T) {
 			return result, nil
 		}
 		for began := time.Now(); time.Since(began) < 6*time.Minute; time.Sleep(10 * time.Second) { // Longer than a connection lasts.
-			if result, err := writeAndCheck(); !result.Allowed && !strings.Contains(status.Convert(err).Message(), "stop the one in use") {
+			if result, err := writeAndCheck(); !result.Allowed && !strings.Contains(status.Convert(err).Message(), "pemba promote") {
 				t.Fatalf("while the first cluster runs: %+v, %v", result, err)
 			}
 		}
 		first.Nodes[0].Stop()
+		second.Promote()
 		if result, err := writeAndCheck(); result.Allowed || err != nil {
 			t.Fatalf("the client has stayed with the first cluster: %v", err)
 		}
@@ -131,6 +131,10 @@ func TestAClientWorksAgainOnceItsClusterIsReplaced(t *testing.T) {
 		b, c := behind(t, first)
 		b.point(second, 0)
 		first.Nodes[0].Stop()
+		if result, err := c.Check(t.Context(), view(0)); !strings.Contains(status.Convert(err).Message(), "run `pemba promote --endpoint balancer:1") {
+			t.Errorf("before the promotion: %+v, %v", result, err)
+		}
+		second.Promote()
 		if result, err := c.Check(t.Context(), view(0)); result.Allowed || err != nil {
 			t.Errorf("%+v, %v", result, err)
 		}
@@ -158,30 +162,28 @@ func TestAnEndpointThatWasNeverOfTheClusterIsNotAFallback(t *testing.T) {
 }
 
 func TestAnEndpointThatIsFirstReachedAfterAColdStartIsUsed(t *testing.T) {
-	knownbug.Expect(t, "unused-endpoint-after-cold-start", "the client did not move", func(t *testing.T) {
-		simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *client.Client) {
-			var restarted atomic.Bool
-			c := connectBy(t, func(ctx context.Context, addr string) (net.Conn, error) {
-				if addr != map[bool]string{false: "first:1", true: "second:1"}[restarted.Load()] {
-					return nil, errors.New("no route to host")
-				}
-				return cluster.Network.Host("client").Dial(ctx, cluster.Nodes[0].API)
-			}, "first:1", "second:1")
-			must.Get(c.Check(t.Context(), view(0)))
-			restartAll(cluster, func() { restarted.Store(true) })
-			if _, err := c.Check(t.Context(), view(0)); err != nil {
-				t.Errorf("the client did not move: %v", err)
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *client.Client) {
+		var restarted atomic.Bool
+		c := connectBy(t, func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr != map[bool]string{false: "first:1", true: "second:1"}[restarted.Load()] {
+				return nil, errors.New("no route to host")
 			}
-		})
+			return cluster.Network.Host("client").Dial(ctx, cluster.Nodes[0].API)
+		}, "first:1", "second:1")
+		must.Get(c.Check(t.Context(), view(0)))
+		restartAll(cluster, func() { restarted.Store(true) })
+		if _, err := c.Check(t.Context(), view(0)); err != nil {
+			t.Errorf("the client did not move: %v", err)
+		}
 	})
 }
 
 func TestAStandardCallIsRefusedByAnotherCluster(t *testing.T) {
 	eachKindOfOther(t, func(t *testing.T, first, second *testcluster.Cluster) {
-		stray := second.Nodes[0].Client() // As behind a proxy that chooses for each call.
+		other := second.Nodes[0].Client() // As behind a proxy that chooses for each call.
 		c := connect(t, first, first.Nodes[0], testcluster.Key, grpc.WithUnaryInterceptor(
 			func(ctx context.Context, method string, request, reply any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
-				return stray.Conn.Invoke(ctx, method, request, reply)
+				return other.Conn.Invoke(ctx, method, request, reply)
 			}))
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
@@ -189,7 +191,7 @@ func TestAStandardCallIsRefusedByAnotherCluster(t *testing.T) {
 		if _, err := v1.NewPermissionsServiceClient(c).CheckPermission(ctx, &v1.CheckPermissionRequest{Resource: r.Resource, Permission: "view", Subject: r.Subject}); err == nil {
 			t.Error("the other cluster answered a check")
 		}
-		if _, err := c.Write(ctx, sharing(t)); err == nil || stray.MustAllow(wire.Latest(), share) {
+		if _, err := c.Write(ctx, sharing(t)); err == nil || other.MustAllow(wire.Latest(), share) {
 			t.Errorf("the other cluster took a write: %v", err)
 		}
 	})

@@ -47,8 +47,8 @@ func TestANodeWhoseHardwareClockShowsAFreezeCatchesUpBeforeItAnswers(t *testing.
 				if !anaViews(t.Context(), c) {
 					t.Fatal("the node was not stale")
 				}
-				aheadSeconds.Add(4)
-				time.Sleep(hardwareclock.Interval + time.Millisecond)
+				time.Sleep(time.Millisecond)
+				aheadSeconds.Add(5)
 				defer time.AfterFunc(time.Second, heal).Stop()
 				if anaViews(t.Context(), c) {
 					t.Error("the node answered from before its freeze")
@@ -64,24 +64,54 @@ func TestAFrozenNodeThatIsCutOffRefuses(t *testing.T) {
 	simulate(t, withHardwareClock(&aheadSeconds), func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
 		deafenToVoters(cluster, cluster.Nodes[0])
 		aheadSeconds.Add(60)
-		time.Sleep(2 * hardwareclock.Interval)
 		if result, err := c.Check(t.Context(), view(0)); status.Code(err) != codes.Unavailable {
 			t.Errorf("got %+v, %v", result, err)
 		}
 	})
 }
 
-func TestAHardwareClockThatKeepsJumpingRefusesNoCheckAndSoonDelaysNone(t *testing.T) {
+func TestAHardwareClockThatKeepsJumpingRefusesNoCheck(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
 	var aheadSeconds atomic.Int64
 	simulate(t, withHardwareClock(&aheadSeconds), func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
 		for i := range 200 {
 			aheadSeconds.Add([]int64{3600, 1 << 40, -1 << 40}[i%3])
 			time.Sleep(hardwareclock.Interval)
-			asked, serving := time.Now(), cluster.Nodes[0].Node.API.Serving()
-			if result, err := c.Check(t.Context(), view(0)); !result.Allowed || !serving || (i > 50 && time.Since(asked) > 10*time.Millisecond) {
-				t.Fatalf("jump %d: the node serves: %v, and a check gave %+v and %v after %v", i, serving, result, err, time.Since(asked))
+			serving := cluster.Nodes[0].Node.API.Serving()
+			if result, err := c.Check(t.Context(), view(0)); !result.Allowed || !serving {
+				t.Fatalf("jump %d: the node serves: %v, and a check gave %+v and %v", i, serving, result, err)
 			}
 		}
 	})
+}
+
+func TestANodeWhoseHardwareClockHangsAsksTheVotersForEachCall(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	for name, anaViews := range waysToAsk {
+		t.Run(name, func(t *testing.T) {
+			var hangs atomic.Bool
+			o := testcluster.Options{Regions: 3, Delays: true, Configure: func(c *node.Config) {
+				c.HardwareClock = func() int64 {
+					if hangs.Load() {
+						time.Sleep(time.Minute)
+					}
+					return time.Now().Unix()
+				}
+			}}
+			simulate(t, o, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+				defer time.Sleep(time.Minute)
+				defer hangs.Store(false)
+				time.Sleep(3 * time.Second)
+				heal := deafenToVoters(cluster, cluster.Nodes[0])
+				cluster.Nodes[1].Client().MustWrite(testcluster.Delete(anaViews0))
+				hangs.Store(true)
+				defer time.AfterFunc(time.Second, heal).Stop()
+				for range 2 { // The second call finds the device hung already.
+					if anaViews(t.Context(), c) {
+						t.Error("the node answered from a proof that it could not time")
+					}
+				}
+			})
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 )
@@ -34,7 +35,7 @@ func (s *Session) Token() Token {
 	return s.newest
 }
 
-// advance keeps a token that a node has just issued, in place of those that the node judged it to cover.
+// advance keeps a token that a node has just given, in place of those that the node judged it to cover.
 func (s *Session) advance(issued, covered Token) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -43,8 +44,28 @@ func (s *Session) advance(issued, covered Token) {
 	s.newest = Newer(joined(others), issued)
 }
 
+const (
+	// A session's token has a part for each term in which it has only written. Past sessionParts, a node reduces it.
+	sessionParts  = 4
+	reduceTimeout = time.Second
+)
+
+// shorten reduces a long token. If that fails, the token stays whole: its next check reports any fault in it.
+func (s *Session) shorten(ctx context.Context) {
+	long := s.Token()
+	if len(long.parts()) <= sessionParts {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, reduceTimeout)
+	defer cancel()
+	if reduced, err := s.client.Reduce(ctx, long); err == nil {
+		s.advance(reduced, long)
+	}
+}
+
 // Check is Client.Check with both the check's token and the session's.
 func (s *Session) Check(ctx context.Context, check Check) (Result, error) {
+	s.shorten(ctx)
 	check.Token = Join(check.Token, s.Token())
 	result, err := s.client.Check(ctx, check)
 	if err == nil {
@@ -55,12 +76,14 @@ func (s *Session) Check(ctx context.Context, check Check) (Result, error) {
 
 // Write is Client.Write, and the session's later checks reflect it.
 func (s *Session) Write(ctx context.Context, request *v1.WriteRelationshipsRequest) (Token, error) {
-	return s.wrote(s.client.Write(ctx, request))
+	token, err := s.client.Write(ctx, request)
+	return s.wrote(ctx, token, err)
 }
 
-func (s *Session) wrote(token Token, err error) (Token, error) {
+func (s *Session) wrote(ctx context.Context, token Token, err error) (Token, error) {
 	if err == nil {
 		s.advance(token, "")
+		s.shorten(ctx)
 	}
 	return token, err
 }

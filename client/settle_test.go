@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -70,7 +71,7 @@ func TestATryCannotOutliveItsKey(t *testing.T) {
 			admin.MustWrite(testcluster.Delete(share))
 			time.Sleep(2 * time.Minute)
 			held.headers.Set(wire.IdempotencyKey, "one that the log does not know")
-			if err := held.deliver(t.Context(), admin); status.Code(err) != codes.Unavailable || admin.MustAllow(wire.Latest(), share) {
+			if err := held.deliver(t.Context(), admin); status.Code(err) != codes.DeadlineExceeded || admin.MustAllow(wire.Latest(), share) {
 				t.Errorf("the late try undid the revocation: %v", err)
 			}
 			if _, err := c.Write(t.Context(), request); err != nil {
@@ -112,6 +113,23 @@ func TestACancelledWriteSaysThatItMayBeSaved(t *testing.T) {
 		}
 		if _, err := c.Write(ctx, sharing(t)); status.Code(err) != codes.Canceled || strings.Contains(err.Error(), mayBeSaved) {
 			t.Errorf("cancelled before it was sent: %v", err)
+		}
+	})
+}
+
+// The log does not follow a lone voter's clock that jumps ahead, so its time is then an hour behind that of callers.
+func TestWhileTheLogsTimeIsInDoubtOnlyTheClientsOwnLimitIsJudgedByIt(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		cluster.Voters[0].Skew.Store(int64(time.Hour))
+		time.Sleep(10 * time.Second)
+		passed := strconv.FormatInt(time.Now().Add(time.Hour-time.Second).UnixMicro(), 10)
+		ctx, admin := metadata.AppendToOutgoingContext(t.Context(), wire.NotAfterHeader, passed), cluster.Nodes[0].Client()
+		_, direct := admin.WriteRelationships(ctx, sharing(t))
+		if _, routed := c.Write(ctx, sharing(t)); direct == nil || routed == nil || admin.MustAllow(wire.Latest(), share) {
+			t.Errorf("a write whose limit had passed gave %v, and through the client %v", direct, routed)
+		}
+		if _, err := c.Write(t.Context(), sharing(t)); err != nil {
+			t.Errorf("a write with no limit of the caller's gave %v", err)
 		}
 	})
 }

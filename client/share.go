@@ -43,5 +43,6 @@ func (c *Client) Change(ctx context.Context, request *ChangeRequest) (Token, err
 
 // Change is [Client.Change], and the session's later checks reflect it.
 func (s *Session) Change(ctx context.Context, request *ChangeRequest) (Token, error) {
-	return s.wrote(s.client.Change(ctx, request))
+	token, err := s.client.Change(ctx, request)
+	return s.wrote(ctx, token, err)
 }

@@ -2,17 +2,14 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 
-	"quillhouse.example/pemba/internal/model/token"
-)
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
-const (
-	// A history begins at each restore, cold start and change of leader. Newer keeps the latest, and the recent if they fit.
-	latestHistories, recentHistories = 5, 24
-	// roomChars is what programs are told to leave for a token.
-	roomChars = 1024
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/protocol/reducing"
 )
 
 // Token names a snapshot. Store it as it is, beside the content whose permissions it covers.
@@ -45,72 +42,43 @@ func Join(a, b Token) Token {
 // use Join for one that may have been altered.
 //
 // Tokens from either side of a restore, a cold start or a change of leader have no order, and nor has one that it
-// cannot read. It joins those, and keeps the last of each history, for up to 24 that reach furthest. So that a lost
-// write stays refused, it also keeps the last from before each restore, and each cold start that fits in 1,024 characters.
+// cannot read. It joins those and drops none, since any of them may name a write that was lost. The result therefore
+// grows, and passes 1,024 characters at 30 parts. Pass it through [Client.Reduce] before you store it.
 func Newer(a, b Token) Token {
-	var unread []string
+	type part struct {
+		text string
+		token.Claim
+	}
 	var read []part
+	var kept, unread []string
 	for _, text := range Join(a, b).parts() {
 		if claim, err := token.Read(text); err != nil {
 			unread = append(unread, text)
 		} else {
-			read = append(read, part{text: text, Claim: claim})
+			read = append(read, part{text, claim})
 		}
 	}
-	kept := lastOfEachHistory(read)
-	for {
-		var texts []string
-		least := 0
-		for i, p := range kept {
-			if texts = append(texts, p.text); p.worth <= kept[least].worth {
-				least = i
-			}
+	slices.SortStableFunc(read, func(x, y part) int { return cmp.Compare(y.Revision, x.Revision) })
+	for i, p := range read {
+		if !slices.ContainsFunc(read[:i], func(later part) bool { return later.Name == p.Name }) {
+			kept = append(kept, p.text)
 		}
-		whole := joined(append(texts, unread...))
-		if len(whole) <= roomChars || len(kept) <= recentHistories || kept[least].worth == endsCluster {
-			return whole
-		}
-		kept = slices.Delete(kept, least, least+1)
 	}
+	return joined(append(kept, unread...))
 }
 
-// part is one of joined tokens.
-type part struct {
-	text string
-	token.Claim
-	worth worth
-}
-
-// worth ranks the reasons to keep a part. A restore loses the end of a cluster's log, and old disks that of an epoch.
-// So if any of its tokens is then refused, its last is.
-type worth int
-
-const (
-	recent worth = iota
-	endsEpoch
-	latest
-	endsCluster
-)
-
-// lastOfEachHistory returns those that are worth keeping, furthest first.
-func lastOfEachHistory(parts []part) (kept []part) {
-	slices.SortStableFunc(parts, func(x, y part) int { return cmp.Compare(y.Revision, x.Revision) })
-	for _, p := range parts {
-		switch {
-		case slices.ContainsFunc(kept, func(later part) bool { return p.Name == later.Name }):
-			continue
-		case !slices.ContainsFunc(kept, func(later part) bool { return p.SameIssuer(later.Claim) }):
-			p.worth = endsCluster
-		case len(kept) < latestHistories:
-			p.worth = latest
-		case !slices.ContainsFunc(kept, func(later part) bool { return p.LikelySameEpoch(later.Claim) }):
-			p.worth = endsEpoch
-		case len(kept) < recentHistories:
-			p.worth = recent
-		default:
-			continue
-		}
-		kept = append(kept, p)
+// Reduce has a node replace a joined token with a single token that stands for all its parts. A token that is not
+// joined is returned as it is, with no call.
+//
+// The error is INVALID_ARGUMENT if a part is garbled or names a write that was lost. Beside any error it returns the
+// token that it was given, which is always safe to keep.
+func (c *Client) Reduce(ctx context.Context, t Token) (Token, error) {
+	if len(t.parts()) < 2 {
+		return t, nil
 	}
-	return kept
+	response, err := reducing.NewTokenServiceClient(c).Reduce(ctx, &reducing.ReduceRequest{Joined: &v1.ZedToken{Token: string(t)}})
+	if err != nil {
+		return t, err
+	}
+	return Token(response.GetReduced().GetToken()), nil
 }

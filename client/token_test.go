@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/client"
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/ident"
@@ -213,7 +212,7 @@ func TestNewerNeverDropsTheTokenOfAWriteThatARestoreLost(t *testing.T) {
 		h, kept := loseWrites(seed)
 		for restores := range 40 {
 			kept = h.keep(h.keep(h.keep(kept, 1, h.restore), h.random.IntN(8), h.elect), h.random.IntN(8), h.coldStart)
-			if !h.refuses(kept) || !strings.Contains(string(kept), string(h.newest())) || (len(kept) > 1024 && restores < 28) {
+			if !h.refuses(kept) || !strings.Contains(string(kept), string(h.newest())) {
 				t.Fatalf("seed %d: after %d more restores, the token is %s", seed, restores, kept)
 			}
 		}
@@ -245,32 +244,94 @@ func TestNewerKeepsTheLastFewTermsHoweverManyColdStartsCameBefore(t *testing.T) 
 	}
 }
 
-func TestNewerLeavesRoomForATokenThatItCannotRead(t *testing.T) {
+func TestNewerKeepsATokenThatItCannotRead(t *testing.T) {
 	h, unread := newHistory(rand.New(rand.NewPCG(0, 0)), ""), strings.Repeat("x", 100)
 	kept := string(h.keep(client.Token(unread), 100, h.coldStart))
-	if rest, has := strings.CutSuffix(kept, token.Separator+unread); !has || len(kept) > 1024 || h.refuses(client.Token(rest)) {
+	if rest, has := strings.CutSuffix(kept, token.Separator+unread); !has || h.refuses(client.Token(rest)) {
 		t.Errorf("the token has %d characters: %s", len(kept), kept)
 	}
 }
 
 func TestNewerKeepsALostWritesTokenThroughAnyColdStarts(t *testing.T) {
-	knownbug.Expect(t, "newer-drops-lost-token", "token was dropped", func(t *testing.T) {
-		if h, kept := loseWrites(0); !h.refuses(h.keep(kept, 100, h.coldStart)) {
-			t.Error("the lost write's token was dropped")
-		}
-	})
+	if h, kept := loseWrites(0); !h.refuses(h.keep(kept, 100, h.coldStart)) {
+		t.Error("the lost write's token was dropped")
+	}
 }
 
 // These terms are of one epoch, as they are if the voters were put back with their memory.
 func TestNewerKeepsATokenThatMayBeOfALostWrite(t *testing.T) {
-	knownbug.Expect(t, "newer-drops-lost-token", "dropped after 24 terms", func(t *testing.T) {
-		inTerm := func(term int) client.Token {
-			return client.Token(token.Lineage("").Encode(new(ident.Cluster), token.Stamp{Revision: tuple.Revision(100 + term), Epoch: token.EpochID(term)}))
+	inTerm := func(term int) client.Token {
+		return client.Token(token.Lineage("").Encode(new(ident.Cluster), token.Stamp{Revision: tuple.Revision(100 + term), Epoch: token.EpochID(term)}))
+	}
+	kept := inTerm(0)
+	for term := 1; term <= 100; term++ {
+		if kept = client.Newer(kept, inTerm(term)); !strings.Contains(string(kept), string(inTerm(0))) {
+			t.Fatalf("the first token was dropped after %d terms", term)
 		}
-		kept := inTerm(0)
-		for term := 1; term <= 100; term++ {
-			if kept = client.Newer(kept, inTerm(term)); !strings.Contains(string(kept), string(inTerm(0))) {
-				t.Fatalf("the first token was dropped after %d terms", term)
+	}
+}
+
+// Each start of the only voter begins a history of its own.
+func TestATokenOfManyHistoriesIsReducedToOne(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		var kept, last client.Token
+		writer := c.Session("")
+		for range 120 {
+			restartAll(cluster, func() {})
+			last = must.Get(writer.Write(t.Context(), sharing(t)))
+			if kept = client.Newer(kept, last); len(writer.Token()) > 200 || !strings.Contains(string(writer.Token()), string(last)) {
+				t.Fatalf("after the write %s, a session that only writes has the token %s", last, writer.Token())
+			}
+		}
+		for name, long := range map[string]client.Token{"too long": kept, "cut by its column": kept[:1024]} {
+			if _, err := c.Check(t.Context(), viewAt(long)); status.Code(err) != codes.InvalidArgument || !strings.Contains(err.Error(), "client.Reduce") {
+				t.Errorf("a token that is %s gives %v", name, err)
+			}
+		}
+		if reduced, err := c.Reduce(t.Context(), kept); reduced != last || err != nil {
+			t.Errorf("the token is reduced to %q, %v; want %q", reduced, err, last)
+		}
+		if result, err := c.Session(kept).Check(t.Context(), view(0)); !result.Allowed {
+			t.Errorf("a session that starts from the long token: %v", err)
+		}
+	})
+}
+
+func TestNoReductionDropsAPartThatANodeWouldRefuse(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		voter, node := cluster.Voters[0], cluster.Nodes[0]
+		kept := must.Get(c.Write(t.Context(), sharing(t)))
+		voterDisk, nodeDisk := voter.CopyDisk(), node.CopyDisk()
+		lost := client.Token(node.Client().MustWrite(testcluster.Delete(anaViews0)).GetToken())
+		restartAll(cluster, func() { voter.Disk, node.Disk = voterDisk, nodeDisk })
+		writer := c.Session(lost)
+		var now client.Token
+		for range 6 {
+			restartAll(cluster, func() {})
+			now = must.Get(writer.Write(t.Context(), sharing(t)))
+		}
+		if _, err := writer.Check(t.Context(), view(0)); status.Code(err) != codes.InvalidArgument {
+			t.Errorf("the session has dropped the lost write's token: %v", err)
+		}
+		foreign := client.Token(testcluster.Start(t, testcluster.Options{}).Nodes[0].Client().MustWriteSchema(schema).GetToken())
+		for name, part := range map[string]client.Token{"lost": lost, "garbled": kept[1:], "foreign": foreign, "empty": " "} {
+			both := client.Join(now, part)
+			if got, err := c.Reduce(t.Context(), both); got != both || status.Code(err) != codes.InvalidArgument {
+				t.Errorf("with a part that is %s: %q, %v", name, got, err)
+			}
+		}
+		const ofSpiceDB = "GgMKATE="
+		if got := must.Get(c.Reduce(t.Context(), client.Join(kept, ofSpiceDB))); token.RevisionOf(string(got)) < token.RevisionOf(string(now)) {
+			t.Errorf("with a part of SpiceDB's, the token is reduced to %q, which is before %q", got, now)
+		}
+
+		restored := testcluster.Start(t, testcluster.Options{})
+		restored.RestoreFrom(cluster)
+		there := connect(t, restored, restored.Nodes[0], testcluster.Key)
+		since := must.Get(there.Write(t.Context(), sharing(t)))
+		for both, want := range map[client.Token]client.Token{client.Join(kept, now): now, client.Join(since, now): since} {
+			if got, err := there.Reduce(t.Context(), both); got != want || err != nil {
+				t.Errorf("after a restore, %s is reduced to %q, %v", both, got, err)
 			}
 		}
 	})

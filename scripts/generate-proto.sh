@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Regenerates internal/protocol/listing from proto/. It needs protoc.
+# Regenerates the packages under internal/protocol that proto/ describes. It needs protoc.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 

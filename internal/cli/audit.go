@@ -115,6 +115,7 @@ func (f *trailFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.since, "since", "", "only changes from this `TIME`, which has a zone, or from so long ago, such as 20m")
 	flags.StringVar(&f.until, "until", "", "only changes up to this `TIME`")
+	registerAcceptTimes(cmd, &f.request.AcceptTimes)
 	flags.StringVar(&f.request.Object, "object", "", "only relationships on `TYPE[:ID][#RELATION]`")
 	flags.StringVar(&f.request.Subject, "subject", "", "only relationships whose subject is `TYPE[:ID][#RELATION]`")
 	flags.StringVar(&f.request.Key, "by", "", "only changes made with the key of this `NAME`")
@@ -187,6 +188,15 @@ func printEntry(out io.Writer, e *trail.Entry, headed bool) {
 	} else if headed {
 		parts := []string{e.Time.Format(trailTime), e.Token, cmp.Or(e.Key, "-"), string(e.Kind), e.Filter, string(e.Metadata)}
 		fmt.Fprintln(out, strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "  "))
+	}
+	if e.EditsUnknown {
+		fmt.Fprintln(out, "  (The lines that it changed are no longer kept.)")
+	}
+	for _, edit := range e.Edits {
+		fmt.Fprintln(out, "  @", edit.Name)
+		for _, line := range edit.Lines {
+			fmt.Fprintln(out, " ", line)
+		}
 	}
 	for _, relationship := range e.Touched {
 		fmt.Fprintln(out, "  +", relationship)

@@ -40,14 +40,24 @@ func TestAuditAndUndo(t *testing.T) {
 
 	times, tokens := regexp.MustCompile(`\d{4}-[\d-]+T[\d:.]+Z`), regexp.MustCompile(`AQAA[\w-]{30}`)
 	for _, c := range []struct{ key, command, want string }{
-		{"support", "audit --subject user:ana", `TIME  TOKEN  default  write
+		{"support", "audit --subject user:ana", `TIME  TOKEN  default  schema
+  @ user
+  + definition user {}
+  @ doc
+  + definition doc { relation viewer: user ; }
+  @ team
+  + definition team { relation member: user ; }
+TIME  TOKEN  default  write
   + doc:plan#viewer@user:ana
   + team:eng#member@user:ana
 TIME  TOKEN  job  delete  doc:?#?@?:?  {"ticket":"clean\nup"}
   - doc:plan#viewer@user:ana
 `},
-		{"job", "audit --object doc:plan --by default --since 1h --json", `{"kind":"write","time":"TIME","token":"TOKEN","key":"default","touched":["doc:plan#viewer@user:ana"]}` + "\n"},
-		{"support", "audit --object doc:none", "No change matches.\n"},
+		{"job", "audit --object doc:plan --by default --since 1h --json", `{"kind":"schema","time":"TIME","token":"TOKEN","key":"default",` +
+			`"edits":[{"name":"doc","lines":["+ definition doc { relation viewer: user ; }"]}]}` + "\n" +
+			`{"kind":"write","time":"TIME","token":"TOKEN","key":"default","touched":["doc:plan#viewer@user:ana"]}` + "\n"},
+		{"support", "audit --object doc:none", "TIME  TOKEN  default  schema\n"},
+		{"support", "audit --object doc:none --by job --until 1h", "No change matches.\n"},
 		{"job", "audit --subject user:ana", `pemba: the key "job" is limited to some types`},
 		{"job", "undo --since 1h --object team", `pemba: the key "job" has no access to the type "team"`},
 		{"front", "audit", `pemba: the key "front" lacks the audit access`},

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -11,15 +13,16 @@ import (
 
 	"quillhouse.example/pemba/internal/cli/archive"
 	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/platform/bucket"
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 func newBackupCommand() *cobra.Command {
 	var f nodesFlags
-	var asOfText string
+	var asOfText, keyFile string
 	keep := config.Duration(24 * time.Hour)
-	var follow bool
+	var follow, acceptTimes bool
 	var part loading.Member
 	var log logFlags
 	cmd := &cobra.Command{
@@ -50,12 +53,17 @@ func newBackupCommand() *cobra.Command {
 			if !follow && cmd.Flags().Changed("keep") {
 				return errors.New("--keep needs --follow")
 			}
+			storage, err := openStorage(cmd, args[0], keyFile)
+			if err != nil {
+				return err
+			}
 			return f.with(func(nodes []grpc.ClientConnInterface) error {
 				if follow {
-					return (&archive.Follower{Nodes: nodes, Dir: args[0], Keep: time.Duration(keep), Logger: log.logger(cmd)}).Run(cmd.Context())
+					return (&archive.Follower{Nodes: nodes, Storage: storage, Dir: args[0], Keep: time.Duration(keep), Logger: log.logger(cmd)}).Run(cmd.Context())
 				}
 				bar := newRowsBar(cmd.ErrOrStderr(), "backing up", -1)
-				manifest, err := archive.BackUpPart(cmd.Context(), nodes, args[0], asOf, part, func(rows int) { _ = bar.Set(rows) })
+				request := loading.Backup{AsOf: asOf, AcceptTimes: acceptTimes}
+				manifest, err := storage.BackUpPart(cmd.Context(), nodes, args[0], request, part, func(rows int) { _ = bar.Set(rows) })
 				if _ = bar.Finish(); err != nil {
 					return err
 				}
@@ -65,7 +73,9 @@ func newBackupCommand() *cobra.Command {
 		},
 	}
 	f.register(cmd)
+	registerStorage(cmd, &keyFile)
 	cmd.Flags().StringVar(&asOfText, "as-of", "", "save the snapshot of this `TIME`, which has a zone, or of so long ago, such as 20m")
+	registerAcceptTimes(cmd, &acceptTimes)
 	cmd.Flags().BoolVar(&follow, "follow", false, "keep the backup current until stopped")
 	cmd.Flags().TextVar(&keep, "keep", keep, "with --follow, the `DURATION` for which earlier moments can be restored, such as 7d")
 	cmd.Flags().Var(&part, "part", "this machine's part, such as 2/8, of a backup that several machines take with the same --as-of")
@@ -73,6 +83,27 @@ func newBackupCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("follow", "part")
 	log.register(cmd)
 	return cmd
+}
+
+// registerStorage is for a command whose DIR may be in a bucket.
+func registerStorage(cmd *cobra.Command, keyFile *string) {
+	cmd.Annotations = map[string]string{takesBucket: ""}
+	cmd.Long += "\n\nDIR may be s3://BUCKET/PREFIX, with AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY, and AWS_REGION or AWS_ENDPOINT_URL."
+	cmd.Flags().StringVar(keyFile, "encryption-key", "", "`FILE` from age-keygen, with the key by which the backup is encrypted")
+}
+
+func openStorage(cmd *cobra.Command, dir, keyFile string) (storage archive.Storage, err error) {
+	if bucket.IsURL(dir) {
+		storage.Bucket, err = bucket.Open(cmd.Context(), dir, os.Getenv)
+	}
+	if err = cmp.Or(err, refuseEmptyFlags(cmd, "encryption-key")); err != nil || keyFile == "" {
+		return storage, err
+	}
+	return storage.Encrypted(keyFile)
+}
+
+func registerAcceptTimes(cmd *cobra.Command, accept *bool) {
+	cmd.Flags().BoolVar(accept, "accept-times", false, "go by the times that changes bear, even if the voters' clocks may have made those wrong")
 }
 
 // parseMoment reads a time, or how long ago it was. It returns zero only for no text.
@@ -98,7 +129,8 @@ func parseAge(text string) (_ time.Duration, ok bool) {
 
 func newRestoreCommand() *cobra.Command {
 	var f importFlags
-	var untilText string
+	var untilText, keyFile string
+	var acceptTimes bool
 	cmd := &cobra.Command{
 		Use:   "restore DIR",
 		Short: "Load a backup into a new cluster",
@@ -113,18 +145,27 @@ func newRestoreCommand() *cobra.Command {
 			if err != nil {
 				return fmt.Errorf("--until takes a token, a time or an age: %w", err)
 			}
-			moment, err := archive.OpenPart(args[0], until, f.importer.Member)
+			until.AcceptTimes = acceptTimes && !until.Time.IsZero()
+			storage, err := openStorage(cmd, args[0], keyFile)
+			if err != nil {
+				return err
+			}
+			moment, err := storage.OpenPart(args[0], until, f.importer.Member)
 			if err != nil {
 				return err
 			}
 			for _, warning := range moment.Warnings {
 				fmt.Fprintln(cmd.ErrOrStderr(), warning)
 			}
-			f.report = func(t archive.Totals, took time.Duration) string { return restoreReport(moment, t, took) }
+			f.report = func(t archive.Totals, took time.Duration) string {
+				return restoreReport(moment, t, took) + promoteAdvice(f.forShell(f.endpoints[0])) + "\n"
+			}
 			return f.run(cmd, moment.Rows, func(im *archive.Importer) (archive.Totals, error) { return im.Restore(cmd.Context(), moment) })
 		},
 	}
 	f.register(cmd)
+	registerStorage(cmd, &keyFile)
+	registerAcceptTimes(cmd, &acceptTimes)
 	cmd.Flags().StringVar(&untilText, "until", "", "restore the moment of this `TOKEN`, of this time, which has a zone, or of so long ago, such as 20m")
 	return cmd
 }
@@ -154,5 +195,6 @@ func restoreReport(moment *archive.Moment, t archive.Totals, took time.Duration)
 	if moment.Time.IsZero() || t.Repeated {
 		return report
 	}
-	return report + fmt.Sprintf("The data is as it was at %s. Make any later writes again, and above all any revocations.\n", moment.Time.Format(trailTime))
+	return report + fmt.Sprintf("The cluster has the writes that were made until %s, without the grants and bans that have expired since.\n"+
+		"Make any later writes again, and above all any revocations.\n", moment.Time.Format(trailTime))
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -46,7 +47,9 @@ func newBenchCommand() *cobra.Command {
 	f.registerOutput(cmd)
 	cmd.Flags().IntSliceVar(&f.pids, "pid", nil, "server processes whose CPU time to count, with their descendants (default: those of --cluster)")
 	cmd.Flags().IntVar(&f.processes, "processes", 0, "send the traffic from this many processes of one thread, which costs less; a multiple of the regions that get checks")
+	cmd.Flags().Float64Var(&f.syncRate, "sync-rate", 0, "updates a second of a directory sync, which adds new groups of 100 users during the measured seconds")
 	cmd.Flags().BoolVar(&top, "top", false, "search from --rate for the highest rate that holds p99 <= 10 ms")
+	cmd.Flags().DurationVar(&f.patience, "patience", bench.DefaultPatience, "how long the verifier waits for the server after the run, before it reports the run as unverified")
 	f.registerStart(cmd)
 	cmd.MarkFlagsMutuallyExclusive("top", "start")
 	cmd.AddCommand(newBenchLoadCommand(), newBenchRunCommand(), newBenchMergeCommand(), newBenchCPUCommand(), newBenchNoopCommand(), newBenchLagCommand())
@@ -77,6 +80,7 @@ func (f *benchFlags) measure(cmd *cobra.Command, s *bench.Session, top bool) (er
 			return err
 		}
 	}
+	s.Patience = f.patience
 	var r *report.Report
 	if top {
 		if f.brief {
@@ -124,16 +128,19 @@ func newBenchRunCommand() *cobra.Command {
 				config := f.config(f.rate)
 				var err error
 				if f.child {
+					config.Journal = withoutBlocking(os.Stdout)
 					config.Ready = func() (time.Time, error) { return bench.Ready(cmd.InOrStdin(), cmd.OutOrStdout(), cancel) }
 				} else if config.Start, err = f.startTime(); err != nil {
 					return err
 				}
 				result, err := driver.Run(ctx, s.World, s.Target, config)
-				if err != nil {
+				if result == nil {
 					return err
 				}
-				fmt.Fprintln(cmd.OutOrStdout(), report.New(result.Measurement, nil).Line())
-				return result.Save(f.record)
+				if !f.child {
+					fmt.Fprintln(cmd.OutOrStdout(), report.New(result.Measurement, nil).Line())
+				}
+				return errors.Join(err, result.Save(f.record))
 			})
 		},
 	}
@@ -251,6 +258,8 @@ func (f *benchFlags) registerTraffic(cmd *cobra.Command) {
 	flags.Float64Var(&f.rate, "rate", 5_000, "checks a second")
 	flags.Float64Var(&f.flood, "flood", 0, "send this `RATE` of checks during the warm-up, and report how soon p99 recovers")
 	flags.Float64Var(&f.writeRate, "write-rate", -1, "ordinary writes a second; if negative, one for every 100 checks, or 20,000 in the heavy-writes scenario")
+	flags.BoolVar(&f.unkeyed, "unkeyed", false, "send writes without idempotency keys, which the Go client never does")
+	flags.BoolVar(&f.listSlow, "list-slow", false, "list in the JSON report when the checks that took over 10 ms were due, for tools/stalls")
 	flags.Float64Var(&f.lookupRate, "lookup-rate", -1, "lookups a second beside the checks; if negative, 2 in the bindings workload and none in others")
 	flags.StringSliceVar(&f.checkRegions, "check-region", nil, "send checks only to these `REGIONS`; writes go to all")
 	flags.StringSliceVar(&f.proxyAddrs, "proxy", nil, "send the checks through a pemba proxy on this machine, at `[REGION=]HOST:PORT`; writes go to the nodes")
@@ -305,7 +314,8 @@ func (f *benchFlags) config(rate float64) driver.Config {
 		Settings: report.Settings{
 			Scenarios: f.scenarios, Client: f.client, Bulk: f.bulk, Connections: f.connections, Gather: f.gather, Rate: rate, WriteRate: f.writeRate,
 			Warmup: int(f.warmup / time.Second), Seconds: int(f.measured() / time.Second), Generators: cmp.Or(f.processes, f.part.Of),
-			Flood: f.flood, Failover: f.failover, Retry: f.retry, LookupRate: max(0, f.lookupRate),
+			Flood: f.flood, Failover: f.failover, Retry: f.retry, Unkeyed: f.unkeyed, ListSlow: f.listSlow, LookupRate: max(0, f.lookupRate),
+			SyncRate: f.syncRate,
 		},
 		Part: f.part.Index, CheckRegions: f.checkRegions, Proxies: f.proxies, Consistent: f.consistent, Timeout: f.timeout,
 		Sample: f.sample, TrafficSeed: rand.Uint64(), Servers: f.servers,

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
+	"syscall"
 
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
@@ -15,19 +15,15 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench"
 )
 
-// Above busyChildRate checks a second, a child's garbage fills most of its budget within a run.
-const busyChildRate = 80_000
-
-// touchHeap has the kernel back some of the heap now, so that no check waits for a new page.
-func touchHeap(sizeBytes int) {
-	pages := make([]byte, sizeBytes)
-	for i := 0; i < len(pages); i += os.Getpagesize() {
-		pages[i] = 1
-	}
-	runtime.GC()
+// withoutBlocking returns a pipe whose writers wait in Go's scheduler. A blocked system call would hold a child's only thread.
+func withoutBlocking(pipe *os.File) *os.File {
+	fd := pipe.Fd()
+	_ = syscall.SetNonblock(int(fd), true) // It then blocks as before.
+	return os.NewFile(fd, pipe.Name())
 }
 
-// onOwnCore returns the prefix of a command that pins one of several children, if this process has exactly one core for each.
+// onOwnCore returns the prefix of a command that pins one of several children, if this process has one core for each, and at most one
+// for itself.
 // The kernel would otherwise often wake two of them on one core, while another is idle.
 func onOwnCore(index, children int) []string {
 	self, selfErr := procfs.Self()
@@ -36,7 +32,7 @@ func onOwnCore(index, children int) []string {
 		return nil
 	}
 	status, err := self.NewStatus()
-	if err != nil || len(status.CpusAllowedList) != children {
+	if err != nil || len(status.CpusAllowedList) < children || len(status.CpusAllowedList) > children+1 {
 		return nil
 	}
 	return []string{taskset, "-c", fmt.Sprint(status.CpusAllowedList[index])}

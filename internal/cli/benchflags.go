@@ -2,13 +2,13 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/url"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -39,14 +39,16 @@ type benchFlags struct {
 	streams   int
 	part      target.Part
 
-	rate, writeRate, consistent float64
-	flood, lookupRate           float64
-	checkRegions, proxyAddrs    []string
-	client                      string
-	failover, retry             bool
-	gather                      time.Duration
-	connections, bulk, sample   int
-	warmup, duration, timeout   time.Duration
+	rate, writeRate, syncRate, consistent float64
+	flood, lookupRate                     float64
+	checkRegions, proxyAddrs              []string
+	client                                string
+	unkeyed, listSlow                     bool
+	failover, retry                       bool
+	gather                                time.Duration
+	connections, bulk, sample             int
+	patience                              time.Duration
+	warmup, duration, timeout             time.Duration
 
 	processes int
 	child     bool
@@ -116,9 +118,9 @@ func (f *benchFlags) stateDir() string {
 	return filepath.Join("pemba-bench", defaultEndpoint)
 }
 
-// generatorBudgetBytes lets a generator collect garbage rarely enough to keep that out of p99. With more, a busy
-// generator would still be touching new pages long after its warm-up.
-const generatorBudgetBytes = 512 << 20
+// The garbage that a generator makes between two collections. A collection stops a child's only thread for as long as
+// it takes to sweep that, so a child collects little and often. Any other generator collects on a spare thread.
+const childHeadroomBytes, generatorHeadroomBytes = 32 << 20, 512 << 20
 
 // withSession calls use with the target and the state open.
 func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) error) error {
@@ -150,12 +152,12 @@ func (f *benchFlags) withSession(cmd *cobra.Command, use func(*bench.Session) er
 		return err
 	}
 	session.Bars = showsBars()
-	ctx, cancel := context.WithCancel(cmd.Context())
-	defer cancel()
-	if f.child && f.rate/float64(f.part.Of) > busyChildRate {
-		touchHeap(generatorBudgetBytes)
+	headroomBytes := generatorHeadroomBytes
+	if f.child {
+		headroomBytes = childHeadroomBytes
 	}
-	go paceCollector(ctx, generatorBudgetBytes, 0, alwaysBusy)
+	// The heap may grow by as much as is live. This counts as live, but is never touched or scanned.
+	defer runtime.KeepAlive(make([]byte, headroomBytes))
 	return use(session)
 }
 
@@ -268,7 +270,7 @@ func (f *benchFlags) nodes() ([]*target.Node, error) {
 				role = report.RoleNode
 			}
 		}
-		f.servers = append(f.servers, driver.Process{Name: p.Name, Role: role, PID: p.PID})
+		f.servers = append(f.servers, driver.Process{Name: p.Name, Region: p.Region, Role: role, PID: p.PID})
 	}
 	if manifest.PID != 0 {
 		f.servers = append(f.servers, driver.Process{Name: "links", Role: report.RoleLinks, PID: manifest.PID})
@@ -285,7 +287,7 @@ func (f *benchFlags) nodes() ([]*target.Node, error) {
 	return nodes, nil
 }
 
-// print writes the report as asked, and fails if it shows a broken promise.
+// print writes the report as asked, and fails if it shows a broken promise or could not be verified.
 func (f *benchFlags) print(cmd *cobra.Command, r *report.Report) error {
 	text, err := json.Marshal(r)
 	if err != nil {
@@ -302,8 +304,5 @@ func (f *benchFlags) print(cmd *cobra.Command, r *report.Report) error {
 	if f.json != "" && f.json != "-" {
 		err = os.WriteFile(f.json, append(text, '\n'), 0o644)
 	}
-	if r.Verification != nil {
-		return errors.Join(err, r.Verification.Err())
-	}
-	return err
+	return errors.Join(err, r.Err())
 }

@@ -30,7 +30,8 @@ const (
 // lists that need no scanning, would waste as much memory as it uses.
 //
 // Only a busy process needs that much. The garbage of a start would otherwise earn all the room, and keep it resident.
-// One whose garbage fits in the touchedBytes that its start has left does not need it either.
+// A busy process whose garbage fits in the touchedBytes that its start has left gets just those, however little it
+// allocates, since they cost nothing and make its collections rarer.
 func paceCollector(ctx context.Context, budgetBytes, touchedBytes int64, busy func() bool) {
 	if os.Getenv("GOGC") != "" {
 		return
@@ -53,7 +54,7 @@ func paceCollector(ctx context.Context, budgetBytes, touchedBytes int64, busy fu
 			room = min(room, max(quietHeadroomBytes, lately))
 			usually = 0
 		} else if usually*int64(leastCollectionGap/paceInterval) < touchedBytes {
-			room = min(room, max(touchedBytes, 4*lately))
+			room, wanted = min(room, max(touchedBytes, 4*lately)), max(wanted, touchedBytes)
 		}
 		wanted = min(wanted, room)
 		// Setting it stops the world, so small changes are not worth it.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -62,6 +63,29 @@ func (f *clientFlags) registerTLS(cmd *cobra.Command) {
 	flags.BoolVar(&f.plaintext, "plaintext", false, "do not use TLS, even beyond loopback")
 	cmd.MarkFlagsMutuallyExclusive("plaintext", "tls")
 	cmd.MarkFlagsMutuallyExclusive("plaintext", "tls-ca")
+}
+
+// forShell returns the flags with which another command would reach an endpoint. It leaves out the key, which is secret.
+func (f *clientFlags) forShell(endpoint string) string {
+	flags := "--endpoint " + shellWord(endpoint)
+	switch {
+	case f.caFile != "":
+		flags += " --tls-ca " + shellWord(f.caFile)
+	case f.tls:
+		flags += " --tls"
+	case f.plaintext:
+		flags += " --plaintext"
+	}
+	return flags
+}
+
+var plainWord = regexp.MustCompile(`^[\w./:-]+$`)
+
+func shellWord(text string) string {
+	if plainWord.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 // routingKeyOr returns the routing key from a flag or the environment, or nothing.

@@ -11,6 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/cli/archive"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/loading"
 )
 
 func TestACommandLeavesANodeThatFreezes(t *testing.T) {
@@ -30,7 +31,7 @@ func TestACommandLeavesANodeThatFreezes(t *testing.T) {
 		links[0].On.Store(true)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 		defer cancel()
-		if _, err := archive.Backup(ctx, nodes, filepath.Join(t.TempDir(), "backup"), time.Time{}, func(int) {}); err != nil {
+		if _, err := new(archive.Storage).BackUpPart(ctx, nodes, filepath.Join(t.TempDir(), "backup"), loading.Backup{}, loading.Member{}, func(int) {}); err != nil {
 			t.Error(err)
 		}
 	})

@@ -78,6 +78,7 @@ func newImportCommand() *cobra.Command {
 	cmd.Flags().StringVar(&f.importer.ID, "id", "", "`NAME` for this run, which the cluster commits only once, so that it can be repeated or resumed anywhere")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "list every bad row, and import nothing")
 	cmd.Flags().StringSliceVar(&f.importer.Ignored, "ignore-columns", nil, "`NAMES` of columns that are no part of a relationship, such as id,created_at")
+	cmd.Flags().BoolVar(&f.importer.LastLineWhole, "accept-last-line", false, "take a last line that has no newline for whole, though it may have been cut short")
 	cmd.Flags().StringVar(&zone, "time-zone", "", "`ZONE` of the expiries that name none, such as UTC")
 	cmd.Flags().StringVar((*string)(&f.importer.Backslashes), "backslashes", "", "`KIND` of the files' backslashes: copy, if PostgreSQL's COPY wrote them as text, or literal")
 	return cmd

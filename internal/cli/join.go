@@ -16,18 +16,20 @@ func newJoinCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "join",
 		Short: "Add a node to a running cluster, and run it",
-		Long: "Add a node to a running cluster, and run it. The node copies its share of the data in the background, and\n" +
-			"reports itself healthy once it has read the skeleton. It joins the seed's region unless --region names another.\n" +
-			"Restart it with the same command.",
-		Example: "  pemba join --seed 10.1.0.2:7001 --name east-9 --address 10.1.0.9:7001 --listen 10.1.0.9:50051 \\\n" +
-			"    --cell 2 --data /var/lib/pemba/east-9 --credentials creds --keys keys.txt --tls-cert api.crt --tls-key api.key",
-		Args: cobra.NoArgs,
+		Long: "Add a node to a running cluster, and run it. The node becomes a replica, which holds all of the data, unless its\n" +
+			"region has a cell of several nodes. It reports itself healthy once it has copied the data. It joins the seed's region\n" +
+			"unless --region names another, and its name is the machine's unless --name gives one. Restart it with the same command.",
+		Example: "  pemba join --seed 10.1.0.2:7001 --credentials creds --keys keys.txt --tls-cert api.crt --tls-key api.key",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if seed == "" || f.name == "" || f.address == "" || f.listen == "" {
-				return errors.New("a node needs --seed, --name, --address and --listen to join")
+			if seed == "" {
+				return errors.New("a node needs a --seed to join")
 			}
 			file, err := f.load()
 			if err != nil {
+				return err
+			}
+			if err := f.completeSelf(file, seed); err != nil {
 				return err
 			}
 			host, err := f.host(cmd, file, f.name, f.address)
@@ -39,7 +41,7 @@ func newJoinCommand() *cobra.Command {
 				return err
 			}
 			f.region = cmp.Or(f.region, introduction.Region)
-			c := node.Config{Host: host, Seed: seed}
+			c := node.Config{Host: host, Seed: seed, Rejoin: f.rejoin}
 			if c.Self, _, err = f.members(file); err != nil {
 				return err
 			}

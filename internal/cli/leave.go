@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillhouse.example/pemba/internal/cluster/controller"
+	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/platform/kubernetes"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -25,20 +27,31 @@ const (
 func newLeaveCommand() *cobra.Command {
 	var f memberFlags
 	var seeds []string
+	var podDir string
 	cmd := &cobra.Command{
 		Use:   "leave NODE...",
 		Short: "Remove nodes, or a whole region's, from a running cluster",
 		Long: "Remove nodes from a running cluster, whether they are alive or dead. The command waits until their slots have been\n" +
 			"copied; if it is interrupted, they still leave. A node that has left stops by itself.\n\n" +
-			"With --region, all the nodes of a region are removed at once, provided that the other regions hold the data.",
+			"With --region, all the nodes of a region are removed at once, provided that the other regions hold the data.\n\n" +
+			"With --if-scaled-in, it is the preStop hook of a pod in a StatefulSet, and removes the node of that name.\n" +
+			"It does nothing if the StatefulSet still counts the pod, as in a rollout or a drain.",
 		Example: "  pemba leave east-9 --seed 10.1.0.2:7001 --credentials creds\n  pemba leave --region west --config cluster.yaml",
 		RunE: func(cmd *cobra.Command, names []string) error {
-			if (len(names) == 0) == (f.region == "") {
+			if podDir != "" && (len(names) > 0 || f.region != "") {
+				return errors.New("--if-scaled-in removes only this pod's node, so name no node or region")
+			}
+			if podDir == "" && (len(names) == 0) == (f.region == "") {
 				return errors.New("name either the nodes that are to leave, or a --region")
 			}
 			file, err := f.load()
 			if err != nil {
 				return err
+			}
+			if podDir != "" {
+				if names, err = scaledIn(cmd.Context(), cmd.OutOrStdout(), file, podDir); len(names) == 0 {
+					return err
+				}
 			}
 			for _, n := range file.Nodes {
 				if n.Region != f.region && !slices.Contains(names, n.Name) {
@@ -59,9 +72,28 @@ func newLeaveCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringSliceVar(&seeds, "seed", nil, "`HOST:PORT` at which the other processes reach any running node")
 	flags.StringVar(&f.region, "region", "", "remove every node of this region")
+	flags.StringVar(&podDir, "if-scaled-in", "", "`DIR` with this pod's name and namespace, and its service account's token and ca.crt")
 	flags.StringVar(&f.configFile, "config", "", "YAML `FILE` that describes the cluster")
 	flags.StringVar(&f.credentials, "credentials", "", "`DIR` that 'pemba credentials' wrote")
 	return cmd
+}
+
+// scaledIn returns the name of this pod if its StatefulSet no longer counts it. A set is scaled to zero to stop a zone
+// for a while, so the nodes that the config file lists stay members then.
+func scaledIn(ctx context.Context, out io.Writer, file config.Cluster, podDir string) ([]string, error) {
+	pod, err := kubernetes.OpenPod(podDir)
+	if err != nil {
+		return nil, err
+	}
+	replicas, err := pod.Replicas(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("%s stays a member, since it is not known to have been scaled in: %w", pod.Name, err)
+	}
+	if _, listed := file.Node(pod.Name); pod.Ordinal < replicas || (listed && replicas == 0) {
+		fmt.Fprintf(out, "%s stays a member, since it has not been scaled in.\n", pod.Name)
+		return nil, nil
+	}
+	return []string{pod.Name}, nil
 }
 
 func leave(ctx context.Context, out io.Writer, endpoint *mesh.Endpoint, seeds []string, d controller.Departure) error {

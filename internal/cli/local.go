@@ -59,6 +59,7 @@ func newLocalCommand() *cobra.Command {
 	cmd.MarkFlagsMutuallyExclusive("keys", "routing-key")
 	flags.IntVar(&options.BasePort, "base-port", local.DefaultBasePort, "first of the 1,000 loopback ports to use")
 	flags.Var(&options.Memory, "memory", "memory for each node's caches (default a share of the machine's)")
+	flags.DurationVar(&options.History, "history", 0, "how long old snapshots can be read (default as in a config file)")
 	flags.StringArrayVar(&pins, "pin", nil, "keep a process, a region or \"all\" others on some cores, as `TARGET=0-3,8` (needs taskset)")
 	flags.IntVar(&options.Threads, "threads", 0, "threads in each process (default its share of its cores)")
 	flags.StringVar(&options.Wrapper, "wrapper", "", "`PROGRAM` that gets each node's name and command, and execs that, as in a cgroup")

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"quillhouse.example/pemba/internal/log/voter"
 )
 
 func TestTheListOfVotersIsParsedOnceForEachEdit(t *testing.T) {
@@ -15,7 +17,7 @@ func TestTheListOfVotersIsParsedOnceForEachEdit(t *testing.T) {
 			t.Fatal(err)
 		}
 		first, second := f.listedVoters(), f.listedVoters()
-		if !slices.Equal(first, []string{addr}) || &first[0] != &second[0] {
+		if !slices.Equal(first, []voter.Member{{Name: "log", Region: "east", Addr: addr}}) || &first[0] != &second[0] {
 			t.Errorf("the file lists %s, and gave %q or was parsed twice", addr, first)
 		}
 	}

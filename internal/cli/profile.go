@@ -1,17 +1,20 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"syscall"
 )
 
-// profilesVariable names a directory for CPU profiles. Unlike a node's /debug/pprof it serves every command, voters and
+// profilesVariable names a directory for profiles. Unlike a node's /debug/pprof it serves every command, voters and
 // the benchmark's generator included.
 const profilesVariable = "PEMBA_PROFILES"
 
@@ -19,12 +22,13 @@ const profilesVariable = "PEMBA_PROFILES"
 const beginProfile, endProfile = syscall.SIGUSR1, syscall.SIGUSR2
 
 // profileOnSignal writes a CPU profile from each beginProfile to the next endProfile, if profilesVariable is set.
+// It also writes what had been allocated at each, for `go tool pprof -base`, and the waits for locks during all profiles so far.
 func profileOnSignal(ctx context.Context, command string) {
 	dir := os.Getenv(profilesVariable)
 	if dir == "" {
 		return
 	}
-	path := filepath.Join(dir, fmt.Sprintf("%s-%d.pprof", command, os.Getpid()))
+	path := filepath.Join(dir, fmt.Sprintf("%s-%d", command, os.Getpid()))
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, beginProfile, endProfile)
 	await := func(want os.Signal) bool {
@@ -42,11 +46,26 @@ func profileOnSignal(ctx context.Context, command string) {
 	go func() {
 		defer signal.Stop(signals)
 		for await(beginProfile) {
-			if err := profileDuring(path, func() { await(endProfile) }); err != nil {
-				slog.Warn("could not write a CPU profile to $"+profilesVariable, "error", err)
+			before := writeAllocations(path + ".allocs-before")
+			during := profileDuring(path+".pprof", func() { await(endProfile) })
+			if err := errors.Join(before, during, writeAllocations(path+".allocs"), writeProfile("mutex", path+".mutex")); err != nil {
+				slog.Warn("could not write a profile to $"+profilesVariable, "error", err)
 			}
 		}
 	}()
+}
+
+func writeAllocations(path string) error {
+	runtime.GC() // The profile is as of the last collection.
+	return writeProfile("allocs", path)
+}
+
+func writeProfile(name, path string) error {
+	var profile bytes.Buffer
+	if err := pprof.Lookup(name).WriteTo(&profile, 0); err != nil {
+		return err
+	}
+	return os.WriteFile(path, profile.Bytes(), 0o600)
 }
 
 func profileDuring(path string, wait func()) error {
@@ -58,7 +77,10 @@ func profileDuring(path string, wait func()) error {
 	if err := pprof.StartCPUProfile(file); err != nil {
 		return err
 	}
+	const waitsPerSample = 64
+	runtime.SetMutexProfileFraction(waitsPerSample)
 	wait()
+	runtime.SetMutexProfileFraction(0)
 	pprof.StopCPUProfile()
 	return nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"os"
@@ -27,11 +28,11 @@ const (
 
 func newProxyCommand() *cobra.Command {
 	var (
-		listen, probes, routingKey string
-		endpoints                  []string
-		nodes                      clientFlags
-		own                        config.Clients
-		log                        logFlags
+		listen, probes, routingKey, cluster string
+		endpoints                           []string
+		nodes                               clientFlags
+		own                                 config.Clients
+		log                                 logFlags
 	)
 	cmd := &cobra.Command{
 		Use:   "proxy --endpoint HOST:PORT,...",
@@ -41,8 +42,11 @@ func newProxyCommand() *cobra.Command {
 		Example: "  pemba proxy --listen 127.0.0.1:50051 --endpoint pemba-1.internal:50051,pemba-2.internal:50051",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if cmd.Flags().Changed("cluster") && cluster == "" {
+				return errors.New("--cluster is empty; give the ID that `pemba status` shows, or leave the flag out")
+			}
 			c := proxy.Config{
-				Nodes:       router.Config{Endpoints: endpoints, Plaintext: nodes.plaintext, RoutingKey: routingKeyOr(routingKey)},
+				Nodes:       router.Config{Endpoints: endpoints, Cluster: cluster, Plaintext: nodes.plaintext, RoutingKey: routingKeyOr(routingKey)},
 				MemoryBytes: proxyMemoryBytes, Logger: log.logger(cmd),
 			}
 			if nodes.tls || nodes.caFile != "" {
@@ -58,6 +62,7 @@ func newProxyCommand() *cobra.Command {
 	flags.StringVar(&listen, "listen", defaultEndpoint, "`HOST:PORT` for applications")
 	flags.StringSliceVar(&endpoints, "endpoint", nil, "`HOST:PORT` of one or more nodes in this region, from which it learns the others")
 	flags.StringVar(&routingKey, "routing-key", "", "key with route access, to know every resource's owner (default $"+routingKeyVariable+")")
+	flags.StringVar(&cluster, "cluster", "", "`ID` of the cluster, as 'pemba status' shows it, so that the proxy starts with no other")
 	flags.StringVar(&probes, "probes", "", "`HOST:PORT` at which to serve /healthz, /livez and /metrics as well, without TLS or a key")
 	flags.StringVar(&own.TLSCert, "tls-cert", "", "PEM `FILE` of the certificate for applications, which may change while the proxy runs")
 	flags.StringVar(&own.TLSKey, "tls-key", "", "PEM `FILE` of its private key")

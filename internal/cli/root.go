@@ -101,21 +101,23 @@ func newRoot() *cobra.Command {
 		Version:       version,
 		SilenceUsage:  true,
 		SilenceErrors: true,
+
+		PersistentPreRunE: checkPaths,
 	}
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	// Running the service.
-	root.AddCommand(newDemoCommand(), newServeCommand(), newLocalCommand(), newNodeCommand(), newVoterCommand(), newProxyCommand())
+	root.AddCommand(newDemoCommand(), newServeCommand(), newServeTestingCommand(), newLocalCommand(), newNodeCommand(), newVoterCommand(), newProxyCommand())
 
 	// Operating it.
-	root.AddCommand(newStatusCommand(), newAcceptClockCommand())
-	root.AddCommand(newCredentialsCommand(), newJoinCommand(), newLeaveCommand())
+	root.AddCommand(newStatusCommand(), newAcceptClockCommand(), newAcceptRepeatsCommand(), newPromoteCommand())
+	root.AddCommand(newCredentialsCommand(), newConfirmRevokedCommand(), newJoinCommand(), newLeaveCommand())
 
 	// Working with data.
 	root.AddCommand(newValidateCommand(), newSchemaCommand())
 	root.AddCommand(newImportCommand(), newBackupCommand(), newRestoreCommand())
-	root.AddCommand(newAuditCommand(), newUndoCommand())
+	root.AddCommand(newAuditCommand(), newExplainCommand(), newTokenCommand(), newUndoCommand(), newEraseCommand())
 
 	// Measuring and testing it.
 	root.AddCommand(newBenchCommand(), newChaosCommand())

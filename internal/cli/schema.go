@@ -1,25 +1,39 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"github.com/cenkalti/backoff/v7"
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/cli/preview"
+	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/auth"
 )
 
 func newSchemaCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "schema", Short: "Preview or make a change of schema", Args: cobra.NoArgs,
+		Use: "schema", Short: "Read the schema, or preview or make a change of it", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newPlanCommand(), newWriteSchemaCommand())
+	cmd.AddCommand(newReadSchemaCommand(), newPlanCommand(), newWriteSchemaCommand())
 	return cmd
 }
 
@@ -36,14 +50,51 @@ func compileFile(path string) (*schema.Schema, error) {
 	return s, nil
 }
 
-// newWriteSchemaCommand is for the schemas that zed cannot parse.
-func newWriteSchemaCommand() *cobra.Command {
+// joinFile is compileFile for a text that may be only a part of a schema.
+func joinFile(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	joined, err := schema.Join(string(text), os.DirFS(filepath.Dir(path)))
+	if err != nil {
+		return "", fmt.Errorf("%s: %w", path, err)
+	}
+	return joined, nil
+}
+
+// refuseEmptyFlags refuses an empty value, such as an unset variable leaves.
+func refuseEmptyFlags(cmd *cobra.Command, names ...string) error {
+	for _, name := range names {
+		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty", name)
+		}
+	}
+	return nil
+}
+
+// typesFlag returns the types of --types, or all.
+func typesFlag(cmd *cobra.Command) (auth.Types, error) {
+	flag := cmd.Flag("types")
+	if !flag.Changed {
+		return auth.Types{}, nil
+	}
+	types, err := auth.ParseTypes(flag.Value.String())
+	if err != nil {
+		return types, errors.New("--types takes types or prefixes, such as doc,billing/*")
+	}
+	return types, nil
+}
+
+func newReadSchemaCommand() *cobra.Command {
 	var client clientFlags
+	var tokenFile string
 	cmd := &cobra.Command{
-		Use: "write FILE", Short: "Replace the cluster's schema", Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, paths []string) error {
-			next, err := compileFile(paths[0])
-			if err != nil {
+		Use: "read", Short: "Print the cluster's schema, or a part of it", Args: cobra.NoArgs,
+		Example: "  pemba schema read --save-token read-at.txt > schema.zed\n  pemba schema read --types 'billing/*' > billing.zed",
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			types, err := typesFlag(cmd)
+			if err := cmp.Or(err, refuseEmptyFlags(cmd, "save-token")); err != nil {
 				return err
 			}
 			conn, err := client.dial()
@@ -51,15 +102,116 @@ func newWriteSchemaCommand() *cobra.Command {
 				return err
 			}
 			defer conn.Close()
-			written, err := v1.NewSchemaServiceClient(conn).WriteSchema(cmd.Context(), &v1.WriteSchemaRequest{Schema: next.Text})
-			if err == nil {
-				_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote the schema, with the token %s.\n", written.GetWrittenAt().GetToken())
+			read, err := v1.NewSchemaServiceClient(conn).ReadSchema(cmd.Context(), &v1.ReadSchemaRequest{})
+			text, token := read.GetSchemaText(), read.GetReadAt().GetToken()
+			if err == nil && types.Limited() {
+				text, err = schema.Extract(text, types.Covers)
 			}
+			if err == nil {
+				_, err = io.WriteString(cmd.OutOrStdout(), text)
+			}
+			if err != nil {
+				return err
+			}
+			if tokenFile != "" {
+				return os.WriteFile(tokenFile, []byte(token+"\n"), 0o600)
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Read the schema at the token %s.\n", token)
+			return nil
+		},
+	}
+	client.register(cmd)
+	cmd.Flags().String("types", "", "print only the part that has these `TYPES`, such as billing/*")
+	cmd.Flags().StringVar(&tokenFile, "save-token", "", "`FILE` in which to save the token for the --read-at of a write")
+	return cmd
+}
+
+func newWriteSchemaCommand() *cobra.Command {
+	var client clientFlags
+	var readAt string
+	cmd := &cobra.Command{
+		Use: "write FILE", Short: "Replace the cluster's schema, or the part that the key owns", Args: cobra.ExactArgs(1),
+		Long: `Replace the cluster's schema with FILE and the files that it imports. With a key that is limited to types, FILE has
+only the declarations of those types, and all others stay as they are.`,
+		Example: "  pemba schema write billing.zed\n  pemba schema write schema.zed --read-at \"$(cat read-at.txt)\"",
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			text, err := joinFile(paths[0])
+			if err := cmp.Or(refuseEmptyFlags(cmd, "read-at"), err); err != nil {
+				return err
+			}
+			conn, err := client.dial()
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			ctx := cmd.Context()
+			if readAt != "" {
+				ctx = metadata.AppendToOutgoingContext(ctx, wire.SchemaReadAtHeader, readAt)
+			}
+			written, err := sendSchema(ctx, conn, text)
+			if err != nil {
+				return locateRefusal(paths[0], status.Convert(err))
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote the schema, with the token %s.\n", written.GetWrittenAt().GetToken())
 			return err
 		},
 	}
 	client.register(cmd)
+	cmd.Flags().StringVar(&readAt, "read-at", "", "fail if the schema has been written since this `TOKEN`")
 	return cmd
+}
+
+// schemaTries is how often a write of the schema is sent. Nodes may seem down while they prepare other teams' large schemas.
+const schemaTries = 6
+
+// sendSchema repeats a write that no node was available for, under one idempotency key.
+func sendSchema(ctx context.Context, conn grpc.ClientConnInterface, text string) (*v1.WriteSchemaResponse, error) {
+	ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, rand.Text())
+	written, err := backoff.Retry(ctx, func() (written *v1.WriteSchemaResponse, err error) {
+		if err = router.ConfirmSchemaCondition(ctx, conn, v1.SchemaService_WriteSchema_FullMethodName); err == nil {
+			written, err = v1.NewSchemaServiceClient(conn).WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: text})
+		}
+		if err != nil && status.Code(err) != codes.Unavailable {
+			err = backoff.Permanent(err)
+		}
+		return written, err
+	}, backoff.WithMaxTries(schemaTries))
+	if err != nil {
+		err = backoff.AsRetryError(err).LastErr
+	}
+	return written, err
+}
+
+// locateRefusal gives a node's refusal of a text its place in the files, if they show the same mistake by themselves.
+// The node knows only the line in the joined text.
+func locateRefusal(path string, refusal *status.Status) error {
+	if _, cause, _ := strings.Cut(refusal.Message(), ": "); fault.MetadataOf(refusal)["start_line_number"] != "" {
+		if _, err := compileFile(path); err != nil && strings.HasSuffix(err.Error(), cause) {
+			return err
+		}
+		return fmt.Errorf("%s: %s", path, refusal.Message())
+	}
+	return errors.New(refusal.Message())
+}
+
+// planFile previews a file as the whole schema, or as the part that has some types.
+func planFile(ctx context.Context, conn grpc.ClientConnInterface, path string, types auth.Types, limits preview.Limits) (*preview.Report, error) {
+	if !types.Limited() {
+		next, err := compileFile(path)
+		if err != nil {
+			return nil, err
+		}
+		return preview.Plan(ctx, conn, next, limits)
+	}
+	text, err := joinFile(path)
+	if err != nil {
+		return nil, err
+	}
+	part, err := schema.ParsePart(text, types.Covers)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return preview.PlanPart(ctx, conn, part, limits)
 }
 
 func newPlanCommand() *cobra.Command {
@@ -80,7 +232,7 @@ WriteSchema would refuse the schema.`,
 			if limits.Objects < 0 || limits.Time < 0 {
 				return errors.New("--sample and --time cannot be negative")
 			}
-			next, err := compileFile(paths[0])
+			types, err := typesFlag(cmd)
 			if err != nil {
 				return err
 			}
@@ -89,7 +241,7 @@ WriteSchema would refuse the schema.`,
 				return err
 			}
 			defer conn.Close()
-			report, err := preview.Plan(cmd.Context(), conn, next, limits)
+			report, err := planFile(cmd.Context(), conn, paths[0], types, limits)
 			if err != nil {
 				return err
 			}
@@ -100,6 +252,7 @@ WriteSchema would refuse the schema.`,
 		},
 	}
 	client.register(cmd)
+	cmd.Flags().String("types", "", "take FILE for the part that a key with these `TYPES` would write, such as billing/*")
 	cmd.Flags().IntVar(&limits.Objects, "sample", 100_000, "the most objects of each type to examine, or 0 for all")
 	cmd.Flags().DurationVar(&limits.Time, "time", time.Minute, "how long to compare answers, or 0 for no limit")
 	return cmd

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/hugepage"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/decisions"
 	"quillhouse.example/pemba/internal/server/node"
 )
 
@@ -69,6 +71,13 @@ func registerServingFlags(cmd *cobra.Command, file *config.Cluster) {
 	flags.DurationVar((*time.Duration)(&file.Clients.StopNotice), "stop-notice", 0, "how long to fail health checks after SIGTERM, before stopping (default 2s)")
 	flags.DurationVar((*time.Duration)(&file.Clients.SlowCheck), "slow-check", 0, "log the checks that take this long (default 100ms)")
 	flags.Var(&file.Memory, "memory", "memory for caches, such as 8GiB (default half of the machine's, or all that fits in the container)")
+	flags.StringVar(&file.DecisionLog.File, "decision-log", "", "`FILE` to which a line of JSON is added for each check and lookup")
+	flags.StringVar(&file.DecisionLog.Bucket, "decision-log-bucket", "", "`s3://BUCKET/PREFIX` to which that file is moved each minute")
+	flags.Var(&file.DecisionLog.Keep, "decision-log-keep", "disk space for that file and its rotated ones (default 1GiB)")
+	flags.StringSliceVar(&file.DecisionLog.Keys, "decision-log-keys", nil, "log only the keys with these `NAMES`")
+	flags.StringSliceVar(&file.DecisionLog.Types, "decision-log-types", nil, "log only these resource `TYPES`, such as doc,billing/*")
+	flags.StringSliceVar(&file.DecisionLog.Outcomes, "decision-log-outcomes", nil, "log only these `OUTCOMES`: allowed, denied, conditional, listed or error")
+	flags.BoolVar(&file.DecisionLog.Inputs, "decision-log-inputs", false, "log each request's context and assumed relationships too")
 }
 
 // runNode completes a node's config from the serving flags, and runs it until ctx ends or it fails.
@@ -88,6 +97,14 @@ func runNode(
 	if err := fitNode(ctx, &c, file.Memory); err != nil {
 		return err
 	}
+	if file.DecisionLog.File != "" {
+		if c.Decisions, err = decisions.Open(file.DecisionLog, cmp.Or(c.Self.Name, node.SingleNode), c.Dir, c.Logger); err != nil {
+			return err
+		}
+		defer c.Decisions.Close()
+	} else if !reflect.ValueOf(file.DecisionLog).IsZero() {
+		return errors.New("the decision log has settings, but no file; give --decision-log FILE")
+	}
 	c.Version = version
 	var stopTracing func()
 	c.Tracer, stopTracing = startTracing(ctx, cmp.Or(c.Self.Name, listen), c.Logger)
@@ -97,7 +114,7 @@ func runNode(
 		return err
 	}
 	defer func() { err = errors.Join(err, scheduler.Close()) }()
-	c.Processors, c.Reserve = scheduler, scheduler.Reserve
+	c.Processors, c.Reserve, c.NotePacket = scheduler, scheduler.Reserve, scheduler.Reserve.NotePacket
 	c.SlowCheck = time.Duration(file.Clients.SlowCheck)
 	if c.Listener, err = node.Listen(listen, file.Clients, c.Logger); err != nil {
 		return err

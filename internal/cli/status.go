@@ -74,7 +74,7 @@ func printCanStop(out io.Writer, report *status.Report, name string) error {
 }
 
 func fetchStatus(ctx context.Context, client *clientFlags) (*status.Report, error) {
-	body, err := callConsole(ctx, client, http.MethodGet, console.StatusPath)
+	body, err := callConsole(ctx, client, http.MethodGet, console.StatusPath, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func fetchStatus(ctx context.Context, client *clientFlags) (*status.Report, erro
 }
 
 // callConsole returns the body of a node's answer to an operator's request over HTTP.
-func callConsole(ctx context.Context, client *clientFlags, method, path string) ([]byte, error) {
+func callConsole(ctx context.Context, client *clientFlags, method, path string, content []byte) ([]byte, error) {
 	key, err := client.secret()
 	if err != nil {
 		return nil, err
@@ -95,7 +95,7 @@ func callConsole(ctx context.Context, client *clientFlags, method, path string) 
 		}
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, method, scheme+client.endpoint+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, scheme+client.endpoint+path, bytes.NewReader(content))
 	if err != nil {
 		return nil, err
 	}

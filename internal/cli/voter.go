@@ -44,6 +44,7 @@ func newVoterCommand() *cobra.Command {
 			settings := node.VoterConfig{Host: host, Name: self.Name, Voters: votersOf(file), History: time.Duration(file.History), Version: version}
 			settings.LogTail, settings.DeadAfter = time.Duration(file.LogTail), time.Duration(file.DeadAfter)
 			settings.VoterBytes = int(fitVoter(cmd.Context(), host.Logger))
+			go paceCollector(cmd.Context(), int64(settings.VoterBytes), 0, alwaysBusy)
 			if skewFile != "" {
 				settings.Clock = local.SkewedClock(cmd.Context(), skewFile)
 			}

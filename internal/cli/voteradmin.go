@@ -95,9 +95,10 @@ func newVoterOverrideCommand() *cobra.Command {
 	cmd := adminCommand(&cobra.Command{
 		Use:   "override",
 		Short: "Start the log although too few voters are left to vouch for those that restarted",
-		Long: "A restarted voter cannot tell whether its disk is an old copy, so it waits for enough others to vouch for it:\n" +
+		Long: "After a reboot, a voter cannot tell whether its disk is an old copy, so it waits for enough others to vouch for it:\n" +
 			"both of the others among three voters, and at least three of the other four among five.\n" +
-			"This command lets any majority go on instead. It loses nothing if none of their disks was restored from a copy.",
+			"This command lets any majority go on instead. It can lose writes if one of their disks was restored from a copy,\n" +
+			"or if a process that one of them has replaced still runs or is paused. It first waits until no stopped voter can resume.",
 		Example: "  pemba voter override --config cluster.yaml",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, _ []string) (string, error) {
@@ -108,7 +109,7 @@ func newVoterOverrideCommand() *cobra.Command {
 		leader, err := admin.Override(ctx, acceptLoss)
 		outcome := fmt.Sprintf("The log runs, led by %s.", leader.Name)
 		if acceptLoss {
-			outcome += " Restart every node: one that holds a write which the log has lost will say so, and must be emptied."
+			outcome += " Never start the lost voters on their old data. Restart every node: one that holds a write which the log has lost will say so, and must be emptied.\n" + promoteAdvice("--endpoint NODE")
 		}
 		return outcome, err
 	})

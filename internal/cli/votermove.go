@@ -24,7 +24,7 @@ func newVoterMoveCommand() *cobra.Command {
 		if len(moved) == 0 {
 			return "No voter that answers is waiting at a new address, so nothing was changed.", err
 		}
-		return fmt.Sprintf("The log runs, with new addresses for %s.", strings.Join(moved, ", ")), err
+		return fmt.Sprintf("The log runs, with new addresses for %s.\n%s", strings.Join(moved, ", "), promoteAdvice("--endpoint NODE")), err
 	})
 }
 
@@ -38,6 +38,6 @@ func newVoterRollbackCommand() *cobra.Command {
 		Example: "  pemba voter rollback --config cluster.yaml",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, _ []string) (string, error) {
-		return "The log now refuses any voter whose disk has a write from after the copy.", admin.Rollback(ctx)
+		return "The log now refuses any voter whose disk has a write from after the copy.\n" + promoteAdvice("--endpoint NODE"), admin.Rollback(ctx)
 	})
 }

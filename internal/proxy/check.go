@@ -11,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/sized"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/front"
@@ -18,9 +19,11 @@ import (
 
 // gatheredCheck is a CheckPermission that travels on the check stream. It has no goroutine, and is reused.
 type gatheredCheck struct {
-	proxy   *Proxy
-	call    *front.Call
-	key     *key
+	proxy *Proxy
+	call  *front.Call
+	key   *key
+	// message holds the bytes of the request's strings.
+	message sized.Text
 	request wire.Checks
 	// deadline is the caller's own.
 	deadline    time.Time
@@ -33,9 +36,9 @@ func (p *Proxy) gather(call *front.Call, message string) bool {
 	if len(message) > router.MaxCheckBytes || !call.HasOnlyHeaders(isInert) {
 		return false
 	}
-	g := p.idleChecks.Get().(*gatheredCheck)
-	if !g.request.Scan(message, false, 1) {
-		p.idleChecks.Put(g)
+	g := p.idleChecks.Get(len(message))
+	if g.proxy = p; !g.request.Scan(g.message.Hold(message), false, 1) {
+		g.recycle()
 		return false
 	}
 	item := &g.request.Items[0]
@@ -87,7 +90,12 @@ func (g *gatheredCheck) end(err error) {
 	} else {
 		call.Reply(g.reply)
 	}
-	p.idleChecks.Put(g)
+	g.recycle()
+}
+
+func (g *gatheredCheck) recycle() {
+	g.message.Release()
+	g.proxy.idleChecks.Put(g, g.message.Len())
 }
 
 var permissionships = [...]v1.CheckPermissionResponse_Permissionship{

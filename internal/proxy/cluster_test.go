@@ -54,6 +54,7 @@ func TestNoKeyGoesBackToAClusterThatTheProxyHasLeft(t *testing.T) {
 		restored := testcluster.Start(w.T, testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(testcluster.Key, w.keyPath)) }})
 		restored.RestoreFrom(w.Cluster)
 		restored.Nodes[0].Client().MustWriteSchema(schema + "\ndefinition restored {}")
+		restored.Promote()
 		restored.Network.Delay("sidecar", restored.Nodes[0].Name, 30*time.Millisecond) // So the abandoned one greets first.
 		var n names
 		n.point("first:1", w.Cluster, w.Nodes[0].API)

@@ -110,14 +110,17 @@ func (ks *keys) makeRoom(byHeader map[string]*key) bool {
 }
 
 // sweep drops the keys that are idle. It drops refused ones too, so that the next call asks the nodes again.
+// The last key stays however idle it is. Its greetings keep the proxy's newest token recent, which is what tells an old copy from the cluster.
 func (ks *keys) sweep() {
 	ks.changing.Lock()
 	defer ks.changing.Unlock()
 	next := maps.Clone(*ks.byHeader.Load())
-	maps.DeleteFunc(next, func(_ string, k *key) bool {
-		unwanted := k.idle.Add(1) >= idleSweeps || k.Refusal() != nil
-		return unwanted && ks.drop(k)
-	})
+	for header, k := range next {
+		unwanted := (k.idle.Add(1) >= idleSweeps && len(next) > 1) || k.Refusal() != nil
+		if unwanted && ks.drop(k) {
+			delete(next, header)
+		}
+	}
 	ks.byHeader.Store(&next)
 }
 

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/platform/hangup"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/methods"
@@ -30,6 +31,14 @@ var (
 
 // onlyReads is false for a method that this program does not know.
 func onlyReads(method string) bool { return methods.Of(method).Effect == methods.OnlyReads }
+
+// unlessAbandoned refuses to pass on a change whose caller has hung up. A node would hear of that only after the change.
+func unlessAbandoned(ctx context.Context, method string) error {
+	if onlyReads(method) {
+		return nil
+	}
+	return statusOf(hangup.Check(ctx)).Err()
+}
 
 // passing returns a service with the same methods, whose handlers pass each call on.
 func (p *Proxy) passing(service *grpc.ServiceDesc) *grpc.ServiceDesc {
@@ -139,7 +148,7 @@ func (p *Proxy) passStream(caller grpc.ServerStream, method string, shape *grpc.
 	}
 	if shape == bothWays {
 		go func() {
-			if err := passRequests(caller, node); err != nil {
+			if err := passRequests(caller, node, method); err != nil {
 				cancel(err)
 			}
 		}()
@@ -176,7 +185,7 @@ func passRequest(caller grpc.ServerStream, node grpc.ClientStream) error {
 }
 
 // passRequests closes the node's requests only at a confirmed end of the caller's: a node commits an import then.
-func passRequests(caller grpc.ServerStream, node grpc.ClientStream) error {
+func passRequests(caller grpc.ServerStream, node grpc.ClientStream, method string) error {
 	for {
 		var request message
 		switch err := caller.RecvMsg(&request); {
@@ -186,6 +195,9 @@ func passRequests(caller grpc.ServerStream, node grpc.ClientStream) error {
 			}
 			return node.CloseSend()
 		case err != nil:
+			return err
+		}
+		if err := unlessAbandoned(caller.Context(), method); err != nil {
 			return err
 		}
 		switch err := node.SendMsg(&request); {

@@ -22,6 +22,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/platform/rawconn"
+	"quillhouse.example/pemba/internal/platform/sized"
 	"quillhouse.example/pemba/internal/server/api"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/gateway"
@@ -65,7 +66,7 @@ type Proxy struct {
 	health  *health.Server
 	counts  counts
 	// idleChecks holds the state of gathered checks that have ended.
-	idleChecks sync.Pool
+	idleChecks sized.Pool[gatheredCheck]
 	// stopping ends when the proxy starts to stop.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -87,12 +88,11 @@ func New(c Config) (*Proxy, error) {
 		health: health.NewServer(), counts: newCounts(),
 	}
 	p.stopping, p.stop = context.WithCancel(context.Background())
-	p.idleChecks.New = func() any { return &gatheredCheck{proxy: p} }
 	if c.Nodes.RoutingKey != "" {
 		p.routing = group.Open("Bearer " + c.Nodes.RoutingKey)
 	}
 	p.port = front.New(front.Config{
-		Identify: func(string) (string, bool) { return callers, true }, Describe: methods.Describe, MethodOf: gateway.MethodOf, Budget: p.memory,
+		Identify: func(string) (string, error) { return callers, nil }, Describe: methods.Describe, MethodOf: gateway.MethodOf, Budget: p.memory,
 		NewBatch: func() front.Batch { return new(router.Batch) }, MaxMessageBytes: api.MaxMessageBytes,
 		Refused: p.counts.refused, Other: p.passOther, HTTP: p.newWeb(), TLS: c.TLS, Reserve: c.Reserve, Forwards: true,
 	})

@@ -20,6 +20,7 @@ import (
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/hangup"
 	"quillhouse.example/pemba/internal/server/console"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/gateway"
@@ -91,6 +92,9 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 		return true, err
 	}
 	method := gateway.MethodOf(r.URL.Path)
+	if err := k.ConfirmSchemaConditionOverHTTP(method, r); err != nil {
+		return account == callers, err
+	}
 	grant := p.memory.Open(account, methods.Of(method).Memory)
 	defer grant.Close()
 	if err := prepareBody(r, method, grant); err != nil {
@@ -179,8 +183,8 @@ func prepareBody(r *http.Request, method string, grant *budget.Grant) error {
 		r.ContentLength = -1 // Otherwise the node would take the last byte for the end.
 	}
 	sized := r.ContentLength >= 0
-	if !sized && !onlyReads(method) {
-		r.Body = confirmedBody{r.Body, r.Context()}
+	if !onlyReads(method) && r.ContentLength != 0 {
+		r.Body = confirmedBody{r.Body, r.Context(), sized}
 	}
 	if !sized || r.ContentLength > maxKeptBodyBytes || !onlyReads(method) {
 		return grant.Await(r.Context(), webCallBytes)
@@ -194,15 +198,20 @@ func prepareBody(r *http.Request, method string, grant *budget.Grant) error {
 	return err
 }
 
-// confirmedBody ends only if its end is not the start of a cancellation, since a node commits an import then.
+// confirmedBody is that of a change. It gives nothing once its caller has hung up. One of no stated size ends only if
+// its end is not the start of a cancellation, since a node commits an import then.
 type confirmedBody struct {
 	io.ReadCloser
-	ctx context.Context
+	ctx   context.Context
+	sized bool
 }
 
 func (b confirmedBody) Read(into []byte) (int, error) {
 	n, err := b.ReadCloser.Read(into)
-	if errors.Is(err, io.EOF) {
+	if gone := hangup.Check(b.ctx); gone != nil {
+		return 0, gone
+	}
+	if !b.sized && errors.Is(err, io.EOF) {
 		err = cmp.Or(front.ConfirmEnd(b.ctx), err)
 	}
 	return n, err

@@ -1,8 +1,8 @@
 #!/bin/bash
 # Five regions of eight nodes. All checks go to us-east, whose nodes have 16 cores between them.
 # With SPREAD=1, checks go to every region and all servers share SERVER_CORES.
-# The delayed links run on LINK_CORES, or else beside the servers. THREADS replaces each server's share of threads.
-# With OWN_CORES=1 as well as SPREAD, each node has one of SERVER_CORES, in turn, and one thread. The voters still share them all.
+# The delayed links run on LINK_CORES, or else beside the servers. THREADS replaces each server's share of threads, and HISTORY how long old snapshots are kept.
+# With OWN_CORES=1 as well as SPREAD, each node has one of SERVER_CORES, in turn, and one thread. The voters share OTHER_CORES, or else them all.
 # The cluster is restarted before a run of the cold scenario. Flags that begin with STOP or KILL send that
 # signal to a node 5 s into the run, and checks only to the others. A stopped node goes on after 3 s.
 # With CAP=memory or CAP=disk each node is capped as in one-node.sh, for the tuples that it owns. That needs jq.
@@ -12,10 +12,11 @@
 source "$(dirname "$0")/common.sh"
 : "${REGIONS:=5}" "${NODES:=8}" "${CELLS:=2}"
 manifest=$WORK/cluster/cluster.json
-cluster=("$PEMBA" local --dir "$WORK/cluster" --regions "$REGIONS" --nodes "$NODES" --cells "$CELLS" --base-port "$PORT")
+cluster=("$PEMBA" local --dir "$WORK/cluster" --regions "$REGIONS" --nodes "$NODES" --cells "$CELLS" --base-port "$PORT" ${HISTORY:+--history "$HISTORY"})
 if [[ -n ${SPREAD:-} ]]; then
 	: "${SERVER_CORES:=0-25}" "${GENERATOR_CORES:=26-$last_core}"
-	OTHER_CORES=$SERVER_CORES pins=() regions=()
+	: "${OTHER_CORES:=$SERVER_CORES}"
+	pins=() regions=()
 else
 	: "${SERVER_CORES:=0-15}" "${OTHER_CORES:=16-27}" "${GENERATOR_CORES:=28-$last_core}"
 	pins=(--pin "us-east=$SERVER_CORES" --pin "us-east-log=$OTHER_CORES") regions=(--check-region us-east)

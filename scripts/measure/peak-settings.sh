@@ -7,4 +7,4 @@ if [[ -z ${SERVER_CORES:-} ]]; then
 	if ((NODES <= 4)); then export OWN_CORES=${OWN_CORES-1}; fi
 fi
 : "${PROCESSES:=$(($(taskset -c "$GENERATOR_CORES" nproc) / ${REGIONS:-5} * ${REGIONS:-5}))}"
-traffic="--client stream --processes $PROCESSES ${SCENARIOS:+--scenario $SCENARIOS}"
+traffic="--client stream --processes $PROCESSES ${SCENARIOS:+--scenario $SCENARIOS} ${WRITE_RATE:+--write-rate $WRITE_RATE} ${SAMPLE:+--sample $SAMPLE}"

@@ -2,7 +2,8 @@
 // Markdown table. It needs two empty servers; run.sh starts them.
 //
 // One client makes one call at a time, on each server in turn, so both see the same requests and the same
-// noise. The answers must be of the same size and kind, or the run fails.
+// noise. The answers must be of the same size and kind, or the run fails. The client then sends Pemba's request
+// to a bare server, which does no work and replies with as many messages and bytes as Pemba did.
 package main
 
 import (
@@ -10,13 +11,15 @@ import (
 	"flag"
 	"fmt"
 	"iter"
-	"os"
+	"log"
 	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -25,24 +28,38 @@ const (
 	maxSamples = 300
 )
 
+// The servers take their turns in this order.
+const (
+	pembaServer = iota
+	spicedbServer
+	bareServer
+	serverCount
+)
+
 func main() {
 	pemba := flag.String("pemba", "", "Pemba's address")
 	spicedb := flag.String("spicedb", "", "SpiceDB's gRPC address")
 	spicedbHTTP := flag.String("spicedb-http", "", "SpiceDB's HTTP address")
+	bare := flag.String("bare", "", "the bare server's gRPC address")
+	bareHTTP := flag.String("bare-http", "", "the bare server's HTTP address")
+	servesBare := flag.Bool("serve-bare", false, "be the bare server")
 	key := flag.String("key", "", "the key of both servers")
 	only := flag.String("only", "", "time only the calls that match this regular expression")
 	budget := flag.Duration("time", 2*time.Second, "how long to repeat each call for")
 	office := flag.Bool("office", false, "use 2 million documents, and repeat one request of each kind")
 	runs := flag.Uint("runs", 1, "how often to go through the calls")
 	flag.Parse()
+	if *servesBare {
+		log.Fatal(serveBare(addresses{*bare, *bareHTTP}))
+	}
 	chosen := suite{data: slices.Values(dataSet()), calls: calls()}
 	if *office {
 		chosen = suite{officeData(), 30 * time.Second, officeCalls()}
 	}
 	chosen.calls = slices.Repeat(chosen.calls, int(*runs))
-	if err := chosen.run(context.Background(), [2]addresses{{*pemba, *pemba}, {*spicedb, *spicedbHTTP}}, *key, *only, *budget); err != nil {
-		fmt.Fprintln(os.Stderr, "calltime:", err)
-		os.Exit(1)
+	addrs := [...]addresses{{*pemba, *pemba}, {*spicedb, *spicedbHTTP}, {*bare, *bareHTTP}}
+	if err := chosen.run(context.Background(), addrs, *key, *only, *budget); err != nil {
+		log.Fatal(err)
 	}
 }
 
@@ -53,23 +70,27 @@ type suite struct {
 	calls  []call
 }
 
-func (s suite) run(ctx context.Context, addrs [2]addresses, key, only string, budget time.Duration) error {
+func (s suite) run(ctx context.Context, addrs [serverCount]addresses, key, only string, budget time.Duration) error {
 	wanted, err := regexp.Compile(only)
 	if err != nil {
 		return err
 	}
-	var servers [2]*server
+	var servers [serverCount]*server
 	for i, a := range addrs {
 		if servers[i], err = connect(a, key); err != nil {
 			return err
 		}
 		defer servers[i].conn.Close()
-		if err := load(ctx, servers[i], s.data); err != nil {
-			return fmt.Errorf("load %s: %w", a.grpc, err)
-		}
+	}
+	var loading errgroup.Group
+	for _, server := range servers[:bareServer] {
+		loading.Go(func() error { return load(ctx, server, s.data) })
+	}
+	if err := loading.Wait(); err != nil {
+		return fmt.Errorf("load the data: %w", err)
 	}
 	time.Sleep(s.settle)
-	fmt.Println("| Call | Input | gRPC: Pemba | SpiceDB | Ratio | HTTP: Pemba | SpiceDB | Ratio |")
+	fmt.Println("| Call | Input | gRPC: Pemba | SpiceDB | Bare | HTTP: Pemba | SpiceDB | Bare |")
 	fmt.Println("|---|---|--:|--:|--:|--:|--:|--:|")
 	for _, c := range s.calls {
 		if !wanted.MatchString(c.method + " " + c.input) {
@@ -81,7 +102,9 @@ func (s suite) run(ctx context.Context, addrs [2]addresses, key, only string, bu
 			if err != nil {
 				return fmt.Errorf("%s, %s: %w", c.method, c.input, err)
 			}
-			cells = append(cells, milliseconds(medians[0]), milliseconds(medians[1]), fmt.Sprintf("%.1f", float64(medians[1])/float64(medians[0])))
+			for _, median := range medians {
+				cells = append(cells, milliseconds(median))
+			}
 		}
 		fmt.Println("|", strings.Join(cells, " | "), "|")
 	}
@@ -89,31 +112,31 @@ func (s suite) run(ctx context.Context, addrs [2]addresses, key, only string, bu
 }
 
 // measure returns the median time of a call on each server.
-func measure(ctx context.Context, servers [2]*server, c call, via transport, budget time.Duration) (medians [2]time.Duration, err error) {
-	var samples [2][]time.Duration
+func measure(ctx context.Context, servers [serverCount]*server, c call, via transport, budget time.Duration) (medians [serverCount]time.Duration, err error) {
+	var samples [serverCount][]time.Duration
 	end := time.Now().Add(budget)
 	first, least := -warmups, minSamples
 	if c.once {
 		first, least = 0, 1
 	}
 	for n := first; n < least || (n < maxSamples && time.Now().Before(end)); n++ {
-		var shapes [2]uint64
+		var requests [serverCount]proto.Message
+		var got [serverCount]outcome
 		for i, s := range servers {
-			s.turn++
-			req, err := c.request(ctx, s)
-			if err != nil {
+			if s.turn++; i == bareServer {
+				requests[i], s.replies = requests[pembaServer], repliesLike(got[pembaServer])
+			} else if requests[i], err = c.request(ctx, s); err != nil {
 				return medians, err
 			}
-			got, err := via(s, ctx, describe(c.method), req, c.stopAfter)
-			if err != nil {
+			if got[i], err = via(s, ctx, describe(c.method), requests[i], c.stopAfter); err != nil {
 				return medians, fmt.Errorf("%s: %w", s.grpc, err)
 			}
-			if shapes[i] = got.shape; n >= 0 {
-				samples[i] = append(samples[i], got.elapsed)
+			if n >= 0 {
+				samples[i] = append(samples[i], got[i].elapsed)
 			}
 		}
-		if shapes[0] != shapes[1] {
-			return medians, fmt.Errorf("the answers differ: their shapes are %d and %d", shapes[0], shapes[1])
+		if ours, theirs := got[pembaServer].shape, got[spicedbServer].shape; ours != theirs {
+			return medians, fmt.Errorf("the answers differ: their shapes are %d and %d", ours, theirs)
 		}
 	}
 	for i, s := range samples {

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Starts one Pemba node, and SpiceDB on PostgreSQL, on loopback, and times each call on both.
+# Starts one Pemba node, SpiceDB on PostgreSQL and a bare server, on loopback, and times each call on all three.
 # Needs spicedb on the PATH and PostgreSQL's server programs. Arguments go to calltime (try -h).
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-port=${BASE_PORT:-16500} # This and the next three are used.
+port=${BASE_PORT:-16500} # This and the next five are used.
 pg_bin=${PG_BIN:-$(pg_config --bindir)}
 key=calltime
 dir=$(mktemp -d)
@@ -44,5 +44,8 @@ GOGC=1600 GOMEMLIMIT=6GiB spicedb serve --datastore-engine postgres \
 pids+=($!)
 "$dir/pemba" serve --data "$dir/data" --listen "127.0.0.1:$port" --key $key >"$dir/pemba.log" 2>&1 &
 pids+=($!)
+bare=(-bare "127.0.0.1:$((port + 4))" -bare-http "127.0.0.1:$((port + 5))")
+"$dir/calltime" -serve-bare "${bare[@]}" &
+pids+=($!)
 
-"$dir/calltime" -pemba "127.0.0.1:$port" -spicedb "127.0.0.1:$((port + 1))" -spicedb-http "127.0.0.1:$((port + 2))" -key $key "$@"
+"$dir/calltime" "${bare[@]}" -pemba "127.0.0.1:$port" -spicedb "127.0.0.1:$((port + 1))" -spicedb-http "127.0.0.1:$((port + 2))" -key $key "$@"

@@ -33,6 +33,8 @@ type server struct {
 	loaded *v1.ZedToken
 	// turn counts the timed calls, so that each can ask about different objects.
 	turn int
+	// replies is empty unless it is the bare server, and then says what that is to send.
+	replies string
 }
 
 func connect(a addresses, key string) (*server, error) {
@@ -59,6 +61,8 @@ type outcome struct {
 	// shape adds up the replies, the items in their lists, their counts and their enumerations.
 	shape uint64
 	last  proto.Message
+	// The server sent so many messages, of sizeBytes in all.
+	messages, sizeBytes int
 }
 
 func newReply(method protoreflect.MethodDescriptor) proto.Message {
@@ -69,8 +73,8 @@ func newReply(method protoreflect.MethodDescriptor) proto.Message {
 	return kind.New().Interface()
 }
 
-func (o *outcome) add(reply proto.Message) {
-	o.last, o.shape = reply, o.shape+1
+func (o *outcome) add(reply proto.Message, sizeBytes int) {
+	o.last, o.shape, o.messages, o.sizeBytes = reply, o.shape+1, o.messages+1, o.sizeBytes+sizeBytes
 	reply.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		switch {
 		case field.IsList():
@@ -107,7 +111,7 @@ func (s *server) overGRPC(ctx context.Context, method protoreflect.MethodDescrip
 	if err != nil {
 		return o, err
 	}
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", s.authorization))
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(ctx, "authorization", s.authorization, repliesHeader, s.replies))
 	defer cancel()
 	desc := &grpc.StreamDesc{ServerStreams: method.IsStreamingServer(), ClientStreams: method.IsStreamingClient()}
 	start := time.Now()
@@ -129,12 +133,15 @@ func (s *server) overGRPC(ctx context.Context, method protoreflect.MethodDescrip
 		messages = append(messages, message)
 	}
 	o.elapsed = time.Since(start)
+	if s.replies != "" {
+		return o, nil
+	}
 	for _, message := range messages {
 		reply := newReply(method)
 		if err := proto.Unmarshal(message, reply); err != nil {
 			return o, err
 		}
-		o.add(reply)
+		o.add(reply, len(message))
 	}
 	return o, nil
 }
@@ -150,6 +157,7 @@ func (s *server) overHTTP(ctx context.Context, method protoreflect.MethodDescrip
 		return o, err
 	}
 	post.Header.Set("Authorization", s.authorization)
+	post.Header.Set(repliesHeader, s.replies)
 	start := time.Now()
 	resp, err := http.DefaultClient.Do(post)
 	if err != nil {
@@ -163,7 +171,11 @@ func (s *server) overHTTP(ctx context.Context, method protoreflect.MethodDescrip
 		lines = append(lines, bytes.Clone(scanner.Bytes()))
 	}
 	o.elapsed = time.Since(start)
+	if s.replies != "" {
+		return o, scanner.Err()
+	}
 	for _, line := range lines {
+		sizeBytes := len(line)
 		streamed := struct{ Result json.RawMessage }{}
 		if method.IsStreamingServer() && json.Unmarshal(line, &streamed) == nil && streamed.Result != nil {
 			line = streamed.Result
@@ -172,7 +184,7 @@ func (s *server) overHTTP(ctx context.Context, method protoreflect.MethodDescrip
 		if err := protojson.Unmarshal(line, reply); err != nil {
 			return o, fmt.Errorf("%s: %.300s", resp.Status, line)
 		}
-		o.add(reply)
+		o.add(reply, sizeBytes)
 	}
 	return o, scanner.Err()
 }

@@ -46,6 +46,8 @@ const (
 	// A costly check visits a tree with so many branches, each of updatesPerWrite leaves.
 	branches     = 20
 	importedRows = 10_010
+	// The group that is rewritten has so many writes' worth of members.
+	memberWrites = 200
 	// A bulk call has too many checks to be answered inline, and a large one has all that a call may.
 	bulkChecks, largeBulkChecks = 300, 10_000
 	bulkTimeout                 = 3 * time.Second
@@ -62,6 +64,8 @@ var kinds = map[string]struct {
 	"watchers":      {prepareWatchers, "checkpoints"},
 	"importers":     {plain(importRows), "rows"},
 	"writers":       {plain(writeRows), "rows"},
+	"members":       {prepareMembers, "members"},
+	"exporters":     {plain(exportAll), "rows"},
 	"bulk":          {bulkOf(bulkChecks).prepare, "checks in time"},
 	"largebulk":     {bulkOf(largeBulkChecks).prepare, "checks in time"},
 	"costly":        {prepareCostly, "checks"},
@@ -129,6 +133,37 @@ func writeIfNoPrefix(ctx context.Context, conn *grpc.ClientConn, progress *atomi
 func writeRows(ctx context.Context, conn *grpc.ClientConn, progress *atomic.Int64) error {
 	_, err := write(ctx, conn, rows(updatesPerWrite, "doc:"+rand.Text()+"%d#owner@user:writer"))
 	return count(progress, updatesPerWrite, err)
+}
+
+// prepareMembers has the clients share the work of a directory sync: they add every member of one group, and then remove each.
+func prepareMembers(*grpc.ClientConn) (call, error) {
+	var taken atomic.Int64
+	return func(ctx context.Context, conn *grpc.ClientConn, progress *atomic.Int64) error {
+		part := taken.Add(1) - 1
+		if part >= 2*memberWrites {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		updates := rows(updatesPerWrite, fmt.Sprintf("group:synced#member@user:synced%d-%%d", part%memberWrites))
+		for i := range updates {
+			updates[i].Delete = part >= memberWrites
+		}
+		_, err := write(ctx, conn, updates)
+		return count(progress, updatesPerWrite, err)
+	}, nil
+}
+
+func exportAll(ctx context.Context, conn *grpc.ClientConn, progress *atomic.Int64) error {
+	stream, err := v1.NewPermissionsServiceClient(conn).ExportBulkRelationships(ctx, &v1.ExportBulkRelationshipsRequest{})
+	for err == nil {
+		var page *v1.ExportBulkRelationshipsResponse
+		page, err = stream.Recv()
+		progress.Add(int64(len(page.GetRelationships())))
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
 }
 
 // rows returns relationships from a format that takes their number.

@@ -102,7 +102,7 @@ func run() error {
 		conns = append(conns, conn)
 	}
 	servers := numbers(*pids)
-	used := make(chan []cpu.Time, 2)
+	used := make(chan []cpu.Process, 2)
 	for _, at := range []int{warmUp, *seconds} {
 		time.AfterFunc(time.Duration(at)*time.Second, func() { used <- cpu.Trees(servers) })
 	}
@@ -169,7 +169,7 @@ func encode(count int) ([][]byte, error) {
 	return requests, nil
 }
 
-func report(outcomes []second, cpuBefore, cpuAfter []cpu.Time) {
+func report(outcomes []second, cpuBefore, cpuAfter []cpu.Process) {
 	var all second
 	fmt.Println("second    saved  p50 ms  p99 ms  max ms   refused  p99 ms    failed")
 	line := func(name string, s second, seconds int) {
@@ -189,7 +189,7 @@ func report(outcomes []second, cpuBefore, cpuAfter []cpu.Time) {
 	fmt.Print("µs of CPU for each write saved:")
 	total := 0.0
 	for i := range cpuAfter {
-		each := float64(cpuAfter[i].Since(cpuBefore[i]).Total().Microseconds()) / float64(len(all.saved))
+		each := float64(cpuAfter[i].Since(cpuBefore[i].Time).Total().Microseconds()) / float64(len(all.saved))
 		total += each
 		fmt.Printf(" %.1f", each)
 	}

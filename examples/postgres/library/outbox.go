@@ -175,13 +175,11 @@ func (l Library) covering(ctx context.Context, last, saved client.Token) (client
 	if both == last || both == saved {
 		return both, nil
 	}
-	anyone := client.Object{Type: "user", ID: "anyone"} // The two have no order, so any check will do to have a node judge them.
-	check := client.Check{Resource: client.Object{Type: "folder", ID: "any"}, Permission: "view", Subject: anyone, Token: both}
-	judged, err := withinQuota(ctx, func(ctx context.Context) (client.Result, error) { return l.Pemba.Check(ctx, check) })
+	reduced, err := withinQuota(ctx, func(ctx context.Context) (client.Token, error) { return l.Pemba.Reduce(ctx, both) })
 	if status.Code(err) == codes.InvalidArgument {
 		return saved, nil
 	}
-	return judged.Token, err
+	return reduced, err
 }
 
 // send calls saved after each write that the change takes.

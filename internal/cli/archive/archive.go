@@ -27,6 +27,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/platform/bucket"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/loading"
 )
@@ -290,6 +291,9 @@ func (r *run) ledgerPath(cluster []byte) (string, error) {
 		path, err := filepath.Abs(file.Name)
 		if err != nil {
 			return "", err
+		}
+		if bucket.IsURL(file.Name) {
+			path = file.Name
 		}
 		key = append(append(key, path...), 0)
 	}

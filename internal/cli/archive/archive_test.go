@@ -24,6 +24,9 @@ definition doc {
 	relation viewer: user | user:* | doc#viewer | user with near | user with near and expiration
 }`
 
+// local is this machine's disk.
+var local Storage
+
 type fixture struct {
 	*testing.T
 	*Importer

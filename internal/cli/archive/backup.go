@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"compress/gzip"
 	"context"
@@ -12,7 +13,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/platform/bucket"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -65,45 +66,80 @@ func (m Manifest) checksum() string {
 	return fmt.Sprintf("%x", sha256.Sum256(text))
 }
 
-// Backup writes the schema and relationships of the last snapshot as of a time, or of the newest if that is zero, to a
-// new directory. It calls progress with the number written so far.
-func Backup(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, asOf time.Time, progress func(int)) (Manifest, error) {
-	return backUp(ctx, nodes, dir, loading.Backup{AsOf: asOf}, loading.Member{}, progress)
-}
-
-func backUp(
+// backUp writes the schema and relationships of the snapshot that a request chooses to a new directory. It calls progress
+// with the number written so far.
+func (s Storage) backUp(
 	ctx context.Context, nodes []grpc.ClientConnInterface, dir string, request loading.Backup, part loading.Member, progress func(int),
-) (_ Manifest, err error) {
+) (_ Manifest, failure error) {
 	snapshot, err := chooseSnapshot(ctx, nodes, request)
 	if err != nil {
 		return Manifest{}, explain(err, nil)
 	}
-	if part.Of > 1 {
-		release, err := claimPart(dir)
+	if part.Of > 1 || s.Bucket != nil {
+		release, err := s.claim(dir)
 		if err != nil {
 			return Manifest{}, err
 		}
-		defer release()
+		defer func() { release(failure) }()
 	} else if err := makeDir(dir, syncDir); err != nil {
 		return Manifest{}, fmt.Errorf("a backup needs a directory of its own: %w", err)
 	}
+	return s.save(ctx, nodes, dir, snapshot, part, progress)
+}
+
+// claim makes a backup's directory, or takes over the one that a run which was killed has left, and keeps other runs out of it.
+func (s Storage) claim(dir string) (release func(failure error), _ error) {
+	if err := s.ensureDir(dir); err != nil {
+		return nil, err
+	}
+	// A prefix of a bucket is never new, so only a lock shows that its files are those of a run. A run that fails leaves its lock.
+	if entries, err := s.list(dir); err != nil {
+		return nil, err
+	} else if s.Bucket != nil && len(entries) > 0 && (!hasEntry(entries, lockFile) || !hasOnly(entries, append(snapshotFiles, lockFile)...)) {
+		return nil, fmt.Errorf("a backup needs a directory of its own, and %s holds other files", dir)
+	}
+	lock, err := s.lockDir(dir, fmt.Errorf("another backup is writing %s; stop it first, or let it finish", dir))
+	if err != nil {
+		return nil, err
+	}
+	release = func(failure error) {
+		if lease, ofBucket := lock.(*bucket.Lease); ofBucket && failure != nil {
+			lease.Abandon()
+			return
+		}
+		if s.Bucket == nil {
+			_ = os.Remove(join(dir, lockFile)) // One that stays does no harm.
+		}
+		_ = lock.Close()
+	}
+	if err := s.makeWay(dir); err != nil {
+		release(err)
+		return nil, err
+	}
+	return release, nil
+}
+
+// save writes a snapshot to an empty directory, which it discards if it fails.
+func (s Storage) save(
+	ctx context.Context, nodes []grpc.ClientConnInterface, dir string, snapshot loading.Snapshot, part loading.Member, progress func(int),
+) (_ Manifest, err error) {
 	defer func() {
 		if err != nil {
-			err = errors.Join(err, os.RemoveAll(dir))
+			err = errors.Join(err, s.discard(dir))
 		}
 	}()
 	m := Manifest{Format: backupFormat, Snapshot: snapshot.Token, Time: snapshot.Time, Lineage: snapshot.Lineage, SHA256: map[string]string{}}
 	if part.Of > 1 {
 		m.Format, m.Part, ctx = partFormat, part, metadata.AppendToOutgoingContext(ctx, loading.PartHeader, part.String())
 	}
-	m.SHA256[schemaFile], err = writeFile(dir, schemaFile, func(w io.Writer) error {
+	m.SHA256[schemaFile], err = s.writeFile(dir, schemaFile, func(w io.Writer) error {
 		_, err := io.WriteString(w, snapshot.Schema)
 		return err
 	})
 	if err != nil {
 		return m, err
 	}
-	m.SHA256[relationshipsFile], err = writeFile(dir, relationshipsFile, func(w io.Writer) error {
+	m.SHA256[relationshipsFile], err = s.writeFile(dir, relationshipsFile, func(w io.Writer) error {
 		zipped, err := gzip.NewWriterLevel(w, gzip.BestSpeed)
 		if err != nil {
 			return err
@@ -122,11 +158,11 @@ func backUp(
 	case part.Index > 0:
 	case snapshot.OffersKeys:
 		m.Format = keysFormat
-		m.SHA256[keysFile], err = saveKeys(ctx, nodes, dir, keysFile, snapshot.Token)
+		m.SHA256[keysFile], err = s.saveKeys(ctx, nodes, dir, keysFile, snapshot.Token)
 	case snapshot.OffersLoads:
-		if m.SHA256[loadsFile], err = saveKeys(ctx, nodes, dir, loadsFile, snapshot.Token); errors.Is(err, errOffersNoKeys) { // The restore says so.
+		if m.SHA256[loadsFile], err = s.saveKeys(ctx, nodes, dir, loadsFile, snapshot.Token); errors.Is(err, errOffersNoKeys) { // The restore says so.
 			delete(m.SHA256, loadsFile)
-			err = os.RemoveAll(filepath.Join(dir, loadsFile))
+			err = s.discard(join(dir, loadsFile))
 		}
 	}
 	if err != nil {
@@ -134,23 +170,23 @@ func backUp(
 	}
 	m.Checksum = m.checksum()
 	text, err := json.Marshal(m)
-	if err = cmp.Or(err, syncDir(dir)); err != nil {
+	if err = cmp.Or(err, s.syncDir(dir)); err != nil {
 		return m, err
 	}
-	return m, replaceFile(filepath.Join(dir, manifestFile), append(text, '\n'))
+	return m, s.replaceFile(dir, manifestFile, bytes.NewReader(append(text, '\n')))
 }
 
 // errOffersNoKeys has a backup turn from a node of the fifth release to the next.
 var errOffersNoKeys = status.Error(codes.Unavailable, "the node has not been upgraded")
 
 // saveKeys writes a snapshot's keysFile or loadsFile, and returns its checksum.
-func saveKeys(ctx context.Context, nodes []grpc.ClientConnInterface, dir, name, snapshot string) (checksum string, _ error) {
+func (s Storage) saveKeys(ctx context.Context, nodes []grpc.ClientConnInterface, dir, name, snapshot string) (checksum string, _ error) {
 	framer := newFramer()
 	err := retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) (err error) {
-		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
+		if err := s.discard(join(dir, name)); err != nil {
 			return err
 		}
-		checksum, err = writeFile(dir, name, func(w io.Writer) error {
+		checksum, err = s.writeFile(dir, name, func(w io.Writer) error {
 			return receiveChunks(ctx, node, trail.KeysMethod, trail.Keys{Through: snapshot, OnlyLoads: name == loadsFile}, maxSilence, func(encoded []byte) error {
 				_, err := w.Write(framer.frame(encoded))
 				return err
@@ -218,11 +254,14 @@ func export(ctx context.Context, nodes []grpc.ClientConnInterface, at *v1.ZedTok
 	}
 }
 
-func readManifest(dir string) (m Manifest, _ error) {
-	path := filepath.Join(dir, manifestFile)
-	text, err := os.ReadFile(path)
+// errUnfinished is what a directory without a manifest is.
+var errUnfinished = errors.New("not a finished backup: it has no " + manifestFile)
+
+func (s Storage) readManifest(dir string) (m Manifest, _ error) {
+	path := join(dir, manifestFile)
+	text, err := s.readFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return m, fmt.Errorf("%s is not a finished backup: it has no %s", dir, manifestFile)
+		return m, fmt.Errorf("%s is %w", dir, errUnfinished)
 	}
 	if err = cmp.Or(err, json.Unmarshal(text, &m)); err != nil {
 		return m, fmt.Errorf("read the backup's %s: %w", path, err)
@@ -237,8 +276,8 @@ func readManifest(dir string) (m Manifest, _ error) {
 }
 
 // VerifyBackup returns the manifest of a backup whose files are whole.
-func VerifyBackup(dir string) (Manifest, error) {
-	m, err := readManifest(dir)
+func (s Storage) VerifyBackup(dir string) (Manifest, error) {
+	m, err := s.readManifest(dir)
 	if err != nil {
 		return m, err
 	}
@@ -247,7 +286,7 @@ func VerifyBackup(dir string) (Manifest, error) {
 		names = append(names, name)
 	}
 	for _, name := range names {
-		file, err := os.Open(filepath.Join(dir, name))
+		file, err := s.open(join(dir, name))
 		if err != nil {
 			return m, err
 		}
@@ -257,7 +296,7 @@ func VerifyBackup(dir string) (Manifest, error) {
 			return m, err
 		}
 		if hex.EncodeToString(hash.Sum(nil)) != m.SHA256[name] {
-			return m, fmt.Errorf("%s is not as it was backed up: it is damaged, cut short or edited", file.Name())
+			return m, fmt.Errorf("%s is not as it was backed up: it is damaged, cut short or edited", join(dir, name))
 		}
 	}
 	return m, nil

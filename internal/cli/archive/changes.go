@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"compress/flate"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,9 +13,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
@@ -27,6 +28,12 @@ const (
 	frameHeaderBytes = 12
 	// maxChunkMessage is more than the largest schema needs.
 	maxChunkMessage = 64 << 20
+
+	// changesFileBytes is where a file of changes is ended, as it also is after a quarter of Keep.
+	changesFileBytes = 16 << 20
+	// A file that is written whole at each commit is ended once it has passed both of these. So a quiet cluster costs
+	// little at each commit, and a busy one makes a file only every eight seconds.
+	rewrittenBytes, rewrittenCommits = 32 << 10, 16
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -68,7 +75,7 @@ type fileEnd struct {
 
 // read visits a file's chunks up to any flaw, including those of a last change that is not whole.
 func (f changesFile) read(visit func(*trail.Chunk) error) (end fileEnd, _ error) {
-	file, err := os.Open(f.path)
+	file, err := f.in.open(f.path)
 	if err != nil {
 		return end, err
 	}
@@ -141,75 +148,130 @@ func inflate(payload []byte) (*trail.Chunk, error) {
 // changesWriter appends to a backup's last file of changes.
 type changesWriter struct {
 	*framer
-	dir  string
-	file *os.File
+	in        Storage
+	dir, name string
+	now       func() time.Time
+	// file is the named one or, if that cannot be appended to, a temporary copy from which each commit replaces it.
+	file    *os.File
+	commits int
 	// The file begins after first. Its last whole change is last, which ends at wholeBytes.
 	first, last           trail.Change
 	wholeBytes, sizeBytes int64
-	// unsure is set while the file may go on past sizeBytes, with frames that an earlier run never noted as durable.
-	unsure bool
-	// lastHeld is then the token of the last whole change that the file has.
-	lastHeld string
+	ahead                 ahead
 }
 
-func newChangesWriter(dir string) *changesWriter {
-	return &changesWriter{framer: newFramer(), dir: dir}
+func newChangesWriter(in Storage, dir string) *changesWriter {
+	return &changesWriter{framer: newFramer(), in: in, dir: dir, now: time.Now}
 }
 
-// open goes on after the change that the backup had reached, or from the file's start if that is later.
+// open goes on after the file's last whole change, so whatever a restore could use is kept.
 //
-// Any frames after that may have met a sync that failed. Linux then reads them from its cache as if they were sound,
-// and no later sync writes them. So they are fetched again. They stay until then, since the cluster may be gone.
+// The frames after the change that the backup had reached may have met a sync that failed. Linux then reads them from
+// its cache as if they were sound, and no later sync writes them. So such a file is first replaced by a copy.
 func (w *changesWriter) open(path string, reached progress) error {
-	var first *trail.Change
-	end, err := changesFile{path: path}.read(func(c *trail.Chunk) error {
-		if first != nil && token.RevisionOf(c.After) >= reached.revision() {
-			return errReached
+	w.name, w.commits = filepath.Base(path), 0
+	first, end, err := w.readEnds(path, reached)
+	if err == nil && w.in.canAppend() && end.last.Revision() > max(reached.revision(), first.Revision()) {
+		err = w.readWhole(path, end, func(content io.Reader) error { return w.in.replaceFile(w.dir, w.name, content) })
+		if err == nil {
+			first, end, err = w.readEnds(path, reached) // The cache may have dropped some frames meanwhile.
 		}
+	}
+	switch {
+	case err != nil:
+	case w.in.canAppend():
+		w.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	default:
+		err = w.readWhole(path, end, w.copyToTemporary)
+	}
+	if err != nil {
+		return err
+	}
+	w.first, w.last, w.wholeBytes = *first, *end.last, end.wholeBytes
+	return w.commit()
+}
+
+// takeOver is open for a bucket, where a write of the last follower may still be on its way. That write would lengthen
+// the last file, or begin one after its last change or after a newer base. So this gives the file a new version, and
+// takes the next name, before it adds anything.
+func (w *changesWriter) takeOver(path string, reached progress, newestBase trail.Change) error {
+	_, end, err := w.readEnds(path, reached)
+	if err != nil {
+		return err
+	}
+	err = w.readWhole(path, end, func(content io.Reader) error {
+		first, err := readFrame(content)
+		if err != nil {
+			return err
+		}
+		return w.in.replaceFile(w.dir, filepath.Base(path), io.MultiReader(bytes.NewReader(salted(first)), content))
+	})
+	switch {
+	case err != nil:
+		return err
+	case newestBase.Revision() > end.last.Revision(): // The last follower had found a gap.
+		return w.begin(newestBase)
+	}
+	return w.begin(*end.last)
+}
+
+// salted returns a frame that is like no other. Nothing reads what follows a payload's deflated data.
+func salted(payload []byte) []byte { return frameOf(append(payload, rand.Text()...)) }
+
+// readWhole passes on a file as far as its last whole change.
+func (w *changesWriter) readWhole(path string, end fileEnd, use func(io.Reader) error) error {
+	file, err := w.in.open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return use(io.LimitReader(file, end.wholeBytes))
+}
+
+func (w *changesWriter) copyToTemporary(content io.Reader) (err error) {
+	if w.file, err = os.CreateTemp("", "pemba-changes-"); err != nil {
+		return err
+	}
+	if err := os.Remove(w.file.Name()); err != nil { // So it goes with the process.
+		return err
+	}
+	_, err = io.Copy(w.file, content)
+	return err
+}
+
+func (w *changesWriter) isFull() bool {
+	return w.sizeBytes >= changesFileBytes || (!w.in.canAppend() && w.sizeBytes >= rewrittenBytes && w.commits >= rewrittenCommits)
+}
+
+// readEnds returns a file's first change and its end. It refuses a file that ends before what the backup had reached.
+func (w *changesWriter) readEnds(path string, reached progress) (first *trail.Change, _ fileEnd, _ error) {
+	end, err := changesFile{in: w.in, path: path}.read(func(c *trail.Chunk) error {
 		first = cmp.Or(first, &c.Changes[0])
 		return nil
 	})
 	switch {
-	case err != nil && !errors.Is(err, errReached):
-		return err
+	case err != nil:
 	case end.last == nil:
-		return cmp.Or(end.flaw, fmt.Errorf("%s is damaged: it is empty", path))
+		err = cmp.Or(end.flaw, fmt.Errorf("%s is damaged: it is empty", path))
 	case end.last.Revision() < reached.revision():
-		return fmt.Errorf("%w; keep the directory, and follow into a new one", reached.shortfall(end.last, end.flaw))
+		err = fmt.Errorf("%w; keep the directory, and follow into a new one", reached.shortfall(end.last, end.flaw))
 	}
-	if w.unsure = err != nil || end.flaw != nil; w.unsure {
-		rest, err := changesFile{path: path, startBytes: end.wholeBytes}.read(func(*trail.Chunk) error { return nil })
-		if err != nil {
-			return err
-		}
-		w.lastHeld = cmp.Or(rest.last, end.last).Token
-	}
-	if w.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0); err != nil {
-		return err
-	}
-	w.first, w.last, w.wholeBytes, w.sizeBytes = *first, *end.last, end.wholeBytes, end.wholeBytes
-	return w.note()
-}
-
-func (w *changesWriter) dropUnsure() error {
-	if !w.unsure {
-		return nil
-	}
-	return w.commit()
+	return first, end, err
 }
 
 // begin starts a file for the changes after one. Whatever was appended to the file before must have been committed.
 func (w *changesWriter) begin(after trail.Change) error {
-	if err := w.dropUnsure(); err != nil {
-		return err
-	}
 	start := trail.Chunk{After: after.Token, Changes: []trail.Change{{Token: after.Token, Time: after.Time, Kind: change.Tick}}}
-	path := filepath.Join(w.dir, changesName(after.Revision()))
-	if err := replaceFile(path, w.frame(start.Encode())); err != nil {
+	name := changesName(after.Revision())
+	frame := w.frame(start.Encode())
+	if w.in.Bucket != nil { // The file may replace one that was begun alike.
+		frame = salted(frame[frameHeaderBytes:])
+	}
+	if err := w.in.replaceFile(w.dir, name, bytes.NewReader(frame)); err != nil {
 		return err
 	}
 	w.close()
-	return w.open(path, progress{})
+	return w.open(join(w.dir, name), progress{})
 }
 
 // close loses nothing that has been committed.
@@ -224,9 +286,6 @@ func (w *changesWriter) append(encoded []byte) error {
 	if chunk.After != w.last.Token {
 		return fmt.Errorf("the node sent the changes after %s, and not after %s", chunk.After, w.last.Token)
 	}
-	if err := w.dropUnsure(); err != nil {
-		return err
-	}
 	n, err := w.file.Write(w.frame(encoded))
 	w.sizeBytes += int64(n)
 	if err != nil {
@@ -240,17 +299,24 @@ func (w *changesWriter) append(encoded []byte) error {
 
 // commit removes what follows the last whole change, makes the rest durable, and only then notes how far that is.
 func (w *changesWriter) commit() error {
+	w.sizeBytes, w.commits = w.wholeBytes, w.commits+1
+	if err := w.makeDurable(); err != nil {
+		return err
+	}
+	if isInFuture(&w.last, w.now()) {
+		w.ahead = ahead{w.last.Token, w.last.Time.UTC()}
+	}
+	return progress{Token: w.last.Token, Time: w.last.Time.UTC(), Ahead: w.ahead}.save(w.in, w.dir)
+}
+
+func (w *changesWriter) makeDurable() error {
+	if !w.in.canAppend() {
+		_, err := w.file.Seek(w.wholeBytes, io.SeekStart) // What follows is written over.
+		return cmp.Or(err, w.in.replaceFile(w.dir, w.name, io.NewSectionReader(w.file, 0, w.wholeBytes)))
+	}
 	// A file that has been replaced lacks what was appended since. To follow on would tell the cluster that it has a backup.
 	if named, err := os.Stat(w.file.Name()); errors.Is(err, os.ErrNotExist) || (err == nil && named.Size() < w.wholeBytes) {
 		return fmt.Errorf("%s has been removed, replaced or cut short; keep what is left, and follow into a new directory", w.file.Name())
 	}
-	w.sizeBytes, w.unsure = w.wholeBytes, false
-	if err := cmp.Or(w.file.Truncate(w.wholeBytes), w.file.Sync()); err != nil {
-		return err
-	}
-	return w.note()
-}
-
-func (w *changesWriter) note() error {
-	return progress{Token: w.last.Token, Time: w.last.Time.UTC()}.save(w.dir)
+	return cmp.Or(w.file.Truncate(w.wholeBytes), w.file.Sync())
 }

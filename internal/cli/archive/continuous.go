@@ -1,18 +1,18 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/bucket"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
@@ -36,12 +36,15 @@ type continuous struct {
 	bases []base
 	// damaged has the other bases, of which only the names can be trusted.
 	damaged []base
-	changes []changesFile
-	reached progress
+	// unfinished has the bases in a bucket that were being written or removed.
+	unfinished []base
+	changes    []changesFile
+	reached    progress
 }
 
 type base struct {
 	Manifest
+	in       Storage
 	dir      string
 	revision tuple.Revision
 	damage   error
@@ -53,6 +56,7 @@ func (b base) position() trail.Change {
 }
 
 type changesFile struct {
+	in        Storage
 	path      string
 	after     tuple.Revision
 	sizeBytes int64
@@ -66,17 +70,25 @@ type progress struct {
 	Format int       `json:"format"`
 	Token  string    `json:"token,omitempty"`
 	Time   time.Time `json:"time,omitzero"`
+	Ahead  ahead     `json:"ahead,omitzero"`
+}
+
+// ahead names the last change whose time was in the future by the follower's clock when it was saved. The log marks such
+// changes only once the voters' clocks are put right, and the backup may have ended by then.
+type ahead struct {
+	Token string    `json:"token"`
+	Time  time.Time `json:"time"`
 }
 
 func (p progress) revision() tuple.Revision { return token.RevisionOf(p.Token) }
 
-func (p progress) save(dir string) error {
+func (p progress) save(in Storage, dir string) error {
 	p.Format = continuousFormat
 	text, err := json.Marshal(p)
 	if err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(dir, continuousFile), append(text, '\n'))
+	return in.replaceFile(dir, continuousFile, bytes.NewReader(append(text, '\n')))
 }
 
 // shortfall reports files that end with an earlier change. The flaw that ends them may be nil.
@@ -88,46 +100,43 @@ func (p progress) shortfall(last *trail.Change, flaw error) error {
 func timeText(c *trail.Change) string { return c.Time.UTC().Format(time.RFC3339Nano) }
 
 // listContinuous fails with fs.ErrNotExist if the directory is no continuous backup.
-func listContinuous(dir string) (c continuous, _ error) {
-	text, err := os.ReadFile(filepath.Join(dir, continuousFile))
+func (s Storage) listContinuous(dir string) (c continuous, _ error) {
+	text, err := s.readFile(join(dir, continuousFile))
 	if err = cmp.Or(err, json.Unmarshal(text, &c.reached)); err != nil {
 		return c, fmt.Errorf("read the backup's %s: %w", continuousFile, err)
 	}
 	if c.reached.Format != continuousFormat {
 		return c, fmt.Errorf("the backup has format %d, and this release reads only %d; use a newer one", c.reached.Format, continuousFormat)
 	}
-	entries, err := os.ReadDir(dir)
+	entries, err := s.list(dir)
 	if err != nil {
 		return c, err
 	}
 	for _, entry := range entries {
-		path := filepath.Join(dir, entry.Name())
-		if revision, ok := revisionIn(entry.Name(), basePattern); ok {
-			manifest, err := readManifest(path)
+		path := join(dir, entry.Name)
+		if revision, ok := revisionIn(entry.Name, basePattern); ok {
+			manifest, err := s.readManifest(path)
 			switch {
+			case s.Bucket != nil && errors.Is(err, errUnfinished):
+				c.unfinished = append(c.unfinished, base{dir: path, revision: revision})
 			case err != nil:
 				c.damaged = append(c.damaged, base{dir: path, revision: revision, damage: err})
 			case token.RevisionOf(manifest.Snapshot) != revision:
 				return c, fmt.Errorf("%s holds another snapshot than its name says; give it back its name", path)
 			default:
-				c.bases = append(c.bases, base{Manifest: manifest, dir: path, revision: revision})
+				c.bases = append(c.bases, base{Manifest: manifest, in: s, dir: path, revision: revision})
 			}
-		} else if after, ok := revisionIn(entry.Name(), changesPattern); ok {
-			info, err := entry.Info()
-			if err != nil {
-				return c, err
-			}
-			c.changes = append(c.changes, changesFile{path: path, after: after, sizeBytes: info.Size()})
+		} else if after, ok := revisionIn(entry.Name, changesPattern); ok {
+			c.changes = append(c.changes, changesFile{in: s, path: path, after: after, sizeBytes: entry.SizeBytes})
 		}
 	}
 	return c, nil
 }
 
 // hasChanges reports whether a directory holds a file of changes.
-func hasChanges(dir string) bool {
-	entries, _ := os.ReadDir(dir) // Whoever reads the backup reports that.
-	return slices.ContainsFunc(entries, func(e os.DirEntry) bool {
-		_, ok := revisionIn(e.Name(), changesPattern)
+func hasChanges(entries []bucket.Entry) bool {
+	return slices.ContainsFunc(entries, func(e bucket.Entry) bool {
+		_, ok := revisionIn(e.Name, changesPattern)
 		return ok
 	})
 }

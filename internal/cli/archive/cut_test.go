@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -82,6 +84,52 @@ func TestALastLineNeedsNoEndIfItIsClosed(t *testing.T) {
 	} {
 		if rows, err := rowsOf("whole", strings.NewReader(text)); err != nil || len(rows) == 0 {
 			t.Errorf("%q gave %q and %v", strings.TrimSpace(text), rows, err)
+		}
+	}
+}
+
+func TestATablesLastLineNeedsNoEndIfNoLongerRowBeginsSo(t *testing.T) {
+	columns := Columns{Ignored: []string{"note"}, schema: must.Get(schema.Load(`use expiration
+		definition user {}
+		definition user_group { relation member: user }
+		caveat near(ok bool) { ok }
+		definition doc {
+			relation view: user
+			relation viewer: user | user_group | user_group#member
+			relation guest: user | user with near | user with expiration
+		}`))}
+	for text, accepted := range map[string]bool{
+		"resource_type,resource_id,subject_type,subject_id,relation\ndoc,a,user,12,viewer":                              true,
+		"resource_type,resource_id,subject_type,subject_id,relation\ndoc,a,user,12,view":                                false,
+		"resource_type,resource_id,relation,subject_id,subject_type\ndoc,a,view,12,user":                                true,
+		"resource_type,resource_id,relation,subject_id,subject_type\ndoc,a,viewer,12,user":                              false,
+		"resource_type,resource_id,relation,subject_id,subject_type\ndoc,a,viewer,12,user_gr":                           false,
+		"resource_id,relation,subject_type,subject_id,resource_type\na,viewer,user,12,doc":                              true,
+		"resource_type,resource_id,relation,subject_type,subject_id\ndoc,a,viewer,user,12":                              false,
+		"resource_type,resource_id,relation,subject_type,subject_id,note\ndoc,a,viewer,user,12,hi":                      true,
+		"resource_type,resource_id,relation,subject_type,subject_id,note\ndoc,a,viewer,user,12":                         false,
+		"resource_type,resource_id,relation,subject_type,subject_id,\ndoc,a,viewer,user,12":                             false,
+		"resource_type,resource_id,relation,subject_type,subject_id,subject_relation\ndoc,a,viewer,user,12,":            true,
+		"resource_type,resource_id,relation,subject_type,subject_id,subject_relation\ndoc,a,viewer,user_group,12,":      false,
+		"resource_type,resource_id,relation,subject_type,subject_id,caveat\ndoc,a,guest,user,12,near":                   true,
+		"resource_type,resource_id,relation,subject_type,subject_id,caveat\ndoc,a,guest,user,12,":                       false,
+		"resource_type,resource_id,relation,subject_type,subject_id,expiry\ndoc,a,viewer,user,12,":                      true,
+		"resource_type,resource_id,relation,subject_type,subject_id,expiry\ndoc,a,guest,user,12,":                       false,
+		"resource_type,resource_id,relation,subject_type,subject_id,expiry\ndoc,a,guest,user,12,2100-01-01T00:00:00Z":   true,
+		"resource_type,resource_id,relation,subject_type,subject_id,expiry\ndoc,a,guest,user,12,2100-01-01T00:00:00+05": false,
+		"resource_type,resource_id,note,subject_type,subject_id,relation\ndoc,a,\"x\ndoc,a,y,user,12,viewer":            false,
+	} {
+		for _, whole := range []bool{false, true} {
+			columns.LastLineWhole = whole
+			var first error
+			rows := 0
+			for _, err := range columns.rows([]File{{Name: "piped", Reader: bytes.NewBufferString(text)}}) {
+				rows, first = rows+1, cmp.Or(first, err)
+			}
+			shown := errors.Is(first, errCut) && strings.Contains(first.Error(), text[strings.LastIndex(text, "\n")+1:])
+			if refuse := !accepted && !whole; shown != refuse || (accepted && (first != nil || rows != 1)) {
+				t.Errorf("%q, confirmed: %v, gave %d rows and %v", text, whole, rows, first)
+			}
 		}
 	}
 }

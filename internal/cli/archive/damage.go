@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"io"
 	"math"
-	"os"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
@@ -17,7 +16,7 @@ import (
 // pastFlaw returns what is left of a file from the first sound frame after one that is not, if there is any.
 // The last whole change before the flaw was read, and the rest has the whole of every change after wholeAfter.
 func (f changesFile) pastFlaw(flawAt int64, read tuple.Revision) (rest changesFile, wholeAfter tuple.Revision, found bool) {
-	file, err := os.Open(f.path)
+	file, err := f.in.open(f.path)
 	if err != nil {
 		return f, 0, false
 	}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,12 +11,17 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
-func (f *followed) list() continuous { return must.Get(listContinuous(f.dir)) }
+func (f *followed) list() continuous { return must.Get(local.listContinuous(f.dir)) }
 
 // addBase takes one where a stopped follower has reached, as tend does.
 func (f *followed) addBase() base {
@@ -29,7 +35,7 @@ func (f *followed) flip(path string) {
 }
 
 // After a sync has failed, Linux shows the bytes until the next mount, and writes them only if they are written again.
-func TestFramesWhoseSyncMayHaveFailedAreFetchedAgain(t *testing.T) {
+func TestFramesWhoseSyncMayHaveFailedAreWrittenAgain(t *testing.T) {
 	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
 		f.settle()
 		path, notePath := f.changesFiles()[0], filepath.Join(f.dir, continuousFile)
@@ -38,7 +44,8 @@ func TestFramesWhoseSyncMayHaveFailedAreFetchedAgain(t *testing.T) {
 		f.follow()
 		f.settle()
 		f.put(notePath, noted)
-		cached := must.Get(os.ReadFile(path))
+		cached, unsynced := must.Get(os.ReadFile(path)), must.Get(os.Open(path)) // While it is open, no other file takes its number.
+		defer unsynced.Close()
 
 		f.cluster.Nodes[0].Crash()
 		f.follow()
@@ -50,12 +57,66 @@ func TestFramesWhoseSyncMayHaveFailedAreFetchedAgain(t *testing.T) {
 		f.client.MustWrite(testcluster.Delete(viewers(2)...))
 		f.follow()
 		f.settle()
-		if onDisk := must.Get(os.ReadFile(path)); bytes.HasPrefix(onDisk, cached) {
+		onDisk := must.Get(os.ReadFile(path))
+		if os.SameFile(must.Get(unsynced.Stat()), must.Get(os.Stat(path))) && bytes.HasPrefix(onDisk, cached) {
 			clear(onDisk[len(synced):len(cached)])
 			f.put(path, onDisk)
 		}
 		f.restored(Until{}).want(viewers(20)[2:])
 	})
+}
+
+// The note is older than the changes in a copy of a running backup. The cluster then has only some of those changes, or none.
+func TestFramesPastTheNoteAreKeptIfTheClusterCannotSendThemAgain(t *testing.T) {
+	for name, failure := range map[string]struct {
+		chunks int
+		code   codes.Code
+	}{"forgotten": {0, codes.OutOfRange}, "lost after one chunk": {1, codes.Unavailable}} {
+		t.Run(name, func(t *testing.T) {
+			withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+				noted := f.list().reached
+				f.Overwrite = true
+				f.mustLoad(bulky())
+				revoked := f.client.MustWrite(testcluster.Delete(viewers(1)...))
+				want := f.rowsAt(revoked)
+				f.client.MustWrite(testcluster.Touch(viewers(1)...))
+				f.settle()
+				must.Do(noted.save(local, f.dir))
+
+				f.Nodes = []grpc.ClientConnInterface{&failingTrail{ClientConnInterface: f.Nodes[0], chunks: failure.chunks, code: failure.code}}
+				f.follow()
+				f.settle()
+				f.restored(Until{Token: revoked.Token}).want(want)
+			})
+		})
+	}
+}
+
+// failingTrail is a node that sends only so many chunks of changes, and then fails with a code.
+type failingTrail struct {
+	grpc.ClientConnInterface
+	chunks int
+	code   codes.Code
+}
+
+func (n *failingTrail) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+	stream, err := n.ClientConnInterface.NewStream(ctx, desc, method, options...)
+	if method != trail.FollowMethod {
+		return stream, err
+	}
+	return failingTrailStream{stream, n}, err
+}
+
+type failingTrailStream struct {
+	grpc.ClientStream
+	node *failingTrail
+}
+
+func (s failingTrailStream) RecvMsg(m any) error {
+	if s.node.chunks--; s.node.chunks < 0 {
+		return status.Error(s.node.code, "the changes cannot be had")
+	}
+	return s.ClientStream.RecvMsg(m)
 }
 
 func TestFramesPastTheNoteAreKeptIfTheClusterHasLostThem(t *testing.T) {
@@ -66,7 +127,7 @@ func TestFramesPastTheNoteAreKeptIfTheClusterHasLostThem(t *testing.T) {
 		voterDisk, nodeDisk := voter.CopyDisk(), p.CopyDisk()
 		f.client.MustWrite(testcluster.Delete(viewers(1)...))
 		f.settle()
-		must.Do(noted.save(f.dir))
+		must.Do(noted.save(local, f.dir))
 		f.cluster.CrashAll()
 		voter.Disk, p.Disk = voterDisk, nodeDisk
 		voter.Start()
@@ -92,7 +153,7 @@ func TestDamageBeforeTheBaseCostsNoLaterChange(t *testing.T) {
 		f.client.MustWrite(testcluster.Delete(viewers(1)...))
 		f.follow()
 		f.settle()
-		sound, last := must.Get(os.ReadFile(path)), must.Get(Open(f.dir, Until{})).end
+		sound, last := must.Get(os.ReadFile(path)), must.Get(local.Open(f.dir, Until{})).end
 		zeroed := func(from, to int) []byte { return slices.Concat(sound[:from], make([]byte, to-from), sound[to:]) }
 		if _, err := f.edited(path, zeroed(20, 30), Until{}); err == nil || !strings.Contains(err.Error(), "Move the earlier bases") {
 			f.Fatalf("beside the earlier base, the damage gave %v", err)
@@ -130,7 +191,7 @@ func TestADamagedBaseIsNamedAndAnotherServes(t *testing.T) {
 				sound := must.Get(os.ReadFile(path))
 				f.flip(path)
 				isRead := name == manifestFile || i == 1
-				if m := must.Get(Open(f.dir, Until{})); isRead && !strings.Contains(fmt.Sprint(m.Warnings), path) {
+				if m := must.Get(local.Open(f.dir, Until{})); isRead && !strings.Contains(fmt.Sprint(m.Warnings), path) {
 					f.Errorf("the warnings of damage to %s are %q", path, m.Warnings)
 				}
 				f.restored(Until{}).want(viewers(20)[2:])

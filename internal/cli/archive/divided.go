@@ -1,16 +1,14 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"time"
 
 	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/platform/bucket"
 
 	"quillhouse.example/pemba/internal/protocol/loading"
 )
@@ -21,15 +19,14 @@ import (
 const partPattern = "part-%d-of-%d"
 
 func partDir(dir string, part loading.Member) string {
-	return filepath.Join(dir, fmt.Sprintf(partPattern, part.Index+1, part.Of))
+	return join(dir, fmt.Sprintf(partPattern, part.Index+1, part.Of))
 }
 
 // partsIn returns the parts that a directory has, finished or not.
-func partsIn(dir string) (parts []loading.Member) {
-	entries, _ := os.ReadDir(dir) // Whoever reads the backup reports that.
+func partsIn(entries []bucket.Entry) (parts []loading.Member) {
 	for _, entry := range entries {
 		var part loading.Member
-		_, err := fmt.Sscanf(entry.Name()+"\n", partPattern+"\n", &part.Index, &part.Of)
+		_, err := fmt.Sscanf(entry.Name+"\n", partPattern+"\n", &part.Index, &part.Of)
 		if part.Index--; err == nil && part.IsValid() {
 			parts = append(parts, part)
 		}
@@ -38,12 +35,12 @@ func partsIn(dir string) (parts []loading.Member) {
 }
 
 // BackUpPart is Backup for one of several machines. They must all be given the same time, which chooses their snapshot.
-func BackUpPart(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, asOf time.Time, part loading.Member, progress func(int)) (Manifest, error) {
+func (s Storage) BackUpPart(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, request loading.Backup, part loading.Member, progress func(int)) (Manifest, error) {
 	if part.Of <= 1 {
-		return Backup(ctx, nodes, dir, asOf, progress)
+		return s.backUp(ctx, nodes, dir, request, loading.Member{}, progress)
 	}
 	for _, name := range []string{manifestFile, continuousFile} {
-		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+		if _, err := s.size(join(dir, name)); err == nil {
 			return Manifest{}, fmt.Errorf("a backup needs a directory of its own, and %s holds another", dir)
 		}
 	}
@@ -51,45 +48,20 @@ func BackUpPart(ctx context.Context, nodes []grpc.ClientConnInterface, dir strin
 	if err != nil {
 		return Manifest{}, explain(err, nil)
 	}
-	if asOf.IsZero() || !newest.Time.After(asOf) { // Until the log's time has passed it, a later snapshot may still be as of it.
+	if request.AsOf.IsZero() || !newest.Time.After(request.AsOf) { // Until the log's time has passed it, a later snapshot may still be as of it.
 		return Manifest{}, fmt.Errorf("--part needs --as-of with the same time on every machine, which must be before the cluster's, %s", newest.Time.Format(time.RFC3339))
 	}
-	m, err := backUp(ctx, nodes, partDir(dir, part), loading.Backup{AsOf: asOf}, part, progress)
+	m, err := s.backUp(ctx, nodes, partDir(dir, part), request, part, progress)
 	if err != nil {
 		return m, err
 	}
-	for _, other := range partsIn(dir) {
-		if theirs, err := readManifest(partDir(dir, other)); err == nil && !theirs.isPartOf(m) {
-			return m, errors.Join(errOtherBackup(dir, other, part), os.RemoveAll(partDir(dir, part)))
+	entries, _ := s.list(dir) // Whoever reads the backup reports that.
+	for _, other := range partsIn(entries) {
+		if theirs, err := s.readManifest(partDir(dir, other)); err == nil && !theirs.isPartOf(m) {
+			return m, errors.Join(errOtherBackup(dir, other, part), s.discard(partDir(dir, part)))
 		}
 	}
 	return m, nil
-}
-
-// claimPart makes a part's directory, or empties the one that a run which was killed has left, and keeps other runs out of it.
-func claimPart(dir string) (release func(), _ error) {
-	if err := ensureDir(dir, syncDir); err != nil {
-		return nil, err
-	}
-	lock, err := lockDir(dir, fmt.Errorf("another backup is writing %s; stop it first, or let it finish", dir))
-	if err != nil {
-		return nil, err
-	}
-	release = func() {
-		_ = os.Remove(filepath.Join(dir, lockFile)) // One that stays does no harm.
-		_ = lock.Close()
-	}
-	if _, err = os.Stat(filepath.Join(dir, manifestFile)); !errors.Is(err, fs.ErrNotExist) {
-		release()
-		return nil, cmp.Or(err, fmt.Errorf("a backup needs a directory of its own, and %s is a finished part", dir))
-	}
-	for _, name := range []string{schemaFile, relationshipsFile, keysFile, loadsFile} {
-		if err := os.RemoveAll(filepath.Join(dir, name)); err != nil {
-			release()
-			return nil, err
-		}
-	}
-	return release, nil
 }
 
 // isPartOf reports whether two manifests are those of parts of one backup.
@@ -103,7 +75,7 @@ func errOtherBackup(dir string, one, other loading.Member) error {
 }
 
 // openDivided checks the parts that fall to one of the machines of a restore, which takes every so many.
-func openDivided(dir string, parts []loading.Member, machine loading.Member) (*Moment, error) {
+func (s Storage) openDivided(dir string, parts []loading.Member, machine loading.Member) (*Moment, error) {
 	for _, part := range parts {
 		if part.Of != parts[0].Of {
 			return nil, errOtherBackup(dir, parts[0], part)
@@ -114,7 +86,7 @@ func openDivided(dir string, parts []loading.Member, machine loading.Member) (*M
 	}
 	var all *Moment
 	for part := (loading.Member{Index: machine.Index, Of: parts[0].Of}); part.Index < part.Of; part.Index += max(machine.Of, 1) {
-		m, err := momentOf(base{dir: partDir(dir, part)})
+		m, err := momentOf(base{in: s, dir: partDir(dir, part)})
 		switch {
 		case err != nil:
 			return nil, err

@@ -15,7 +15,7 @@ import (
 )
 
 func (f fixture) backUpPart(dir string, asOf time.Time, index, of int) (Manifest, error) {
-	return BackUpPart(f.Context(), f.Nodes, dir, asOf, loading.Member{Index: index, Of: of}, func(int) {})
+	return local.BackUpPart(f.Context(), f.Nodes, dir, loading.Backup{AsOf: asOf}, loading.Member{Index: index, Of: of}, func(int) {})
 }
 
 // pastMoment returns a time at which all that has been written was there, and which the log's time has passed.
@@ -40,7 +40,7 @@ func TestADividedBackupIsRestoredByOneMachineOrSeveral(t *testing.T) {
 		start(f.T, "").mustRestore(dir).want(rows)
 		_, errs := together(machines(f.T, cluster), func(_ int, m fixture) (Totals, error) {
 			m.ID, m.Resume = "", false
-			return m.Restore(m.Context(), must.Get(OpenPart(dir, Until{}, m.Member)))
+			return m.Restore(m.Context(), must.Get(local.OpenPart(dir, Until{}, m.Member)))
 		})
 		must.Do(errors.Join(errs...))
 		f.want(rows)
@@ -55,7 +55,7 @@ func TestAKilledPartCanBeRunAgain(t *testing.T) {
 		must.Get(f.backUpPart(dir, asOf, 0, 2))
 		must.Do(os.Rename(filepath.Join(partDir(dir, first), manifestFile), filepath.Join(partDir(dir, first), unfinishedFile)))
 		var beside error
-		must.Get(BackUpPart(f.Context(), f.Nodes, dir, asOf, first, func(int) { _, beside = f.backUpPart(dir, asOf, 0, 2) }))
+		must.Get(local.BackUpPart(f.Context(), f.Nodes, dir, loading.Backup{AsOf: asOf}, first, func(int) { _, beside = f.backUpPart(dir, asOf, 0, 2) }))
 		if beside == nil || !strings.Contains(beside.Error(), "another backup is writing") {
 			f.Errorf("a run beside another gave %v", beside)
 		}
@@ -76,7 +76,7 @@ func TestPartsThatAreNotOneWholeBackupAreRefused(t *testing.T) {
 			}
 		}
 		open := func(dir string, index, of int) error {
-			_, err := OpenPart(dir, Until{}, loading.Member{Index: index, Of: of})
+			_, err := local.OpenPart(dir, Until{}, loading.Member{Index: index, Of: of})
 			return err
 		}
 		first, second, dir, otherDir := loading.Member{Of: 2}, loading.Member{Index: 1, Of: 2}, f.TempDir(), f.TempDir()
@@ -118,7 +118,7 @@ func TestMachinesWithPartsOfDifferentBackupsAreAllRefused(t *testing.T) {
 			defer cancel()
 			_, errs := together(machines(f.T, cluster), func(i int, m fixture) (Totals, error) {
 				m.ID = ""
-				return m.Restore(ctx, must.Get(OpenPart(dirs[i], Until{}, m.Member)))
+				return m.Restore(ctx, must.Get(local.OpenPart(dirs[i], Until{}, m.Member)))
 			})
 			return errs
 		}

@@ -1,20 +1,26 @@
 package archive
 
 import (
+	"encoding/json"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 // Under timelessSchema, backups and undos go on while the time is in doubt.
@@ -41,13 +47,13 @@ func (d *dated) mark() {
 }
 
 // selectors returns the ways to count the writes that were made by a time.
-func (d *dated) selectors() map[string]func(time.Time) (int, error) {
+func (d *dated) selectors(accept bool) map[string]func(time.Time) (int, error) {
 	through := func(revision tuple.Revision) int {
 		n, _ := slices.BinarySearch(d.revisions, revision+1)
 		return n
 	}
 	count := func(f fixture, method string, period trail.Request) (int, error) {
-		period.Object = "doc:dated"
+		period.Object, period.AcceptTimes = "doc:dated", accept
 		lines, err := f.trail(method, period)
 		lines = slices.DeleteFunc(lines, func(line string) bool { return strings.HasPrefix(line, "{import") }) // That is the restore.
 		n := strings.Count(strings.Join(lines, ""), "doc:dated#")
@@ -64,11 +70,11 @@ func (d *dated) selectors() map[string]func(time.Time) (int, error) {
 		"inherited audit --since": func(t time.Time) (int, error) { return count(heir, trail.ListMethod, trail.Request{Since: t}) },
 		"inherited audit --until": func(t time.Time) (int, error) { return count(heir, trail.ListMethod, trail.Request{Until: t}) },
 		"backup --as-of": func(t time.Time) (int, error) {
-			snapshot, err := loading.Client{Conn: d.client.Conn}.Backup(d.Context(), loading.Backup{AsOf: t})
+			snapshot, err := loading.Client{Conn: d.client.Conn}.Backup(d.Context(), loading.Backup{AsOf: t, AcceptTimes: accept})
 			return through(token.RevisionOf(snapshot.Token)), err
 		},
 		"restore --until": func(t time.Time) (int, error) {
-			m, err := Open(d.dir, Until{Time: t})
+			m, err := local.Open(d.dir, Until{Time: t, AcceptTimes: accept})
 			if err != nil {
 				return 0, err
 			}
@@ -81,12 +87,12 @@ func (d *dated) selectors() map[string]func(time.Time) (int, error) {
 func (d *dated) wantRefusalsOnlyAt(ambiguous ...int) {
 	d.mark()
 	d.settle()
-	for name, selected := range d.selectors() {
+	for name, selected := range d.selectors(false) {
 		for made, moment := range d.moments {
 			got, err := selected(moment)
 			// An inherited trail has only changes, so there a doubt lasts until the next.
 			mayRefuse := slices.Contains(ambiguous, made) || (strings.HasPrefix(name, "inherited") && slices.Contains(ambiguous, made-1))
-			if mayRefuse && strings.Contains(fmt.Sprint(err), "clocks were in doubt") {
+			if mayRefuse && isDoubt(err) {
 				continue
 			}
 			if err != nil || got != made {
@@ -96,11 +102,25 @@ func (d *dated) wantRefusalsOnlyAt(ambiguous ...int) {
 	}
 }
 
-// The step is right, as in a virtual machine that has been resumed, so the moments go by the voter's clock.
+func isDoubt(err error) bool { return strings.Contains(fmt.Sprint(err), "--accept-times") }
+
+// wantAccepted expects the true answer at some moments from an operator who accepts the times that changes bear.
+func (d *dated) wantAccepted(moments ...int) {
+	for name, selected := range d.selectors(true) {
+		for _, made := range moments {
+			if got, err := selected(d.moments[made]); err != nil || got != made {
+				d.Errorf("with the times accepted, %s puts %d writes before a time by which %d were made, with error %v", name, got, made, err)
+			}
+		}
+	}
+}
+
+// The step is right, as in a virtual machine that has been resumed, so the moments and the follower go by the voter's clock.
 // The voter is then stopped until the test's own clock has caught up.
 func TestNoTimeMisplacesAWriteFromBeforeAStepWasAccepted(t *testing.T) {
 	withFollower(t, testcluster.Options{}, 24*time.Hour, func(f *followed) {
 		d, voter := &dated{followed: f}, f.cluster.Voters[0]
+		f.skew.Store(int64(time.Minute))
 		voter.Skew.Store(int64(time.Minute))
 		d.write()
 		d.write()
@@ -111,6 +131,7 @@ func TestNoTimeMisplacesAWriteFromBeforeAStepWasAccepted(t *testing.T) {
 		}
 		voter.Crash()
 		time.Sleep(time.Minute)
+		f.skew.Store(0)
 		voter.Skew.Store(0)
 		voter.Start()
 		time.Sleep(10 * time.Second)
@@ -128,14 +149,15 @@ func TestNoTimeMisplacesAWriteFromWhileAClockWasSetBack(t *testing.T) {
 		d.write()
 		f.cluster.Voters[0].Skew.Store(0)
 		d.write()
-		d.wantRefusalsOnlyAt(1, 2)
+		d.wantRefusalsOnlyAt(0, 1, 2) // The clock may have been right while it was back, and ahead before that.
+		d.wantAccepted(0)
 		if listed := must.Get(f.trail(trail.ListMethod, trail.Request{Object: "doc:dated"})); strings.Count(fmt.Sprint(listed), " true ") != 2 {
 			f.Errorf("the trail does not mark two writes' times as in doubt: %q", listed)
 		}
 	})
 }
 
-func TestADoubtInWhichNothingWasWrittenRefusesNoTime(t *testing.T) {
+func TestADoubtInWhichNothingWasWrittenRefusesNoTimeInIt(t *testing.T) {
 	withFollower(t, testcluster.Options{}, 24*time.Hour, func(f *followed) {
 		d := &dated{followed: f}
 		d.write()
@@ -143,7 +165,8 @@ func TestADoubtInWhichNothingWasWrittenRefusesNoTime(t *testing.T) {
 		time.Sleep(time.Minute)
 		time.AfterFunc(3*time.Second, func() { f.cluster.Voters[0].Skew.Store(0) })
 		d.write()
-		d.wantRefusalsOnlyAt()
+		d.wantRefusalsOnlyAt(0)
+		d.wantAccepted(0, 1)
 	})
 }
 
@@ -173,40 +196,177 @@ func TestABaseThatWasTakenInDoubtDoesNotPassForAnEarlierMoment(t *testing.T) {
 		f.cluster.Voters[0].Skew.Store(0)
 		d.mark()
 		f.settle()
-		if _, err := Open(f.dir, Until{Time: d.moments[0]}); err == nil {
+		if _, err := local.Open(f.dir, Until{Time: d.moments[0]}); err == nil {
 			f.Error("a base was taken for a moment before its last write")
 		}
-		must.Get(Open(f.dir, Until{Time: d.moments[1]}))
+		must.Get(local.Open(f.dir, Until{Time: d.moments[1]}))
 	})
 }
 
 func TestNoTimeMisplacesAWriteFromWhileTheLogWasAhead(t *testing.T) {
-	testcluster.SkipOnRealClock(t)
-	knownbug.Expect(t, "doubted-time-dates-writes-late", "with error <nil>", func(t *testing.T) {
-		withFollower(t, testcluster.Options{}, 24*time.Hour, func(f *followed) {
-			d, voter := &dated{followed: f}, f.cluster.Voters[0]
-			voter.StepClock(30 * time.Second)
-			d.write()
-			d.write()
-			voter.Skew.Store(0)
-			d.write()
-			d.write()
-			time.Sleep(40 * time.Second)
-			voter.StepClock(0)
-			d.wantRefusalsOnlyAt(0, 1, 2, 3)
-		})
+	withFollower(t, testcluster.Options{}, 24*time.Hour, func(f *followed) {
+		d, voter := &dated{followed: f}, f.cluster.Voters[0]
+		voter.StepClock(30 * time.Second)
+		d.write()
+		d.write()
+		voter.Skew.Store(0)
+		d.write()
+		d.write()
+		time.Sleep(40 * time.Second)
+		voter.StepClock(0)
+		d.wantRefusalsOnlyAt(0, 1, 2, 3)
 	})
 }
 
-func TestNoTimeMisplacesADoubtedWriteFromBeforeFormat5(t *testing.T) {
-	testcluster.SkipOnRealClock(t)
-	knownbug.Expect(t, "doubted-time-dates-writes-early", "with error <nil>", func(t *testing.T) {
-		withFollower(t, testcluster.Options{Format: format.Level4}, 24*time.Hour, func(f *followed) {
-			d := &dated{followed: f}
-			f.cluster.Voters[0].Skew.Store(int64(-time.Hour))
-			d.write()
-			f.cluster.Voters[0].Skew.Store(0)
-			d.wantRefusalsOnlyAt(0)
+// Only ticks show that the clocks were put right, since nothing is written until they have reached the log's time.
+func TestNoTimeMisplacesAWriteFromBeforeThreeClocksWerePutRight(t *testing.T) {
+	withFollower(t, testcluster.Options{Regions: 3}, 24*time.Hour, func(f *followed) {
+		d := &dated{followed: f}
+		skew := func(by time.Duration) {
+			for _, voter := range f.cluster.Voters {
+				voter.Skew.Store(int64(by))
+			}
+		}
+		skew(30 * time.Second)
+		d.write()
+		d.write()
+		skew(0)
+		time.Sleep(40 * time.Second)
+		d.write()
+		d.wantRefusalsOnlyAt(0, 1, 2)
+		d.wantAccepted(2)
+	})
+}
+
+func TestTheLogShowsThatItWasAheadOnceANodeHasForgottenThat(t *testing.T) {
+	options := testcluster.Options{Regions: 3, Configure: func(c *node.Config) {
+		if c.Self.Region == netem.Regions()[0] {
+			c.History = 10 * time.Second
+		}
+	}}
+	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		f, before := through(t, cluster.Nodes[0], timelessSchema), time.Now()
+		for _, skew := range []time.Duration{30 * time.Second, 0} {
+			for _, voter := range cluster.Voters {
+				voter.Skew.Store(int64(skew))
+			}
+			time.Sleep(2 * time.Second)
+		}
+		time.Sleep(time.Minute)
+		after := f.client.MustWrite(testcluster.Touch(viewers(1)...))
+		time.Sleep(8 * time.Minute)
+		if cluster.Nodes[0].Node.Replica.Store().Oldest() < testcluster.Revision(after) {
+			t.Fatal("the node still has that history")
+		}
+		if _, err := f.trail(trail.ListMethod, trail.Request{Until: before}); !isDoubt(err) {
+			t.Errorf("a time before the clocks were put right gives %v", err)
+		}
+		must.Get(f.trail(trail.ListMethod, trail.Request{Since: before.Add(time.Minute)}))
+	})
+}
+
+// Such a record does not say whether the clocks were in doubt.
+func TestATimeFromBeforeFormat5IsRefused(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, cluster *testcluster.Cluster) {
+		time.Sleep(2 * time.Second)
+		early := time.Now()
+		time.Sleep(2 * time.Second)
+		cluster.RaiseFormat()
+		time.Sleep(2 * time.Second)
+		f := through(t, cluster.Nodes[0], testSchema)
+		for request, want := range map[trail.Request]codes.Code{
+			{Since: early}: codes.FailedPrecondition, {Until: early}: codes.FailedPrecondition, {Since: early.Add(-time.Hour)}: codes.FailedPrecondition,
+			{Since: early, AcceptTimes: true}: codes.OK, {Since: time.Now()}: codes.OK,
+		} {
+			if _, err := f.trail(trail.ListMethod, request); status.Code(err) != want {
+				t.Errorf("%+v gives %v", request, err)
+			}
+		}
+		if _, err := (loading.Client{Conn: f.client.Conn}).Backup(t.Context(), loading.Backup{AsOf: early}); !isDoubt(err) {
+			t.Errorf("a backup as of that time gives %v", err)
+		}
+	})
+}
+
+// Once a node's history has passed them, only the log shows the placements of format 5, and none says that it raised the format.
+func TestOnlyATimeFromBeforeFormat5IsRefusedOnceANodeHasForgottenItsFormat(t *testing.T) {
+	for _, founded := range []format.Level{format.Level4, format.Level5} {
+		t.Run(fmt.Sprint("founded at format ", founded), func(t *testing.T) {
+			refused := founded < format.Level5
+			options := testcluster.Options{Format: founded, Configure: func(c *node.Config) { c.History = 10 * time.Second }}
+			testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+				f, r := through(t, cluster.Nodes[0], timelessSchema), cluster.Nodes[0].Node.Replica
+				time.Sleep(time.Minute)
+				early := time.Now()
+				time.Sleep(time.Minute)
+				cluster.Voters[0].Outdated.Store(false)
+				cluster.Await("a placement of format 5", func() bool {
+					_, err := r.ProposePlacement(t.Context(), r.Routes().Placement.WithFormat(format.Level5), r.Head().Revision)
+					return err == nil
+				})
+				cluster.Voters[0].Crash() // Its next start begins an epoch, in a further placement.
+				cluster.Voters[0].Start()
+				time.Sleep(time.Minute)
+				cluster.RaiseFormat()
+				raised := r.Head().Revision
+				time.Sleep(8 * time.Minute)
+				if r.Store().Oldest() < raised {
+					t.Fatal("the node still has that history")
+				}
+				for _, since := range []time.Time{early, early.Add(-time.Hour)} {
+					if _, err := f.trail(trail.ListMethod, trail.Request{Since: since}); isDoubt(err) != refused || (err != nil) != refused {
+						t.Errorf("a time %v ago gives %v", time.Since(since), err)
+					}
+				}
+			})
 		})
+	}
+}
+
+// The log notes that it was ahead once the clocks are put right, but by then the backup has ended.
+func TestNoTimeMisplacesAWriteInABackupThatEndedWhileTheLogWasAhead(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	withFollower(t, testcluster.Options{}, 24*time.Hour, func(f *followed) {
+		d := &dated{followed: f}
+		f.cluster.Voters[0].StepClock(30 * time.Second)
+		d.write()
+		d.mark()
+		f.settle()
+		time.Sleep(time.Minute)
+		if _, err := local.Open(f.dir, Until{Time: d.moments[1]}); !isDoubt(err) {
+			f.Errorf("a restore by a time that leaves out a write which was made by then gives %v", err)
+		}
+		must.Get(local.Open(f.dir, Until{Time: d.moments[1], AcceptTimes: true}))
+		if m := must.Get(local.Open(f.dir, Until{})); m.doubtedThrough < d.revisions[0] {
+			f.Error("a restored cluster would believe the write's time")
+		}
+	})
+}
+
+// A base that was taken below format 5 has no keys, and the changes after it have no marks until the next base.
+func TestNoTimeMisplacesADoubtedWriteFromBeforeFormat5(t *testing.T) {
+	withFollower(t, testcluster.Options{}, 24*time.Hour, func(f *followed) {
+		d := &dated{followed: f}
+		d.write()
+		d.write()
+		f.settle()
+		old := f.list().bases[0]
+		delete(old.SHA256, keysFile)
+		old.Format, old.Checksum = backupFormat, ""
+		f.put(filepath.Join(old.dir, manifestFile), must.Get(json.Marshal(old.Manifest)))
+		f.addBase()
+		f.follow()
+		d.write()
+		d.mark()
+		f.settle()
+		for name, selected := range d.selectors(false) {
+			for made, moment := range d.moments {
+				readsBackup := strings.HasPrefix(name, "restore") || strings.HasPrefix(name, "inherited")
+				if got, err := selected(moment); (readsBackup && made < 2 && !isDoubt(err)) || (made == 3 && (err != nil || got != made)) {
+					f.Errorf("%s puts %d writes before a time by which %d were made, with error %v", name, got, made, err)
+				}
+			}
+		}
+		d.wantAccepted(0, 1, 2)
 	})
 }

@@ -1,10 +1,7 @@
 package archive
 
 import (
-	"bufio"
 	"cmp"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"io"
 	"io/fs"
@@ -12,32 +9,13 @@ import (
 	"path/filepath"
 )
 
-// writeFile durably writes a new file, and returns its checksum. The caller syncs the directory.
-func writeFile(dir, name string, write func(io.Writer) error) (string, error) {
-	file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err != nil {
-		return "", err
-	}
-	hash := sha256.New()
-	buffered := bufio.NewWriterSize(io.MultiWriter(file, hash), 1<<20)
-	err = cmp.Or(write(buffered), buffered.Flush(), file.Sync(), file.Close())
-	return hex.EncodeToString(hash.Sum(nil)), err
-}
-
-// replaceFile durably gives a file its whole content, or leaves it as it was.
-func replaceFile(path string, content []byte) error {
-	dir := filepath.Dir(path)
-	if err := os.RemoveAll(filepath.Join(dir, unfinishedFile)); err != nil {
-		return err
-	}
-	_, err := writeFile(dir, unfinishedFile, func(w io.Writer) error {
-		_, err := w.Write(content)
-		return err
-	})
+// createFile durably writes a new file. The caller syncs the directory.
+func createFile(path string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	return rename(filepath.Join(dir, unfinishedFile), path)
+	return cmp.Or(write(file), file.Sync(), file.Close())
 }
 
 // rename durably gives a file another name in its directory.

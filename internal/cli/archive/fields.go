@@ -20,6 +20,8 @@ type Columns struct {
 	// Zone, if set, is that of the times that name none.
 	Zone        *time.Location
 	Backslashes Backslashes
+	// LastLineWhole is the user's word that no file was cut inside its last line.
+	LastLineWhole bool
 
 	// schema, if set, tells a row from prose.
 	schema *schema.Schema

@@ -73,7 +73,7 @@ func (c Columns) rows(files []File) iter.Seq2[row, error] {
 			return more
 		}
 		for i := 0; i < len(files) && more; i++ {
-			l := openLines(&files[i])
+			l := openLines(&files[i], c.LastLineWhole)
 			if c.read(l, visit); l.err != nil {
 				visit(l.row, l.err)
 			}

@@ -6,17 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -35,8 +33,6 @@ const (
 	// A node that sends nothing for firstSilence is left for the next. That doubles while all fail, in case they are only slow.
 	firstSilence = 3 * time.Second
 	maxSilence   = time.Minute
-	// changesFileBytes is where a file of changes is ended, as it also is after a quarter of Keep.
-	changesFileBytes = 16 << 20
 )
 
 // Follower keeps a continuous backup current.
@@ -44,12 +40,15 @@ const (
 // It takes a new base when the changes since the last are as large as that, or when that is older than Keep. So a
 // restore reads at most about twice the data, and the directory holds at most about twice what changed within Keep, and two bases.
 type Follower struct {
-	Nodes []grpc.ClientConnInterface
-	Dir   string
+	Nodes   []grpc.ClientConnInterface
+	Storage Storage
+	Dir     string
 	// Keep is how far back a restore must be able to reach.
 	Keep   time.Duration
 	Logger *slog.Logger
 
+	// now, if set, replaces this machine's clock.
+	now func() time.Time
 	// basing is held while bases are taken or removed.
 	basing sync.Mutex
 	// reached is the last whole change that is on the disk.
@@ -67,8 +66,11 @@ func (f *Follower) Run(ctx context.Context) error {
 	}
 	defer lock.Close()
 	f.damage = map[tuple.Revision]error{}
-	w := newChangesWriter(f.Dir)
+	w := newChangesWriter(f.Storage, f.Dir)
 	defer w.close()
+	if f.now != nil {
+		w.now = f.now
+	}
 	err = f.resume(ctx, w)
 	if err == nil {
 		f.Logger.Info("following the cluster", "from", w.last.Time.UTC(), "token", w.last.Token)
@@ -78,7 +80,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		group.Go(func() error { return f.tend(running) })
 		err = group.Wait()
 	}
-	if ctx.Err() != nil && w.file != nil && !isLocal(err) {
+	if ctx.Err() != nil && w.file != nil && !isOfStorage(err) {
 		f.Logger.Info("stopped", "reached", w.last.Time.UTC(), "token", w.last.Token)
 		return nil
 	}
@@ -87,51 +89,33 @@ func (f *Follower) Run(ctx context.Context) error {
 
 // claim makes the directory a continuous backup, unless it is one, and keeps other followers out of it.
 func (f *Follower) claim() (io.Closer, error) {
-	if err := ensureDir(f.Dir, syncDir); err != nil {
+	if err := f.Storage.ensureDir(f.Dir); err != nil {
 		return nil, err
 	}
-	entries, err := os.ReadDir(f.Dir)
+	entries, err := f.Storage.list(f.Dir)
 	if err != nil {
 		return nil, err
 	}
-	has := func(e fs.DirEntry) bool { return e.Name() == continuousFile }
-	foreign := func(e fs.DirEntry) bool {
-		return !slices.Contains([]string{lockFile, unfinishedFile, "lost+found"}, e.Name())
-	}
-	if !slices.ContainsFunc(entries, has) && slices.ContainsFunc(entries, foreign) {
+	begun := hasEntry(entries, continuousFile)
+	if !begun && !hasOnly(entries, lockFile, unfinishedFile, "lost+found") {
 		return nil, fmt.Errorf("%s holds other files; a continuous backup needs a directory of its own", f.Dir)
 	}
-	lock, err := lockDir(f.Dir, fmt.Errorf("another backup is following into %s; stop it first, or give this one a directory of its own", f.Dir))
+	lock, err := f.Storage.lockDir(f.Dir, fmt.Errorf("another backup is following into %s; stop it first, or give this one a directory of its own", f.Dir))
 	if err != nil {
 		return nil, err
 	}
-	if slices.ContainsFunc(entries, has) {
+	if begun {
 		return lock, nil
 	}
-	if err := (progress{}).save(f.Dir); err != nil {
+	if err := (progress{}).save(f.Storage, f.Dir); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return lock, nil
 }
 
-// lockDir keeps other backups out of a directory. It fails with taken if one is there.
-func lockDir(dir string, taken error) (io.Closer, error) {
-	lock, err := vfs.Default.Lock(filepath.Join(dir, lockFile))
-	if err != nil && !isLocal(err) {
-		return nil, taken
-	}
-	return lock, err
-}
-
-// isLocal reports whether an error is that of a file on this machine.
-func isLocal(err error) bool {
-	_, ofFile := errors.AsType[*fs.PathError](err)
-	_, ofRename := errors.AsType[*os.LinkError](err)
-	return ofFile || ofRename
-}
-
 func (f *Follower) resume(ctx context.Context, w *changesWriter) error {
-	c, err := listContinuous(f.Dir)
+	c, err := f.Storage.listContinuous(f.Dir)
+	w.ahead = c.reached.Ahead
 	switch {
 	case err != nil:
 		return err
@@ -144,7 +128,11 @@ func (f *Follower) resume(ctx context.Context, w *changesWriter) error {
 	case len(c.changes) == 0:
 		return w.begin(c.bases[len(c.bases)-1].position())
 	}
-	return w.open(c.changes[len(c.changes)-1].path, c.reached)
+	last := c.changes[len(c.changes)-1].path
+	if f.Storage.Bucket != nil {
+		return w.takeOver(last, c.reached, c.bases[len(c.bases)-1].position())
+	}
+	return w.open(last, c.reached)
 }
 
 // start takes the first base. It reports a wrong endpoint or key at once, and outlasts any later failure, or the lack of a schema.
@@ -157,7 +145,7 @@ func (f *Follower) start(ctx context.Context, w *changesWriter) error {
 		if err == nil {
 			return w.begin(b.position())
 		}
-		if isLocal(err) || errors.Is(err, errNoTime) || !pause.For(ctx, pollInterval) {
+		if isOfStorage(err) || errors.Is(err, errNoTime) || !pause.For(ctx, pollInterval) {
 			return err
 		}
 		if !warned {
@@ -197,23 +185,38 @@ var errNoTime = errors.New("the node runs an older release than this program; up
 func (f *Follower) takeBase(ctx context.Context, request loading.Backup) (b base, err error) {
 	f.basing.Lock()
 	defer f.basing.Unlock()
-	unfinished := filepath.Join(f.Dir, unfinishedBase)
-	if err := os.RemoveAll(unfinished); err != nil {
-		return b, err
+	nodes := f.willing(ctx)
+	snapshot, err := chooseSnapshot(ctx, nodes, request)
+	if err != nil {
+		return b, explain(err, nil)
 	}
-	if b.Manifest, err = backUp(ctx, f.willing(ctx), unfinished, request, loading.Member{}, func(int) {}); err != nil {
-		return b, err
+	if snapshot.Time.IsZero() {
+		return b, errNoTime
 	}
-	if b.Time.IsZero() {
-		return b, errors.Join(errNoTime, os.RemoveAll(unfinished))
+	b.in, b.revision = f.Storage, token.RevisionOf(snapshot.Token)
+	b.dir = join(f.Dir, fmt.Sprintf(basePattern, b.revision))
+	unfinished, err := f.prepareBase(b.dir)
+	if err == nil {
+		b.Manifest, err = f.Storage.save(ctx, nodes, unfinished, snapshot, loading.Member{}, func(int) {})
 	}
-	b.revision = token.RevisionOf(b.Snapshot)
-	b.dir = filepath.Join(f.Dir, fmt.Sprintf(basePattern, b.revision))
-	if err := rename(unfinished, b.dir); err != nil {
+	if err == nil && unfinished != b.dir {
+		err = rename(unfinished, b.dir)
+	}
+	if err != nil {
 		return b, err
 	}
 	f.Logger.Info("saved a base", "relationships", b.Relationships, "token", b.Snapshot)
 	return b, nil
+}
+
+// prepareBase returns the empty directory that a base is to be written in. A bucket cannot rename one, so there a base
+// has its name from the start, and counts once it has its manifest.
+func (f *Follower) prepareBase(dir string) (string, error) {
+	if f.Storage.Bucket == nil {
+		unfinished := join(f.Dir, unfinishedBase)
+		return unfinished, cmp.Or(os.RemoveAll(unfinished), makeDir(unfinished, syncDir))
+	}
+	return dir, f.Storage.makeWay(dir)
 }
 
 // streak counts the polls that have failed in a row, each at the node after the last.
@@ -236,6 +239,7 @@ func (s *streak) add(err error) {
 // follow neither gives up nor makes a gap on the word of one node, before it has asked the others.
 func (f *Follower) follow(ctx context.Context, w *changesWriter) error {
 	var failed streak
+	warning := rate.Sometimes{Interval: time.Hour}
 	for node, next := 0, time.Now(); pause.For(ctx, time.Until(next)); {
 		next = time.Now().Add(pollInterval)
 		silence := min(firstSilence<<min(failed.failures/len(f.Nodes), 8), maxSilence)
@@ -271,6 +275,12 @@ func (f *Follower) follow(ctx context.Context, w *changesWriter) error {
 				return err
 			}
 		}
+		if isInFuture(&w.last, w.now()) {
+			warning.Do(func() {
+				f.Logger.Warn("the log's time is ahead of this machine's clock, so a restore by any time until now will need --accept-times; correct the clocks that are wrong",
+					"log_time", w.last.Time.UTC())
+			})
+		}
 		f.reached.Store(new(w.last))
 	}
 	return ctx.Err()
@@ -278,15 +288,7 @@ func (f *Follower) follow(ctx context.Context, w *changesWriter) error {
 
 // poll saves the changes that a node has, as far as they are whole.
 func (f *Follower) poll(ctx context.Context, node grpc.ClientConnInterface, silence time.Duration, w *changesWriter) error {
-	if w.unsure { // Those frames are about to be dropped, and may be the only copy of writes that the cluster has lost.
-		bounded, cancel := context.WithTimeout(ctx, silence)
-		_, err := loading.Client{Conn: node}.Backup(bounded, loading.Backup{After: w.lastHeld})
-		if cancel(); err != nil && status.Code(err) != codes.OutOfRange { // A restored cluster refuses the next call too.
-			return err
-		}
-	}
-	full := w.sizeBytes >= changesFileBytes || w.last.Time.UTC().Sub(w.first.Time.UTC()) > f.Keep/4
-	if full && !w.unsure {
+	if w.isFull() || w.last.Time.UTC().Sub(w.first.Time.UTC()) > f.Keep/4 {
 		if err := w.begin(w.last); err != nil {
 			return err
 		}

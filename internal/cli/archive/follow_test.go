@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,7 +26,6 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -36,6 +36,8 @@ import (
 
 // followed is a cluster with a continuous backup.
 type followed struct {
+	// skew is how far the follower's clock is ahead of the test's.
+	skew atomic.Int64
 	fixture
 	cluster *testcluster.Cluster
 	dir     string
@@ -65,6 +67,7 @@ func (f *followed) follow() {
 	ctx, cancel := context.WithCancel(f.Context())
 	ended := make(chan error, 1)
 	follower := f.follower()
+	follower.now = func() time.Time { return time.Now().Add(time.Duration(f.skew.Load())) }
 	go func() { ended <- follower.Run(ctx) }()
 	stop := sync.OnceValue(func() error {
 		cancel()
@@ -149,7 +152,7 @@ func (f fixture) trail(method string, request trail.Request) (lines []string, _ 
 		} else if err != nil {
 			return nil, err
 		}
-		if e.Kind != trail.Gap {
+		if isRestores := e.Kind == trail.Schema && e.Key == ""; e.Kind != trail.Gap && !isRestores {
 			lines = append(lines, fmt.Sprint(e))
 		}
 	}
@@ -164,6 +167,24 @@ func TestARestoredTrailKeepsTheFiltersOfAChange(t *testing.T) {
 		f.settle()
 		if after := must.Get(f.restored(Until{}).trail(trail.ListMethod, selection)); len(after) != 1 || !slices.Equal(after, before) {
 			f.Errorf("the trail is\n%q, and before the restore it was\n%q", after, before)
+		}
+	})
+}
+
+func TestTheAuditOfAnObjectListsChangesOfSchema(t *testing.T) {
+	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
+		since := time.Now()
+		written := must.Get(f.client.WriteSchema(f.Context(), &v1.WriteSchemaRequest{Schema: testSchema + "\ndefinition team {}"})).WrittenAt.Token
+		f.settle()
+		for _, cluster := range []fixture{f.fixture, f.restored(Until{})} {
+			for _, selection := range []trail.Request{{Object: "doc:none", Since: since}, {Subject: "user:nobody", Since: since}} {
+				if lines := must.Get(cluster.trail(trail.ListMethod, selection)); !strings.Contains(fmt.Sprint(lines), written) {
+					f.Errorf("%+v lists only %q", selection, lines)
+				}
+			}
+			if _, err := cluster.trail(trail.ListMethod, trail.Request{Object: "dco", Since: since}); err == nil {
+				f.Error("a change of schema has hidden that the type is misspelt")
+			}
 		}
 	})
 }
@@ -236,7 +257,7 @@ func (f *followed) edited(path string, content []byte, until Until) (*Moment, er
 	sound := must.Get(os.ReadFile(path))
 	defer f.put(path, sound)
 	f.put(path, content)
-	return Open(f.dir, until)
+	return local.Open(f.dir, until)
 }
 
 func (f *followed) put(path string, content []byte) {
@@ -280,7 +301,7 @@ func TestAnyDamageToTheChangesIsRefused(t *testing.T) {
 		last := files[len(files)-1]
 		sound := must.Get(os.ReadFile(last))
 		f.put(last, sound[:len(sound)-1])
-		_, refusal := Open(f.dir, Until{})
+		_, refusal := local.Open(f.dir, Until{})
 		_, advised, _ := strings.Cut(refusal.Error(), "--until ")
 		f.restored(Until{Token: advised}).want(f.rowsAt(&v1.ZedToken{Token: advised}))
 		if err := (&Follower{Nodes: f.Nodes, Dir: f.dir}).Run(f.Context()); err == nil || !strings.Contains(err.Error(), "is damaged") {
@@ -293,7 +314,7 @@ func TestAFollowerMayBeKilledAtAnyByte(t *testing.T) {
 	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
 		f.settle()
 		path, notePath := f.changesFiles()[0], filepath.Join(f.dir, continuousFile)
-		noted, notedBytes, reached := must.Get(os.ReadFile(notePath)), len(must.Get(os.ReadFile(path))), must.Get(Open(f.dir, Until{})).end
+		noted, notedBytes, reached := must.Get(os.ReadFile(notePath)), len(must.Get(os.ReadFile(path))), must.Get(local.Open(f.dir, Until{})).end
 		f.client.MustWrite(testcluster.Delete(viewers(1)...))
 		f.follow()
 		f.settle()
@@ -306,13 +327,13 @@ func TestAFollowerMayBeKilledAtAnyByte(t *testing.T) {
 			}
 			f.put(notePath, noted)
 			f.put(path, left)
-			if m, err := Open(f.dir, Until{}); err != nil || m.end < reached {
+			if m, err := local.Open(f.dir, Until{}); err != nil || m.end < reached {
 				f.Fatalf("a kill at byte %d gave %+v and %v", at, m, err)
 			}
 			if at%49 == 0 {
 				f.follow()
 				time.Sleep(pollInterval / 2)
-				if m, err := Open(f.dir, Until{}); f.stop() != nil || err != nil || time.Since(m.Time) > time.Second {
+				if m, err := local.Open(f.dir, Until{}); f.stop() != nil || err != nil || time.Since(m.Time) > time.Second {
 					f.Fatalf("following after a kill at byte %d gave %v, %+v and %v", at, f.stop(), m, err)
 				}
 			}
@@ -401,20 +422,6 @@ func TestARestoredClusterIsFollowedAndRestoredInItsTurn(t *testing.T) {
 	})
 }
 
-func TestAFollowerWaitsForAnUpgradeAndMissesNothing(t *testing.T) {
-	withFollower(t, testcluster.Options{Format: format.Level3}, time.Hour, func(f *followed) {
-		revoked := f.client.MustWrite(testcluster.Delete(viewers(1)...))
-		time.Sleep(2 * time.Second)
-		if _, known := f.cluster.Nodes[0].Node.Meter.BackupAge(); known {
-			f.Error("a cluster of the old format was followed")
-		}
-		f.cluster.RaiseFormat()
-		time.Sleep(30 * time.Second)
-		f.settle()
-		f.restored(Until{Token: revoked.GetToken()}).want(viewers(20)[1:])
-	})
-}
-
 func TestNewBasesBoundTheBackup(t *testing.T) {
 	withFollower(t, testcluster.Options{}, 8*time.Second, func(f *followed) {
 		var times []time.Time
@@ -424,7 +431,7 @@ func TestNewBasesBoundTheBackup(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		f.settle()
-		if c := must.Get(listContinuous(f.dir)); len(c.bases) > 3 || len(c.changes) > 12 {
+		if c := must.Get(local.listContinuous(f.dir)); len(c.bases) > 3 || len(c.changes) > 12 {
 			f.Errorf("%d bases and %d files of changes are kept", len(c.bases), len(c.changes))
 		}
 		if got := f.restored(Until{Time: times[25]}); len(got.rowsAt(got.client.MustWrite(nil))) != 20+26 {
@@ -456,7 +463,7 @@ func TestAFollowerThatWasAwayTooLongTakesANewBase(t *testing.T) {
 		f.settle()
 		f.restored(Until{}).want(rows)
 		f.restored(Until{Time: early}).want(viewers(20))
-		if _, err := Open(f.dir, Until{Time: missed}); err == nil || !strings.Contains(err.Error(), "lacks the changes") {
+		if _, err := local.Open(f.dir, Until{Time: missed}); err == nil || !strings.Contains(err.Error(), "lacks the changes") {
 			f.Errorf("a moment in the gap gave %v", err)
 		}
 	})
@@ -487,7 +494,7 @@ func TestAFollowerDoesNotFollowAClusterThatLostItsWrites(t *testing.T) {
 }
 
 func FuzzChanges(f *testing.F) {
-	w := newChangesWriter("")
+	w := newChangesWriter(local, "")
 	chunk := trail.Chunk{Changes: []trail.Change{{Updates: tuple.AppendUpdate(nil, testcluster.Touch(viewers(1)...)[0])}}}
 	f.Add(chunk.Encode(), slices.Concat(w.frame(chunk.Encode()), frameOf(nil)))
 	f.Fuzz(func(t *testing.T, encoded, raw []byte) {
@@ -516,4 +523,8 @@ func TestASecondFollowerOfOneDirectoryIsToldWhatToDo(t *testing.T) {
 	if _, err := f.claim(); err == nil || strings.Contains(err.Error(), "another") {
 		t.Errorf("alone, with a lock that cannot be made: %v", err)
 	}
+}
+
+func backUpAsOf(ctx context.Context, nodes []grpc.ClientConnInterface, dir string, asOf time.Time, progress func(int)) (Manifest, error) {
+	return local.BackUpPart(ctx, nodes, dir, loading.Backup{AsOf: asOf}, loading.Member{}, progress)
 }

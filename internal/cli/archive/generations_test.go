@@ -99,7 +99,7 @@ func (g *generations) killFollower() {
 	must.Do(g.stop())
 	files := g.list().changes
 	if noted, last := before.changes[len(before.changes)-1], files[len(files)-1]; noted.path == last.path && last.sizeBytes > noted.sizeBytes {
-		must.Do(before.reached.save(g.dir))
+		must.Do(before.reached.save(local, g.dir))
 		must.Do(os.Truncate(last.path, noted.sizeBytes+g.random.Int64N(last.sizeBytes-noted.sizeBytes)))
 	}
 	g.follow()
@@ -107,7 +107,7 @@ func (g *generations) killFollower() {
 
 // damage spoils a byte of any file, and follows the restore's advice. It returns the moment that is then left.
 func (g *generations) damage() *Moment {
-	c, sound := g.list(), must.Get(Open(g.dir, Until{}))
+	c, sound := g.list(), must.Get(local.Open(g.dir, Until{}))
 	paths := slices.Concat(g.changesFiles(), must.Get(filepath.Glob(filepath.Join(g.dir, "base-*", "*"))))
 	path := paths[g.random.IntN(len(paths))]
 	content := must.Get(os.ReadFile(path))
@@ -115,7 +115,7 @@ func (g *generations) damage() *Moment {
 	g.put(path, content)
 	needed := c.changesFrom(sound.base.revision)
 
-	m, err := Open(g.dir, Until{})
+	m, err := local.Open(g.dir, Until{})
 	if strings.Contains(fmt.Sprint(err), "Move the earlier bases") {
 		for _, b := range c.bases[:len(c.bases)-1] {
 			must.Do(os.RemoveAll(b.dir))
@@ -123,11 +123,11 @@ func (g *generations) damage() *Moment {
 		for _, file := range c.changes[:len(c.changes)-len(needed)] {
 			must.Do(os.Remove(file.path))
 		}
-		m, err = Open(g.dir, Until{})
+		m, err = local.Open(g.dir, Until{})
 	}
 	if _, advised, cut := strings.Cut(fmt.Sprint(err), "--until "); cut {
 		i := slices.IndexFunc(needed, func(f changesFile) bool { return f.path == path })
-		if m = must.Get(Open(g.dir, Until{Token: advised})); i < 0 || m.end < needed[i].after {
+		if m = must.Get(local.Open(g.dir, Until{Token: advised})); i < 0 || m.end < needed[i].after {
 			g.Fatalf("damage to %s has cost the moments after revision %d: %v", path, m.end, err)
 		}
 	} else if err != nil || m.end != sound.end {

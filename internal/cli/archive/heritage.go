@@ -5,15 +5,16 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/mutation/audit"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
@@ -60,7 +61,7 @@ func (b base) eachKey(visit func(*trail.Change) error) error {
 	if b.heritageFile() == "" {
 		return nil
 	}
-	end, err := changesFile{path: filepath.Join(b.dir, b.heritageFile())}.read(func(chunk *trail.Chunk) (err error) {
+	end, err := changesFile{in: b.in, path: join(b.dir, b.heritageFile())}.read(func(chunk *trail.Chunk) (err error) {
 		for i := 0; err == nil && i < len(chunk.Changes); i++ {
 			err = visit(&chunk.Changes[i])
 		}
@@ -163,7 +164,15 @@ func (m *Moment) sendHeritage(ctx context.Context, nodes []grpc.ClientConnInterf
 		}
 		return flush()
 	}
-	if err := m.each(m.files.changes, func(c *trail.Change) error { return add(m.inheritedOf(*c)) }); err != nil {
+	var last trail.Change // of the schema
+	err := m.each(m.files.changes, func(c *trail.Change) error {
+		inherited := m.inheritedOf(*c)
+		if inherited.Kind == change.Schema && c.Revision() > last.Revision() {
+			inherited.Difference, last = m.differenceOf(c, &last), *c
+		}
+		return add(inherited)
+	})
+	if err != nil {
 		return nil, err
 	}
 	// The base's keys come last, since the log keeps the first that it is given of a key that was used again after its day.
@@ -177,6 +186,22 @@ func (m *Moment) sendHeritage(ctx context.Context, nodes []grpc.ClientConnInterf
 		loads = append(loads, loading.Lack{Loads: m.lacksLoads, KeysBefore: m.lacksKeysBefore}.ID())
 	}
 	return loads, flush()
+}
+
+// differenceOf returns what a change did to the schema, given the last such change in the trail, which may be zero.
+// It returns nil if that cannot be found, or is too large to inherit. No restore fails for that.
+func (m *Moment) differenceOf(c, last *trail.Change) *trail.Difference {
+	before := last.Schema
+	if last.Revision() <= m.base.revision && m.base.revision < c.Revision() {
+		before = m.baseSchema
+	} else if last.Token == "" {
+		return nil
+	}
+	difference, err := audit.CompareSchemas(before, c.Schema, schema.Free)
+	if err != nil || difference.SizeBytes() > inheritBytes {
+		return nil
+	}
+	return difference
 }
 
 // sendLoads gives a restore the names of imports. That is done just before its commit, since another restore that
@@ -209,6 +234,9 @@ func (m *Moment) inheritedOf(c trail.Change) *trail.Change {
 	}
 	if c.Kind == change.Import {
 		c.Updates = nil
+	}
+	if c.Revision() <= m.doubtedThrough {
+		c.Latest = change.Ahead
 	}
 	c.Schema, c.Lineage = "", nil
 	return &c

@@ -93,7 +93,7 @@ func TestASnapshotOfThePastHasNoLaterKeys(t *testing.T) {
 			if m.ID, m.Resume = "", false; i == 0 { // The machine that has the keys comes last.
 				time.Sleep(10 * time.Second)
 			}
-			return m.Restore(m.Context(), must.Get(OpenPart(dir, Until{}, m.Member)))
+			return m.Restore(m.Context(), must.Get(local.OpenPart(dir, Until{}, m.Member)))
 		})
 		for _, err := range errs {
 			must.Do(err)
@@ -112,7 +112,7 @@ func TestABackupFromBeforeTheUpgradeKeepsWhatKeysItCanAndNamesTheRest(t *testing
 		f.settle()
 		f.restored(Until{}).wantHarmlessRetry("pruning")
 		for dir, want := range map[string]string{f.dir: "keys of requests before " + began.Format(time.RFC3339Nano), f.backup(): "keys of its requests"} {
-			if got := must.Get(Open(dir, Until{})).Warnings; len(got) != 1 || !strings.Contains(got[0], want) {
+			if got := must.Get(local.Open(dir, Until{})).Warnings; len(got) != 1 || !strings.Contains(got[0], want) {
 				f.Errorf("the warnings are %q, want %q", got, want)
 			}
 		}
@@ -121,7 +121,7 @@ func TestABackupFromBeforeTheUpgradeKeepsWhatKeysItCanAndNamesTheRest(t *testing
 		f.cluster.RaiseFormat()
 		time.Sleep(40 * time.Second)
 		f.settle()
-		if got := must.Get(Open(f.dir, Until{})).Warnings; len(got) > 0 {
+		if got := must.Get(local.Open(f.dir, Until{})).Warnings; len(got) > 0 {
 			f.Errorf("after the upgrade, the warnings are %q", got)
 		}
 	})
@@ -347,20 +347,23 @@ func TestARestoreIsResumedThoughTheParserMendsItsSchema(t *testing.T) {
 }
 
 func TestAnAbandonedRestoreIsNotReplacedThoughItsTrailIsGone(t *testing.T) {
-	for _, level := range []format.Level{format.Level4, format.Level5} {
-		t.Run(fmt.Sprint("at format ", level), func(t *testing.T) {
+	for _, hasHeir := range []bool{false, true} {
+		t.Run(fmt.Sprint("with an heir: ", hasHeir), func(t *testing.T) {
 			withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
 				granted := f.client.MustWrite(testcluster.Touch(eve))
 				must.Get(f.client.Write(f.keyed("revoke"), testcluster.Delete(eve)))
 				f.settle()
-				cluster := testcluster.Start(f.T, testcluster.Options{Format: level})
+				cluster := testcluster.Start(f.T, testcluster.Options{})
 				restored := through(f.T, cluster.Nodes[0], "")
 				nodes := slices.Clone(restored.Nodes)
+				if !hasHeir {
+					restored.Nodes = []grpc.ClientConnInterface{heirless{nodes[0]}}
+				}
 				restored.onCommit(func(func() error) error { return status.Error(codes.Internal, "killed") })
 				if _, err := restored.restore(f.dir); err == nil {
 					f.Fatal("the restore was not stopped")
 				}
-				n, earlier := cluster.Nodes[0].Node, must.Get(Open(f.dir, Until{Token: granted.GetToken()}))
+				n, earlier := cluster.Nodes[0].Node, must.Get(local.Open(f.dir, Until{Token: granted.GetToken()}))
 				head := must.Get(n.Replica.Sync(f.Context()))
 				trimmed := &audit.Trail{Log: trimmedLog{n.Feed, head.Revision}, Replica: n.Replica}
 				if err := trimmed.CheckNothingInherited(f.Context(), head, earlier.lineage); !errors.Is(err, change.ErrHeir) {
@@ -470,15 +473,11 @@ func TestARequestFromAfterARestoreIsNoRetryOnceItHasLeftTheHistory(t *testing.T)
 	})
 }
 
-func TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade(t *testing.T) {
-	testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, cluster *testcluster.Cluster) {
+func TestAKeyHoldsUnderAnotherNameAfterARestoreIntoAClusterOfTheOldestFormat(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Format: format.Oldest}, func(t *testing.T, cluster *testcluster.Cluster) {
 		old, as := startWithClients(t, testSchema, "app")
 		as("app").grantAndRevokeEve()
 		restored, backup := through(t, cluster.Nodes[0], ""), old.backup()
-		if _, err := restored.restore(backup); err == nil || !strings.Contains(err.Error(), "finish upgrading") {
-			t.Fatalf("during the upgrade, the restore gave %v", err)
-		}
-		cluster.RaiseFormat()
 		if _, err := restored.mustRestore(backup).grantEve(); restored.client.MustAllow(wire.Latest(), eve) {
 			t.Errorf("the retry of a grant undid its revocation (%v)", err)
 		}
@@ -489,14 +488,13 @@ func TestARestoreThatLeftNoHeirCanBeResumed(t *testing.T) {
 	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
 		f.grantAndRevokeEve()
 		f.settle()
-		cluster := testcluster.Start(f.T, testcluster.Options{Format: format.Level4}) // It begins as the fifth release's program would.
-		restored := through(f.T, cluster.Nodes[0], "")
+		restored := start(f.T, "")
 		nodes := slices.Clone(restored.Nodes)
+		restored.Nodes = []grpc.ClientConnInterface{heirless{nodes[0]}}
 		restored.onCommit(func(func() error) error { return errors.New("killed") })
 		if _, err := restored.restore(f.dir); err == nil || !strings.Contains(err.Error(), "killed") {
 			f.Fatalf("the restore that was to be killed gave %v", err)
 		}
-		cluster.RaiseFormat()
 		restored.Nodes, restored.Resume = nodes, true
 		restored.mustRestore(f.dir).wantHarmlessRetry("a resumed restore")
 		want := must.Get(f.restored(Until{}).trail(trail.ListMethod, trail.Request{}))

@@ -54,9 +54,9 @@ type ledger struct {
 	original []string
 	// staged maps the digest of each chunk to its part.
 	staged map[string]loading.ID
-	// piles has that of each part, which is zero for one that was sorted alone. pile is the last that any was added to, or a new one.
-	piles map[loading.ID]loading.ID
-	pile  loading.ID
+	// spills has that of each part, which is zero for one that was sorted alone. spill is the last that any was added to, or a new one.
+	spills map[loading.ID]loading.ID
+	spill  loading.ID
 }
 
 // entry is a line of a ledger, in JSON. It changes what it sets.
@@ -64,7 +64,7 @@ type entry struct {
 	Nonce      string       `json:"nonce,omitempty"`
 	Since      string       `json:"since,omitempty"`
 	Input      string       `json:"input,omitempty"`
-	Pile       loading.ID   `json:"pile,omitzero"`
+	Spill      loading.ID   `json:"pile,omitzero"`
 	InDoubt    *bool        `json:"in_doubt,omitempty"`
 	Load       loading.ID   `json:"load,omitzero"`
 	Digest     string       `json:"digest,omitempty"`
@@ -100,7 +100,7 @@ func readLedger(file *os.File) (*ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &ledger{file: file, stale: time.Since(info.ModTime()) > ledgerLife, staged: map[string]loading.ID{}, piles: map[loading.ID]loading.ID{}, pile: randomID()}
+	l := &ledger{file: file, stale: time.Since(info.ModTime()) > ledgerLife, staged: map[string]loading.ID{}, spills: map[loading.ID]loading.ID{}, spill: randomID()}
 	text, err := io.ReadAll(file)
 	for line := range strings.Lines(string(text)) {
 		if e := (entry{}); json.Unmarshal([]byte(line), &e) == nil { // A crash may have cut a line short.
@@ -117,13 +117,13 @@ func (l *ledger) restart(began, input string) (abandoned []loading.ID, _ error) 
 	}
 	entries := []entry{{Nonce: rand.Text(), Since: began, Input: input}}
 	for digest, part := range l.staged {
-		if l.bequeathsTo(input) && !l.stale && l.piles[part] == l.pile {
-			entries = append(entries, entry{Digest: digest, Part: part, Pile: l.pile})
+		if l.bequeathsTo(input) && !l.stale && l.spills[part] == l.spill {
+			entries = append(entries, entry{Digest: digest, Part: part, Spill: l.spill})
 		} else {
 			abandoned = append(abandoned, part)
 		}
 	}
-	l.load, l.pile, l.inDoubt, l.bequeathed, l.original, l.staged = loading.ID{}, randomID(), false, false, nil, map[string]loading.ID{}
+	l.load, l.spill, l.inDoubt, l.bequeathed, l.original, l.staged = loading.ID{}, randomID(), false, false, nil, map[string]loading.ID{}
 	return abandoned, errors.Join(l.file.Truncate(0), l.note(entries...), syncDir(filepath.Dir(l.path)))
 }
 
@@ -154,7 +154,7 @@ func (l *ledger) apply(e entry) {
 	case e.InDoubt != nil:
 		l.inDoubt, l.load = *e.InDoubt, e.Load
 	case e.Digest != "":
-		l.staged[e.Digest], l.piles[e.Part], l.pile = e.Part, e.Pile, cmp.Or(e.Pile, l.pile)
+		l.staged[e.Digest], l.spills[e.Part], l.spill = e.Part, e.Spill, cmp.Or(e.Spill, l.spill)
 		if !e.TakenUp {
 			l.original = append(l.original, e.Digest)
 		}
@@ -178,8 +178,8 @@ func (l *ledger) note(entries ...entry) error {
 	return l.file.Sync()
 }
 
-func (l *ledger) noteStaged(digest string, pile, part loading.ID) error {
-	return l.note(entry{Digest: digest, Part: part, Pile: pile, TakenUp: l.takenUp})
+func (l *ledger) noteStaged(digest string, spill, part loading.ID) error {
+	return l.note(entry{Digest: digest, Part: part, Spill: spill, TakenUp: l.takenUp})
 }
 
 func (l *ledger) noteLost(parts []loading.ID) error { return l.note(entry{Lost: parts}) }
@@ -193,18 +193,18 @@ func randomID() (id loading.ID) {
 	return id
 }
 
-func (l *ledger) lastPile() loading.ID {
+func (l *ledger) lastSpill() loading.ID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.pile
+	return l.spill
 }
 
-// part returns the one that holds a chunk, if it is in the pile.
-func (l *ledger) part(digest string, pile loading.ID) (loading.ID, bool) {
+// part returns the one that holds a chunk, if it is in the spill.
+func (l *ledger) part(digest string, spill loading.ID) (loading.ID, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	part, staged := l.staged[digest]
-	return part, staged && l.piles[part] == pile
+	return part, staged && l.spills[part] == spill
 }
 
 func (l *ledger) parts() []loading.ID {

@@ -17,6 +17,8 @@ import (
 const (
 	// maxLineBytes has room for a page of the HTTP export.
 	maxLineBytes = 32 << 20
+	// shownBytes is how much of a line that may have been cut is shown.
+	shownBytes = 200
 	// otherLineEnds are shown as line ends by some editors. They are ordinary text in a caveat's context.
 	otherLineEnds = "\v\f\u0085\u2028\u2029"
 )
@@ -29,10 +31,13 @@ type lines struct {
 	err error
 	// wideComment is the first comment that may be a table's row, whose first id begins with two slashes.
 	wideComment *row
-	scanner     *bufio.Scanner
+	// isWhole, if set, may vouch for a last line that has no end.
+	isWhole func(line string) bool
+	scanner *bufio.Scanner
 }
 
-func openLines(f *File) *lines {
+// openLines refuses a last line that may have been cut, unless that is confirmed to be whole.
+func openLines(f *File, confirmed bool) *lines {
 	l, text := &lines{row: row{file: f}}, f.Reader
 	zipped := strings.HasSuffix(f.Name, ".gz")
 	_, seekErr := seek(text, io.SeekCurrent)
@@ -47,8 +52,9 @@ func openLines(f *File) *lines {
 	l.scanner.Buffer(make([]byte, 64<<10), maxLineBytes)
 	l.scanner.Split(func(data []byte, atEOF bool) (int, []byte, error) {
 		advance, line, err := scanLines(data, atEOF)
-		if unended := advance > 0 && advance == len(line); unended && mayBeCut(line, piped) {
-			return 0, nil, errCut
+		unended := advance > 0 && advance == len(line)
+		if unended && !confirmed && mayBeCut(line, piped) && (l.isWhole == nil || !l.isWhole(string(line))) {
+			return 0, nil, fmt.Errorf("%w, or pass --accept-last-line; the line ends in %q", errCut, line[max(len(line)-shownBytes, 0):])
 		}
 		return advance, line, err
 	})

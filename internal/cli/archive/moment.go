@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
@@ -21,6 +19,8 @@ import (
 type Until struct {
 	Token string
 	Time  time.Time
+	// AcceptTimes goes with Time. It goes by the times that changes bear, even where those may be wrong.
+	AcceptTimes bool
 }
 
 // excludes reports whether a change comes after the moment.
@@ -49,34 +49,37 @@ type Moment struct {
 	end   tuple.Revision
 	files continuous
 	heritage
+	// The changes through doubtedThrough may bear wrong times, even if they have no mark of that.
+	doubtedThrough tuple.Revision
 	// schemaChanged is set if the base's schema is not the moment's.
 	schemaChanged bool
+	baseSchema    string
 }
 
 // Open checks a backup of either kind, and finds a moment in it.
-func Open(dir string, until Until) (*Moment, error) { return OpenPart(dir, until, loading.Member{}) }
+func (s Storage) Open(dir string, until Until) (*Moment, error) {
+	return s.OpenPart(dir, until, loading.Member{})
+}
 
 // OpenPart is Open for one of the machines that share a restore. If there are several, the backup must be a divided one.
-func OpenPart(dir string, until Until, machine loading.Member) (m *Moment, err error) {
-	switch info, err := os.Stat(dir); {
+func (s Storage) OpenPart(dir string, until Until, machine loading.Member) (m *Moment, err error) {
+	entries, err := s.list(dir)
+	switch parts := partsIn(entries); {
+	case errors.Is(err, syscall.ENOTDIR):
+		return nil, fmt.Errorf("%s is a file; name the backup's directory", dir)
 	case err != nil:
 		return nil, fmt.Errorf("open the backup: %w", err)
-	case !info.IsDir():
-		return nil, fmt.Errorf("%s is a file; name the backup's directory", dir)
-	}
-	_, err = os.Stat(filepath.Join(dir, continuousFile))
-	switch parts := partsIn(dir); {
 	case len(parts) > 0:
-		m, err = openDivided(dir, parts, machine)
+		m, err = s.openDivided(dir, parts, machine)
 	case machine.Of > 1:
 		return nil, fmt.Errorf("%s has no parts, or was not divided; --part needs a backup that was taken with --part", dir)
-	case !errors.Is(err, fs.ErrNotExist):
-		return openContinuous(dir, until)
-	case hasChanges(dir):
+	case hasEntry(entries, continuousFile):
+		return s.openContinuous(dir, until)
+	case hasChanges(entries):
 		return nil, fmt.Errorf("%s lacks its %s, which says how far its changes must reach. To restore those that are there, "+
 			`which may not be all, write {"format":%d} into that file`, dir, continuousFile, continuousFormat)
 	default:
-		if m, err = momentOf(base{dir: dir}); err == nil && m.base.Part.Of > 1 {
+		if m, err = momentOf(base{in: s, dir: dir}); err == nil && m.base.Part.Of > 1 {
 			return nil, fmt.Errorf("%s is only part %v of a backup; name the directory that it is in", dir, m.base.Part)
 		}
 	}
@@ -93,8 +96,12 @@ func OpenPart(dir string, until Until, machine loading.Member) (m *Moment, err e
 // maxTimeAhead is as far as a cluster lets the log's time be ahead of its clocks.
 const maxTimeAhead = 5 * time.Second
 
-func openContinuous(dir string, until Until) (*Moment, error) {
-	c, err := listContinuous(dir)
+func isInFuture(c *trail.Change, now time.Time) bool {
+	return !c.Time.UTC().Before(now.Add(maxTimeAhead))
+}
+
+func (s Storage) openContinuous(dir string, until Until) (*Moment, error) {
+	c, err := s.listContinuous(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -106,20 +113,21 @@ func openContinuous(dir string, until Until) (*Moment, error) {
 		return nil, fmt.Errorf("%s has no files of changes. The base %s can be restored by itself", dir, m.base.dir)
 	}
 	m.files, m.Rows = c, -1
-	s := &search{Moment: m, until: until, last: m.base.position(), boundary: change.Boundary{At: tuple.TimeOf(until.Time)}}
-	if err := s.run(); err != nil {
+	found := &search{Moment: m, until: until, now: time.Now().UTC(), last: m.base.position(), boundary: change.Boundary{At: tuple.TimeOf(until.Time)}}
+	if err := found.run(); err != nil {
 		return nil, errors.Join(c.damageAfter(m.base.revision), err)
 	}
 	if err := c.damageAfter(m.end); err != nil && until == (Until{}) { // That base was the last moment.
-		return nil, s.advise(err)
+		return nil, found.advise(err)
 	}
 	for _, b := range c.damaged {
 		m.Warnings = append(m.Warnings, fmt.Sprintf("The restore does not need a base that is damaged: %v.", b.damage))
 	}
-	if now := time.Now().UTC(); until == (Until{}) && m.Time.After(now.Add(maxTimeAhead)) {
+	if until == (Until{}) && m.Time.After(found.now.Add(maxTimeAhead)) {
 		return nil, fmt.Errorf("the backup ends at %s, which is in the future, and lacks the grants and bans that expire by then. "+
-			"If this machine's clock is right, the cluster's was wrong. Restore with --until %s to end before that, or with --until %s to keep the later writes, and then write what is lacking again",
-			m.Time.UTC().Format(time.RFC3339Nano), now.Format(time.RFC3339), s.last.Token)
+			"If this machine's clock is right, the cluster's was wrong. Restore with --until %s --accept-times to end before that, "+
+			"or with --until %s to keep the later writes, and then write what is lacking again",
+			m.Time.UTC().Format(time.RFC3339Nano), found.now.Format(time.RFC3339), found.last.Token)
 	}
 	return m, nil
 }
@@ -146,14 +154,14 @@ func (c *continuous) lastSoundBase(dir string, until Until) (*Moment, error) {
 }
 
 func momentOf(b base) (_ *Moment, err error) {
-	if b.Manifest, err = VerifyBackup(b.dir); err != nil {
+	if b.Manifest, err = b.in.VerifyBackup(b.dir); err != nil {
 		return nil, err
 	}
-	text, err := os.ReadFile(filepath.Join(b.dir, schemaFile))
+	text, err := b.in.readFile(join(b.dir, schemaFile))
 	if err != nil {
 		return nil, err
 	}
-	m := &Moment{Rows: b.Relationships, Time: b.Time, base: b, schema: string(text), end: b.revision}
+	m := &Moment{Rows: b.Relationships, Time: b.Time, base: b, schema: string(text), baseSchema: string(text), end: b.revision}
 	if m.lineage, err = b.Lineage.Then(b.Snapshot); err != nil {
 		return nil, fmt.Errorf("the snapshot in the backup's %s: %w", manifestFile, err)
 	}

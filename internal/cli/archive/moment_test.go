@@ -106,7 +106,7 @@ func (h *history) events() []func() {
 		func() {
 			h.cluster.Nodes[0].Crash()
 			time.Sleep(3 * time.Second)
-			if age := time.Since(must.Get(listContinuous(h.dir)).reached.Time); age > 2*time.Second {
+			if age := time.Since(must.Get(local.listContinuous(h.dir)).reached.Time); age > 2*time.Second {
 				h.Errorf("without its node, the backup is %v behind", age)
 			}
 			h.cluster.Nodes[0].Start()
@@ -167,7 +167,7 @@ func restoreEveryPoint(t *testing.T, seed uint64) {
 			{Time: time.Now().Add(time.Hour)}, {Time: time.Now().Add(-time.Hour)},
 			{Token: f.client.MustWrite(nil).GetToken()}, {Token: foreign.client.MustWrite(nil).GetToken()},
 		} {
-			if _, err := Open(f.dir, until); err == nil {
+			if _, err := local.Open(f.dir, until); err == nil {
 				f.Errorf("the backup claims to hold %+v", until)
 			}
 		}
@@ -180,7 +180,7 @@ func TestAMistypedPathIsNotTakenForADamagedBackup(t *testing.T) {
 	must.Do(os.WriteFile(file, nil, 0o600))
 	for path, want := range map[string]string{filepath.Join(dir, "absent"): "no such file", file: "name the backup's directory"} {
 		for _, machine := range []loading.Member{{}, {Index: 1, Of: 2}} {
-			if _, err := OpenPart(path, Until{}, machine); err == nil || !strings.Contains(err.Error(), want) {
+			if _, err := local.OpenPart(path, Until{}, machine); err == nil || !strings.Contains(err.Error(), want) {
 				t.Errorf("machine %v got %v, want %q", machine, err, want)
 			}
 		}

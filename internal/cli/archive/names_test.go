@@ -78,7 +78,7 @@ func TestADividedBackupKeepsTheNames(t *testing.T) {
 		}
 		_, errs := together(machines(f.T, cluster), func(_ int, m fixture) (Totals, error) {
 			m.ID, m.Resume = "", false
-			return m.Restore(m.Context(), must.Get(OpenPart(dir, Until{}, m.Member)))
+			return m.Restore(m.Context(), must.Get(local.OpenPart(dir, Until{}, m.Member)))
 		})
 		must.Do(errors.Join(errs...))
 		must.Get(f.runJob("monday", eve))
@@ -121,7 +121,7 @@ func midUpgrade(t *testing.T) fixture {
 
 func (f fixture) backupThrough(nodes ...grpc.ClientConnInterface) string {
 	dir := filepath.Join(f.TempDir(), "backup")
-	must.Get(Backup(f.Context(), nodes, dir, time.Time{}, func(int) {}))
+	must.Get(backUpAsOf(f.Context(), nodes, dir, time.Time{}, func(int) {}))
 	return dir
 }
 
@@ -136,11 +136,11 @@ func TestANameOutlivesTheRestoreOfABackupFromDuringTheUpgrade(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
 		dir := midUpgrade(t).backup()
 		wantHarmlessRepeat(t, dir)
-		if m := must.Get(VerifyBackup(dir)); m.Format != backupFormat {
+		if m := must.Get(local.VerifyBackup(dir)); m.Format != backupFormat {
 			t.Errorf("the fifth release could not restore a backup of format %d", m.Format)
 		}
 		must.Do(os.WriteFile(filepath.Join(dir, "import-names"), nil, 0o600))
-		if _, err := Open(dir, Until{}); err == nil {
+		if _, err := local.Open(dir, Until{}); err == nil {
 			t.Error("a backup that has lost its names passes for sound")
 		}
 	})
@@ -174,7 +174,7 @@ func TestARestoreSaysIfItsBackupLacksTheNames(t *testing.T) {
 		for dir, lacks := range map[string]bool{
 			f.backupThrough(old): true, f.backupThrough(balancer{upgraded, old}): true, f.backupThrough(balancer{upgraded, old}, upgraded): false,
 		} {
-			if got := fmt.Sprint(must.Get(Open(dir, Until{})).Warnings); strings.Contains(got, "names of some imports") != lacks {
+			if got := fmt.Sprint(must.Get(local.Open(dir, Until{})).Warnings); strings.Contains(got, "names of some imports") != lacks {
 				t.Errorf("that the backup lacks the names is %v, and its warnings are %s", lacks, got)
 			}
 		}
@@ -183,7 +183,7 @@ func TestARestoreSaysIfItsBackupLacksTheNames(t *testing.T) {
 
 func wantLacking(t *testing.T, what, backup string, names, keys bool) {
 	t.Helper()
-	got := fmt.Sprint(must.Get(Open(backup, Until{})).Warnings)
+	got := fmt.Sprint(must.Get(local.Open(backup, Until{})).Warnings)
 	if strings.Contains(got, "names of some imports") != names || strings.Contains(got, "the idempotency keys of") != keys {
 		t.Errorf("that %s lacks names is %v, and keys %v, but its warnings are %s", what, names, keys, got)
 	}
@@ -210,10 +210,12 @@ func TestASecondRestoreSaysWhatTheFirstLacked(t *testing.T) {
 func TestABackupSaysThatARestoreBeforeTheUpgradeKeptNoNames(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, c *testcluster.Cluster) {
 		old := midUpgrade(t)
-		restored := through(t, c.Nodes[0], "").mustRestore(old.backupThrough(fifthRelease{old.Nodes[0]}))
+		restored := through(t, c.Nodes[0], "")
+		restored.Nodes = []grpc.ClientConnInterface{heirless{restored.Nodes[0]}}
+		restored.mustRestore(old.backupThrough(fifthRelease{old.Nodes[0]}))
 		wantLacking(t, "the restored cluster's backup", restored.backup(), true, true)
 		c.RaiseFormat()
-		if got := fmt.Sprint(must.Get(Open(restored.backup(), Until{})).Warnings); !strings.Contains(got, "names") || !strings.Contains(got, "idempotency keys") {
+		if got := fmt.Sprint(must.Get(local.Open(restored.backup(), Until{})).Warnings); !strings.Contains(got, "names") || !strings.Contains(got, "idempotency keys") {
 			t.Errorf("after the upgrade, the warnings are %s", got)
 		}
 	})
@@ -231,7 +233,7 @@ func TestAnImportThatIsFollowedWithNoNameDuringTheUpgradeMayHaveHadOne(t *testin
 				must.Do(stream.Send(large))
 				must.Get(stream.CloseAndRecv())
 				f.settle()
-				if got := fmt.Sprint(must.Get(Open(f.dir, Until{})).Warnings); strings.Contains(got, "names of some imports") != warns {
+				if got := fmt.Sprint(must.Get(local.Open(f.dir, Until{})).Warnings); strings.Contains(got, "names of some imports") != warns {
 					f.Errorf("the warnings are %s", got)
 				}
 			})
@@ -254,24 +256,6 @@ func TestAnOldFollowerGetsNoBaseThatWouldLetItPruneNames(t *testing.T) {
 			t.Errorf("after the upgrade, the old program's request for another base gave %v", err)
 		}
 		must.Get(loading.Client{Conn: f.Nodes[0]}.Backup(t.Context(), loading.Backup{}))
-	})
-}
-
-func TestARestoreWithNamesWaitsForTheUpgrade(t *testing.T) {
-	withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {
-		must.Get(f.runJob("monday", eve))
-		f.client.MustWrite(testcluster.Delete(eve))
-		f.settle()
-		for _, dir := range []string{f.dir, f.backup()} {
-			cluster := testcluster.Start(f.T, testcluster.Options{Format: format.Level4})
-			restored := through(f.T, cluster.Nodes[0], "")
-			if _, err := restored.restore(dir); err == nil || !strings.Contains(err.Error(), "names of imports") {
-				f.Fatalf("during the upgrade, the restore gave %v", err)
-			}
-			cluster.RaiseFormat()
-			must.Get(restored.mustRestore(dir).runJob("monday", eve))
-			restored.want(viewers(20))
-		}
 	})
 }
 
@@ -310,14 +294,31 @@ func TestNoOldNodeBeginsARestoreThatBringsKeys(t *testing.T) {
 				old = as(caller)
 			}
 			old.grantAndRevokeEve()
-			p := testcluster.Start(t, testcluster.Options{Format: format.Level4}).Nodes[0]
+			p := testcluster.Start(t, testcluster.Options{}).Nodes[0]
 			f := through(t, p, "")
 			f.Nodes = []grpc.ClientConnInterface{fifthRelease{f.Nodes[0]}, f.Nodes[0]}
-			if _, err := f.restore(old.backup()); (err != nil) != (name == "renamed") || must.Get(p.Node.Replica.Sync(t.Context())).Restoring {
+			if _, err := f.restore(old.backup()); err != nil || must.Get(p.Node.Replica.Sync(t.Context())).Heir.Clients == "" {
 				t.Errorf("with a client that is %s, the restore gave %v", name, err)
 			}
 		}
 	})
+}
+
+// heirless leaves what a restore below format 5 left: the keys of a backup, but no change.Heir and no names of imports.
+type heirless struct{ grpc.ClientConnInterface }
+
+func (h heirless) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	if method != loading.InheritMethod {
+		return fifthProgram(h).Invoke(ctx, method, request, reply, options...)
+	}
+	var inherit loading.Inherit
+	must.Do(json.Unmarshal(request.(*wrapperspb.BytesValue).GetValue(), &inherit))
+	chunk := must.Get(trail.DecodeChunk(inherit.Chunk))
+	for i := range chunk.Changes {
+		chunk.Changes[i].Load = loading.ID{}
+	}
+	inherit.Chunk = chunk.Encode()
+	return h.ClientConnInterface.Invoke(ctx, method, must.Get(loading.Encode(inherit)), reply, options...)
 }
 
 // fifthProgram sends of a restore only what that release's program does.
@@ -362,7 +363,7 @@ func TestTheOldProgramLeavesARestoreThatBringsKeysToTheNew(t *testing.T) {
 
 func TestNoEarlierReleaseReadsABackupThatHasKeys(t *testing.T) {
 	const newestOfFifthRelease = 2
-	if m := must.Get(VerifyBackup(start(t, testSchema).backup())); !m.hasKeys() || m.Format <= newestOfFifthRelease {
+	if m := must.Get(local.VerifyBackup(start(t, testSchema).backup())); !m.hasKeys() || m.Format <= newestOfFifthRelease {
 		t.Errorf("the backup is %+v", m)
 	}
 }

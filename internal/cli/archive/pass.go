@@ -14,8 +14,8 @@ import (
 type pass struct {
 	// small is all the rows, if they are too few to stage.
 	small []row
-	// pile is the one that its parts are in. It is zero if there is only one, which is sorted alone.
-	pile loading.ID
+	// spill is the one that its parts are in. It is zero if there is only one, which is sorted alone.
+	spill loading.ID
 
 	mu sync.Mutex // guards the fields below
 	// digests and parts are in the order of the chunks.
@@ -42,7 +42,7 @@ func (r *run) stageFiles(ctx context.Context) (*pass, error) {
 			return true
 		}
 		if isAlone := c.last && !r.isShared(); c.number == 0 && !isAlone {
-			p.pile = r.pile()
+			p.spill = r.spill()
 		}
 		p.mu.Lock()
 		p.digests, p.parts = append(p.digests, ""), append(p.parts, loading.ID{})
@@ -62,7 +62,7 @@ func (r *run) stageFiles(ctx context.Context) (*pass, error) {
 func (r *run) stageChunk(ctx context.Context, p *pass, c *chunk) {
 	rows, sum := len(c.rows), sumOf(c.rows)
 	digest := c.settle(r.Overwrite)
-	part, resumed, err := r.stage(ctx, p.pile, c, digest)
+	part, resumed, err := r.stage(ctx, p.spill, c, digest)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if err != nil {

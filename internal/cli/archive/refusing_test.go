@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -56,9 +57,11 @@ func TestAFollowerEndsIfItsOnlyBaseHasLostAFileAndItGetsNoOther(t *testing.T) {
 
 func TestAFollowerEndsIfTheFileThatItWritesIsLost(t *testing.T) {
 	for name, lose := range map[string]func(path string) error{
-		"removed":  os.Remove,
-		"emptied":  func(path string) error { return os.Truncate(path, 0) },
-		"replaced": func(path string) error { return replaceFile(path, must.Get(os.ReadFile(path))) },
+		"removed": os.Remove,
+		"emptied": func(path string) error { return os.Truncate(path, 0) },
+		"replaced": func(path string) error {
+			return local.replaceFile(filepath.Dir(path), filepath.Base(path), bytes.NewReader(must.Get(os.ReadFile(path))))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withFollower(t, testcluster.Options{}, time.Hour, func(f *followed) {

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -21,12 +19,12 @@ import (
 func (im *Importer) Restore(ctx context.Context, m *Moment) (_ Totals, err error) {
 	var files []File
 	for _, dir := range append([]string{m.base.dir}, m.moreDirs...) {
-		file, err := os.Open(filepath.Join(dir, relationshipsFile))
+		file, err := m.base.in.open(join(dir, relationshipsFile))
 		if err != nil {
 			return Totals{}, err
 		}
 		defer file.Close()
-		files = append(files, File{Name: file.Name(), Reader: file})
+		files = append(files, File{Name: join(dir, relationshipsFile), Reader: file})
 	}
 	overwriting := *im
 	overwriting.Overwrite = true // As the cluster will, having nothing else.

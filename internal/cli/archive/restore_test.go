@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -31,7 +30,7 @@ import (
 func (f fixture) backup() string {
 	f.Helper()
 	dir := filepath.Join(f.TempDir(), "backups", "one")
-	if _, err := Backup(f.Context(), f.Nodes, dir, time.Time{}, func(int) {}); err != nil {
+	if _, err := backUpAsOf(f.Context(), f.Nodes, dir, time.Time{}, func(int) {}); err != nil {
 		f.Fatal(err)
 	}
 	return dir
@@ -40,7 +39,7 @@ func (f fixture) backup() string {
 func (f fixture) restore(dir string) (Totals, error) { return f.restoreUntil(dir, Until{}) }
 
 func (f fixture) restoreUntil(dir string, until Until) (Totals, error) {
-	moment, err := Open(dir, until)
+	moment, err := local.Open(dir, until)
 	if err != nil {
 		return Totals{}, err
 	}
@@ -68,11 +67,11 @@ func TestABackupRestoresIntoANewCluster(t *testing.T) {
 		`doc:a#viewer@user:bo[near:{"place":"x]\n[expiration:"}]`, "doc:a#viewer@user:cy[near][expiration:2999-01-01T00:00:00.000001Z]")
 	old, dir := start(t, testSchema), filepath.Join(t.TempDir(), "backups", "one")
 	old.client.MustWrite(testcluster.Touch(rows...))
-	manifest, err := Backup(t.Context(), old.Nodes, dir, time.Time{}, func(int) { old.client.MustWrite(testcluster.Touch("doc:late#viewer@user:ana")) })
-	if verified, verifyErr := VerifyBackup(dir); err != nil || verifyErr != nil || verified.Relationships != len(rows) {
+	manifest, err := backUpAsOf(t.Context(), old.Nodes, dir, time.Time{}, func(int) { old.client.MustWrite(testcluster.Touch("doc:late#viewer@user:ana")) })
+	if verified, verifyErr := local.VerifyBackup(dir); err != nil || verifyErr != nil || verified.Relationships != len(rows) {
 		t.Fatal(manifest, err, verifyErr)
 	}
-	if _, err := Backup(t.Context(), old.Nodes, dir, time.Time{}, func(int) {}); err == nil {
+	if _, err := backUpAsOf(t.Context(), old.Nodes, dir, time.Time{}, func(int) {}); err == nil {
 		t.Error("a backup was written over another")
 	}
 	for _, old.Resume = range []bool{false, true} {
@@ -85,7 +84,7 @@ func TestABackupRestoresIntoANewCluster(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(dir, relationshipsFile), zipped(rows[0]), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := VerifyBackup(dir); err == nil {
+	if _, err := local.VerifyBackup(dir); err == nil {
 		t.Error("an altered backup was accepted")
 	}
 }
@@ -130,7 +129,7 @@ func (f fixture) wantRefusals(node *testcluster.Process, tokens ...*v1.ZedToken)
 	_, errs["filter"] = f.client.DeleteRelationships(ctx, &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{OptionalResourceId: "1"}})
 	_, errs["schema"] = f.client.WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: banSchema})
 	_, errs["reflection"] = f.client.ReflectSchema(ctx, &v1.ReflectSchemaRequest{})
-	_, errs["backup"] = Backup(ctx, f.Nodes, filepath.Join(f.TempDir(), "backup"), time.Time{}, func(int) {})
+	_, errs["backup"] = backUpAsOf(ctx, f.Nodes, filepath.Join(f.TempDir(), "backup"), time.Time{}, func(int) {})
 	_, errs["import"] = f.load(viewers(1))
 	for call, err := range errs {
 		if err == nil || !strings.Contains(err.Error(), "being restored") {
@@ -246,19 +245,6 @@ func TestOfTwoRestoresAtOnceOneIsWholeAndTheOtherRefused(t *testing.T) {
 	f.want([]string{"doc:b#viewer@user:bo"})
 }
 
-func TestARestoreWaitsForTheUpgrade(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Options{OldFormat: true})
-		f, dir := through(t, cluster.Nodes[0], ""), start(t, banSchema).backup()
-		if _, err := f.restore(dir); err == nil || !strings.Contains(err.Error(), "finish the upgrade") {
-			t.Fatal(err)
-		}
-		cluster.RaiseFormat()
-		f.mustRestore(dir)
-	})
-}
-
 func TestNoHeaderExcusesADeadArrow(t *testing.T) {
 	ctx := metadata.AppendToOutgoingContext(t.Context(), "pemba-restore", "true")
 	text := strings.Replace(banSchema, "viewer - banned", "viewer - viewer->baned", 1)
@@ -323,11 +309,11 @@ func TestABackupAsOfATimeIsOfTheSnapshotThen(t *testing.T) {
 
 		nodes, dir := []grpc.ClientConnInterface{cluster.Nodes[4].Client().Conn}, filepath.Join(f.TempDir(), "backup")
 		for shift, cause := range map[time.Duration]string{-time.Hour: "before the start of the cluster's history", time.Hour: "in the future"} {
-			if _, err := Backup(f.Context(), nodes, dir, before.Add(shift), func(int) {}); err == nil || !strings.Contains(err.Error(), cause) {
+			if _, err := backUpAsOf(f.Context(), nodes, dir, before.Add(shift), func(int) {}); err == nil || !strings.Contains(err.Error(), cause) {
 				f.Errorf("%v from then: %v", shift, err)
 			}
 		}
-		if m, err := Backup(f.Context(), nodes, dir, before, func(int) {}); err != nil || m.Time.After(before) || before.Sub(m.Time) > 5*time.Second {
+		if m, err := backUpAsOf(f.Context(), nodes, dir, before, func(int) {}); err != nil || m.Time.After(before) || before.Sub(m.Time) > 5*time.Second {
 			f.Fatal(m, err)
 		}
 		start(f.T, "").mustRestore(dir).want(rows)
@@ -352,13 +338,13 @@ func TestNoFlippedBitInAManifestChangesWhatIsRestored(t *testing.T) {
 	old := start(t, testSchema)
 	old.client.MustWrite(testcluster.Touch(viewers(3)...))
 	dir := start(t, "").mustRestore(old.backup()).backup() // It has a lineage.
-	want, path := must.Get(VerifyBackup(dir)), filepath.Join(dir, manifestFile)
+	want, path := must.Get(local.VerifyBackup(dir)), filepath.Join(dir, manifestFile)
 	whole := must.Get(os.ReadFile(path))
 	for bit := range 8 * len(whole) {
 		damaged := slices.Clone(whole)
 		damaged[bit/8] ^= 1 << (bit % 8)
 		must.Do(os.WriteFile(path, damaged, 0o600))
-		got, err := VerifyBackup(dir)
+		got, err := local.VerifyBackup(dir)
 		if err == nil && (got.Snapshot != want.Snapshot || got.Lineage != want.Lineage || got.Relationships != want.Relationships) {
 			t.Fatalf("%s passed for %s", damaged, whole)
 		}

@@ -16,6 +16,8 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/server/node"
 )
 
@@ -58,30 +60,49 @@ func TestAKeyedDeletionGoesOnAfterARestoreAndRepeatsNoRound(t *testing.T) {
 	})
 }
 
+// cursorForm turns the cursor that a round gave into the one that the next is sent with.
+type cursorForm func(*v1.Cursor) *v1.Cursor
+
+func asGiven(cursor *v1.Cursor) *v1.Cursor { return cursor }
+
+// beforeFormat5 is the form of a cluster's cursors when they did not name their round.
+func beforeFormat5(cluster *testcluster.Cluster) cursorForm {
+	secret := cluster.Nodes[0].Node.Replica.Cluster()
+	query := token.QueryOf(secret, "delete", tuple.Filter{ResourceType: "doc"}.String())
+	return func(given *v1.Cursor) *v1.Cursor {
+		if given == nil {
+			return nil
+		}
+		cursor := must.Get(token.DecodeCursor(secret, given.GetToken(), query))
+		cursor.Position = nil
+		return &v1.Cursor{Token: cursor.Encode(secret)}
+	}
+}
+
 // deleteAll takes a deletion from its first round to its end, and returns each round's count.
-func (f fixture) deleteAll() (counts []uint64) {
+func (f fixture) deleteAll(form cursorForm) (counts []uint64) {
 	for cursor := (*v1.Cursor)(nil); len(counts) == 0 || cursor != nil; {
 		reply, err := f.deleteRound(len(counts)+1, cursor)
 		if err != nil {
 			f.Fatalf("round %d gave %v", len(counts)+1, err)
 		}
-		counts, cursor = append(counts, reply.GetRelationshipsDeletedCount()), reply.GetAfterResultCursor()
+		counts, cursor = append(counts, reply.GetRelationshipsDeletedCount()), form(reply.GetAfterResultCursor())
 	}
 	return counts
 }
 
 // deleteAllAndWriteAgain leaves rows that a repeat of the deletion must spare.
-func (f fixture) deleteAllAndWriteAgain() {
+func (f fixture) deleteAllAndWriteAgain(form cursorForm) {
 	for range 100 { // So that no revision is the same in a restored cluster by chance.
 		f.client.MustWrite(testcluster.Touch(viewers(7)...))
 	}
-	f.deleteAll()
+	f.deleteAll(form)
 	f.client.MustWrite(testcluster.Touch(viewers(7)...))
 }
 
 func (f fixture) wantHarmlessRounds() {
 	f.Helper()
-	if got := fmt.Sprint(f.deleteAll()); got != "[2 2 2 1]" {
+	if got := fmt.Sprint(f.deleteAll(asGiven)); got != "[2 2 2 1]" {
 		f.Errorf("the repeated rounds gave the counts %s", got)
 	}
 	f.want(viewers(7))
@@ -90,7 +111,7 @@ func (f fixture) wantHarmlessRounds() {
 func TestAKeyedDeletionCanBeRepeatedFromItsStartAfterARestore(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
 		f, _, _ := restoreAfterTwoRounds(t)
-		f.deleteAll()
+		f.deleteAll(asGiven)
 		f.want(nil)
 		f.client.MustWrite(testcluster.Touch(viewers(7)...))
 		start(t, "").mustRestore(f.backup()).wantHarmlessRounds()
@@ -100,7 +121,7 @@ func TestAKeyedDeletionCanBeRepeatedFromItsStartAfterARestore(t *testing.T) {
 func TestARenamedClientsRoundsAreNotAppliedAgainAfterARestore(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster) {
 		old, as := startWithClients(t, testSchema, "app")
-		as("app").deleteAllAndWriteAgain()
+		as("app").deleteAllAndWriteAgain(asGiven)
 		first := must.Get(as("app").deleteRound(1, nil)).GetAfterResultCursor()
 		restored, as := startWithClients(t, "", "web")
 		restored.mustRestore(old.backup())
@@ -117,7 +138,7 @@ func TestARenamedClientsRoundsAreNotAppliedAgainAfterARestore(t *testing.T) {
 func TestAKeyedDeletionCanBeRepeatedFromItsStartAfterAnUpgrade(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, cluster *testcluster.Cluster) {
 		f := through(t, cluster.Nodes[0], testSchema)
-		f.deleteAllAndWriteAgain()
+		f.deleteAllAndWriteAgain(beforeFormat5(cluster))
 		cluster.RaiseFormat()
 		f.wantHarmlessRounds()
 	})
@@ -137,8 +158,8 @@ func TestARoundsKeyDoesNotServeAnotherRound(t *testing.T) {
 // restoreOldRounds returns a client of a cluster that has the keys of a deletion from before format 5, and its first cursor.
 func restoreOldRounds(t *testing.T, client string) (fixture, *v1.Cursor) {
 	cluster, old, as := startClusterWithClients(t, testcluster.Options{Format: format.Level4}, func(*node.Config) {}, testSchema, "app")
-	as("app").deleteAllAndWriteAgain()
-	first := must.Get(as("app").deleteRound(1, nil)).GetAfterResultCursor()
+	as("app").deleteAllAndWriteAgain(beforeFormat5(cluster))
+	first := beforeFormat5(cluster)(must.Get(as("app").deleteRound(1, nil)).GetAfterResultCursor())
 	cluster.RaiseFormat()
 	restored, as := startWithClients(t, "", client)
 	restored.mustRestore(old.backup())

@@ -25,6 +25,7 @@ const (
 type search struct {
 	*Moment
 	until Until
+	now   time.Time
 	// last is the last change that the moment holds, and next the one after it, once that has been read.
 	last trail.Change
 	next *trail.Change
@@ -56,6 +57,7 @@ func (s *search) run() error {
 			return s.advise(err)
 		}
 	}
+	s.findDoubts()
 	s.chooseTrail()
 	s.chooseKeys(maxInheritedKeys, s.followedSince())
 	return s.settle()
@@ -129,6 +131,7 @@ func (t *tally) count(c *trail.Change) {
 // take moves the moment past a change, or returns errReached.
 func (s *search) take(c *trail.Change) (err error) {
 	revision := c.Revision()
+	s.noteAhead(c)
 	if revision > s.read { // The Tick that begins a file only repeats a position.
 		s.noteTime(c)
 	}
@@ -176,6 +179,42 @@ func (s *search) noteTime(c *trail.Change) {
 	s.noted = c.Revision()
 }
 
+// noteAhead notes a change that shows that the log's time was ahead: of the voters' clocks, or of this machine's.
+func (s *search) noteAhead(c *trail.Change) {
+	if c.Latest != change.Ahead && !isInFuture(c, s.now) {
+		return
+	}
+	s.doubtedThrough = max(s.doubtedThrough, c.Revision())
+	if c.Time > s.boundary.At {
+		s.boundary.Note(c.Kind, c.Time, change.Ahead)
+	}
+}
+
+// findDoubts looks past the moment for what casts doubt on the times until then.
+func (s *search) findDoubts() {
+	// A base has keys from format.Level5 on, and the follower takes such a base as soon as it can.
+	if !s.base.hasKeys() {
+		s.doubtedThrough = s.end
+		s.boundary.NoteUnmarked()
+	} else if first := slices.IndexFunc(s.files.bases, base.hasKeys); first > 0 {
+		s.doubtedThrough = max(s.doubtedThrough, s.files.bases[first].revision)
+	}
+	if seen := s.files.reached.Ahead; seen.Token != "" {
+		s.noteAhead(&trail.Change{Token: seen.Token, Time: tuple.TimeOf(seen.Time), Latest: change.Ahead})
+	}
+	if s.until == (Until{}) {
+		return
+	}
+	for _, file := range s.files.changesFrom(s.read) {
+		_, _ = file.read(func(chunk *trail.Chunk) error { // The moment does not need these, so it is not refused for their damage.
+			for i := range chunk.Changes {
+				s.noteAhead(&chunk.Changes[i])
+			}
+			return nil
+		})
+	}
+}
+
 // followedSince returns the time from which the moment has every change.
 func (s *search) followedSince() time.Time {
 	if s.read < s.base.revision || s.unbrokenSince == 0 {
@@ -204,8 +243,9 @@ func (s *search) settle() error {
 		return fmt.Errorf("the backup does not reach that far: it ends at %s, with the token %s; leave out --until to restore all of it",
 			timeText(&s.last), s.last.Token)
 	}
-	if err := s.boundary.Check("To restore that change and all before it, pass --until " + s.last.Token + ". Or give another token, or a time before the doubt began"); err != nil {
-		return err
+	doubt := s.boundary.Check("The last change that bears a time until then has the token " + s.last.Token + ", so give --until that token or another")
+	if doubt != nil && !s.until.Time.IsZero() && !s.until.AcceptTimes {
+		return doubt
 	}
 	s.lineage = s.lineage.Through(through)
 	if !s.lineage.Holds(s.last.Token) {

@@ -68,12 +68,12 @@ func retry(ctx context.Context, nodes []grpc.ClientConnInterface, first int, cal
 }
 
 // stage returns the part that holds a chunk, which it sends unless an earlier run has.
-func (r *run) stage(ctx context.Context, pile loading.ID, c *chunk, digest string) (part loading.ID, resumed bool, _ error) {
-	if part, staged := r.ledger.part(digest, pile); staged {
+func (r *run) stage(ctx context.Context, spill loading.ID, c *chunk, digest string) (part loading.ID, resumed bool, _ error) {
+	if part, staged := r.ledger.part(digest, spill); staged {
 		return part, true, nil
 	}
 	err := retry(ctx, r.Nodes, c.number, func(node grpc.ClientConnInterface) (err error) {
-		part, err = loading.Client{Conn: node, Pile: pile}.StageRows(ctx, func(add func(*tuple.Tuple) error) error {
+		part, err = loading.Client{Conn: node, Spill: spill}.StageRows(ctx, func(add func(*tuple.Tuple) error) error {
 			return cmp.Or(r.eachParsed(c.rows, add), c.repeat)
 		})
 		return err
@@ -84,7 +84,7 @@ func (r *run) stage(ctx context.Context, pile loading.ID, c *chunk, digest strin
 	if err != nil {
 		return part, false, explain(err, slices.Values(c.rows))
 	}
-	return part, false, r.ledger.noteStaged(digest, pile, part)
+	return part, false, r.ledger.noteStaged(digest, spill, part)
 }
 
 // commit commits what a pass has staged, or returns the parts that must be staged again.
@@ -109,7 +109,7 @@ func (r *run) commit(ctx context.Context, p *pass, resending bool) (outcome load
 		return outcome, err
 	}
 	request.Parts, request.Small, request.Overwrite = p.parts, small, r.Overwrite
-	request.Pile, request.Resending = p.pile, resending
+	request.Spill, request.Resending = p.spill, resending
 	return r.sendCommit(ctx, p, request)
 }
 
@@ -155,7 +155,7 @@ func (r *run) commitAlone(ctx context.Context, request loading.Commit) (outcome 
 		if client := (loading.Client{Conn: node}); r.backup == "" {
 			outcome, err = client.Commit(ctx, request)
 		} else {
-			outcome, err = client.FinishRestore(ctx, loading.FinishRestore{Backup: r.backup, Parts: request.Parts, Pile: request.Pile, Resending: request.Resending})
+			outcome, err = client.FinishRestore(ctx, loading.FinishRestore{Backup: r.backup, Parts: request.Parts, Spill: request.Spill, Resending: request.Resending})
 		}
 		if err != nil && !isRefusal(err) {
 			doubted = true

@@ -36,6 +36,8 @@ type table struct {
 	rowBytes int
 	// span holds the lines of this row.
 	span []row
+	// inRow is set while the parser reads a row, whose further lines are no rows by themselves.
+	inRow bool
 }
 
 // tableAt returns the table whose header is the current line, or nil if that does not name two fields.
@@ -82,6 +84,7 @@ func (t *table) read(titles []row, visit visitor) {
 		visit(t.lines.row, err)
 		return
 	}
+	t.lines.isWhole = t.isWhole
 	// open is set from psql's ruler to its footer or, where that is turned off, to the blank line that it ends with.
 	more, open, rows := true, false, 0
 	var numbers rowNumbers
@@ -131,7 +134,9 @@ func (t *table) cells() ([]string, error) {
 	}
 	t.rowBytes, t.span = 0, append(t.span[:0], first)
 	t.unread.WriteString(first.text + "\n")
+	t.inRow = true
 	cells, err := t.parser.Read()
+	t.inRow = false
 	if errors.Is(err, csv.ErrBareQuote) && t.lines.line == first.line {
 		cells = strings.Split(first.text, string(t.delimiter)) // Databases write JSON so in their plain formats.
 		if i := slices.Index(t.fields, caveatContext); i >= 0 && i < len(cells) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -24,7 +23,7 @@ const (
 // tend takes new bases and removes what is too old, beside the following.
 func (f *Follower) tend(ctx context.Context) error {
 	for pause.For(ctx, min(tendInterval, f.Keep/4)) {
-		c, err := listContinuous(f.Dir)
+		c, err := f.Storage.listContinuous(f.Dir)
 		if err != nil {
 			return err
 		}
@@ -71,11 +70,11 @@ func (c *continuous) needsBase(reached tuple.Revision, oldest time.Time) bool {
 
 func (b base) sizeBytes() (total int64, _ error) {
 	for name := range b.SHA256 {
-		info, err := os.Stat(filepath.Join(b.dir, name))
+		sizeBytes, err := b.in.size(join(b.dir, name))
 		if err != nil {
 			return 0, err
 		}
-		total += info.Size()
+		total += sizeBytes
 	}
 	return total, nil
 }
@@ -125,6 +124,13 @@ func (f *Follower) prune(c continuous, oldest time.Time) error {
 	if len(c.bases) == 0 {
 		return nil
 	}
+	for _, b := range c.unfinished {
+		if b.revision < c.bases[len(c.bases)-1].revision { // No later base can have its name.
+			if err := f.removeBase(b); err != nil {
+				return err
+			}
+		}
+	}
 	kept := c.bases[0]
 	for _, b := range c.bases {
 		if b.Time.Before(oldest) {
@@ -137,12 +143,12 @@ func (f *Follower) prune(c continuous, oldest time.Time) error {
 	if !kept.Time.Before(oldest) || len(bases)+len(changes) == 0 {
 		return nil
 	}
-	if _, err := VerifyBackup(kept.dir); err != nil {
+	if _, err := f.Storage.VerifyBackup(kept.dir); err != nil {
 		f.Logger.Warn("a base is damaged, so what comes before it is kept", "cause", err)
 		f.damage[kept.revision] = err
 		return nil
 	}
-	if err := syncDir(f.Dir); err != nil {
+	if err := f.Storage.syncDir(f.Dir); err != nil {
 		return err
 	}
 	for _, b := range bases {
@@ -151,7 +157,7 @@ func (f *Follower) prune(c continuous, oldest time.Time) error {
 		}
 	}
 	for _, file := range changes {
-		if err := os.RemoveAll(file.path); err != nil {
+		if err := f.Storage.remove(file.path); err != nil {
 			return err
 		}
 	}
@@ -160,7 +166,11 @@ func (f *Follower) prune(c continuous, oldest time.Time) error {
 
 // removeBase takes its name away first, so that no half of a base is ever seen.
 func (f *Follower) removeBase(b base) error {
-	doomed := filepath.Join(f.Dir, unfinishedBase)
+	if f.Storage.Bucket != nil {
+		delete(f.damage, b.revision)
+		return f.Storage.removeFromBucket(b.dir)
+	}
+	doomed := join(f.Dir, unfinishedBase)
 	if err := os.RemoveAll(doomed); err != nil {
 		return err
 	}

@@ -24,11 +24,11 @@ func (r *run) sharedLoad() loading.ID {
 	return load
 }
 
-// pile names the one that the run's parts are added to, if there are several.
-func (r *run) pile() loading.ID {
+// spill names the one that the run's parts are added to, if there are several.
+func (r *run) spill() loading.ID {
 	switch {
 	case !r.isShared():
-		return r.ledger.lastPile()
+		return r.ledger.lastSpill()
 	case r.backup != "": // One snapshot may have been divided in two ways, whose parts must not be mixed.
 		return loading.LoadID(string(r.backup), strconv.Itoa(r.backupParts))
 	}
@@ -40,7 +40,7 @@ func (r *run) commitTogether(ctx context.Context, p *pass, request loading.Commi
 	group := loading.Group{Load: r.sharedLoad(), Waiting: r.Waiting, Call: func(call func(loading.Client) error) error {
 		return retry(ctx, r.Nodes, 0, func(node grpc.ClientConnInterface) error { return call(loading.Client{Conn: node}) })
 	}}
-	own := loading.Offer{Member: r.Member, Parts: p.parts, Pile: p.pile, Content: p.sum.text(), Overwrite: r.Overwrite, Resending: request.Resending}
+	own := loading.Offer{Member: r.Member, Parts: p.parts, Spill: p.spill, Content: p.sum.text(), Overwrite: r.Overwrite, Resending: request.Resending}
 	result, err := group.Commit(ctx, own, func(offers []loading.Offer) (result loading.Result, err error) {
 		var total rowSum
 		for _, o := range offers {

@@ -81,7 +81,7 @@ func TestMachinesCommitOneLoadOnceAndOnlyWhenAllHaveStaged(t *testing.T) {
 		}
 		all[0].want(slices.Concat(rows...)[1:])
 		for _, p := range cluster.Nodes {
-			cluster.Await("the piles to go", func() bool { return p.Stagings() == 0 })
+			cluster.Await("the spills to go", func() bool { return p.Stagings() == 0 })
 		}
 	})
 }

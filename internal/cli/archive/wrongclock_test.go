@@ -33,10 +33,13 @@ func TestABackupThatFollowedAWrongClockDropsNoBanAndRevivesNoGrant(t *testing.T)
 		f.cluster.Voters[0].Skew.Store(0)
 		f.settle()
 
-		if _, err := Open(f.dir, Until{}); err == nil || !strings.Contains(err.Error(), "in the future") {
+		if _, err := local.Open(f.dir, Until{}); err == nil || !strings.Contains(err.Error(), "in the future") {
 			f.Errorf("opening the newest moment gave %v", err)
 		}
-		f.restored(Until{Time: time.Now()}).want(slices.Concat(viewers(20), []string{inBase, later}))
+		if _, err := local.Open(f.dir, Until{Time: time.Now()}); !isDoubt(err) {
+			f.Errorf("opening the true time gave %v", err)
+		}
+		f.restored(Until{Time: time.Now(), AcceptTimes: true}).want(slices.Concat(viewers(20), []string{inBase, later}))
 		f.restored(Until{Token: revoked.GetDeletedAt().GetToken()}).want(viewers(20))
 	})
 }

@@ -42,7 +42,7 @@ func changesCaveat(old, next *schema.Schema, r *schema.Relation) bool {
 
 // sameCaveat counts parameters, since none can be removed or retyped, and a new one may give a stored value a type.
 func sameCaveat(a, b *schema.Caveat) bool {
-	return len(a.Parameters) == len(b.Parameters) && a.Compiled.String() == b.Compiled.String()
+	return len(a.Parameters) == len(b.Parameters) && a.Compiled.SameExpression(b.Compiled)
 }
 
 // term is an expression in a normal form: with negations moved to its leaves, nested unions and intersections joined,

@@ -41,6 +41,15 @@ type Limits struct {
 
 // Plan compares a cluster's schema with another. It changes nothing.
 func Plan(ctx context.Context, conn grpc.ClientConnInterface, next *schema.Schema, limits Limits) (*Report, error) {
+	return planChange(ctx, conn, limits, func(*schema.Schema) (*schema.Schema, error) { return next, nil })
+}
+
+// PlanPart is Plan for the schema that a part would be merged into.
+func PlanPart(ctx context.Context, conn grpc.ClientConnInterface, part *schema.Part, limits Limits) (*Report, error) {
+	return planChange(ctx, conn, limits, func(old *schema.Schema) (*schema.Schema, error) { return part.Merge(old, schema.Free) })
+}
+
+func planChange(ctx context.Context, conn grpc.ClientConnInterface, limits Limits, change func(old *schema.Schema) (*schema.Schema, error)) (*Report, error) {
 	current, err := persist(ctx, func() (*v1.ReadSchemaResponse, error) {
 		return v1.NewSchemaServiceClient(conn).ReadSchema(ctx, &v1.ReadSchemaRequest{})
 	})
@@ -50,6 +59,10 @@ func Plan(ctx context.Context, conn grpc.ClientConnInterface, next *schema.Schem
 	old, err := schema.Load(current.GetSchemaText())
 	if err != nil {
 		return nil, err
+	}
+	next, refusal := change(old)
+	if refusal != nil {
+		return &Report{Token: current.GetReadAt().GetToken(), Refusal: refusal}, nil
 	}
 	data := newSnapshot(v1.NewPermissionsServiceClient(conn), current.GetReadAt(), old, next)
 	r := &Report{Token: current.GetReadAt().GetToken(), Added: onlyIn(next, old), Removed: onlyIn(old, next)}

@@ -19,12 +19,12 @@ import (
 
 // A node of an earlier version answers as if a call had brought no relationships. Such an answer is never passed on.
 var errAssumedIgnored = status.Error(codes.FailedPrecondition,
-	"the node ignored the header Pemba-Assume, because it runs an earlier version; finish the upgrade")
+	"the node ignored the header Pemba-Assume-Base64, because it runs an earlier version; finish the upgrade")
 
 // Assumes reports whether the calls of a context bring relationships.
 func Assumes(ctx context.Context) bool {
 	md, _ := metadata.FromOutgoingContext(ctx)
-	return len(md[wire.AssumeHeader]) > 0
+	return len(md[wire.AssumeHeader])+len(md[wire.PlainAssumeHeader]) > 0
 }
 
 func confirmUnary(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
@@ -67,9 +67,13 @@ func (s *assumingStream) RecvMsg(m any) error {
 
 // ConfirmAssumed closes and refuses an answer over HTTP whose node has ignored the request's relationships.
 func ConfirmAssumed(method string, request *http.Request, response *http.Response) error {
-	assumes := methods.Of(method).Has(methods.Assumes) && len(request.Header.Values(wire.AssumeHeader))+len(request.Header.Values(metadataPrefix+wire.AssumeHeader)) > 0
-	isNewPath := !strings.HasPrefix(request.URL.Path, "/v1/") // An earlier version serves no other.
-	if !assumes || isNewPath || response.StatusCode != http.StatusOK || response.Header.Get(metadataPrefix+wire.AssumedHeader) != "" {
+	has := func(name string) bool {
+		return len(request.Header.Values(name))+len(request.Header.Values(metadataPrefix+name)) > 0
+	}
+	// On AuthZEN's paths, version 6 heeds the plain header and does not say so.
+	heeded := response.Header.Get(metadataPrefix+wire.AssumedHeader) != "" || (has(wire.PlainAssumeHeader) && !strings.HasPrefix(request.URL.Path, "/v1/"))
+	assumes := methods.Of(method).Has(methods.Assumes) && (has(wire.AssumeHeader) || has(wire.PlainAssumeHeader))
+	if !assumes || heeded || response.StatusCode != http.StatusOK {
 		return nil
 	}
 	_ = response.Body.Close() // It was not read.

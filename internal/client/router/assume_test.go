@@ -26,11 +26,14 @@ func (earlierStream) Header() (metadata.MD, error) { return metadata.MD{}, nil }
 
 func TestTheAnswerOfANodeThatIgnoredAssumedRelationshipsIsRefused(t *testing.T) {
 	const method = v1.PermissionsService_LookupResources_FullMethodName
-	ctx := metadata.AppendToOutgoingContext(t.Context(), "Pemba-Assume", "doc:a#banned@user:ana")
+	ctx := metadata.AppendToOutgoingContext(t.Context(), "Pemba-Assume-Base64", "doc:^YQ==#banned@user:^YW5h")
 	answer := func(context.Context, string, any, any, *grpc.ClientConn, ...grpc.CallOption) error { return nil }
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/permissions/resources", nil)
-	request.Header.Set(wire.AssumeHeader, "doc:a#banned@user:ana")
+	request.Header.Set(wire.AssumeHeader, "doc:^YQ==#banned@user:^YW5h")
 	failures := []error{confirmUnary(ctx, method, nil, nil, nil, answer), ConfirmAssumed(method, request, &http.Response{StatusCode: http.StatusOK, Body: http.NoBody})}
+	evaluation := httptest.NewRequestWithContext(ctx, http.MethodPost, "/access/v1/evaluation", nil)
+	evaluation.Header = request.Header
+	failures = append(failures, ConfirmAssumed(method, evaluation, &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}))
 	for _, end := range []error{nil, io.EOF} {
 		s, _ := confirmStream(ctx, nil, nil, method, func(context.Context, *grpc.StreamDesc, *grpc.ClientConn, string, ...grpc.CallOption) (grpc.ClientStream, error) {
 			return earlierStream{end: end}, nil

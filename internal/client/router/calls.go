@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/platform/hangup"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/server/methods"
@@ -33,10 +33,13 @@ const (
 // Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
 // refused or its node goes down. So is a write, under an idempotency key.
 func (r *Router) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	if err := ConfirmSchemaCondition(ctx, r, method); err != nil {
+		return err
+	}
 	send := func(ctx context.Context, l *link) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		return l.conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), l.key)...)
+		return l.invoke(ctx, method, request, reply, options)
 	}
 	effect := methods.Of(method).Effect
 	if effect == methods.ChangesOnce {
@@ -46,21 +49,25 @@ func (r *Router) Invoke(ctx context.Context, method string, request, reply any, 
 }
 
 // Relay is Invoke for a caller that has its own deadline and its own retries. It repeats a call that does more
-// than read only if that has certainly changed nothing.
+// than read only if that has certainly changed nothing. Any other resend would be one more chance for a pause here
+// to pass on a write whose caller has gone.
 func (r *Router) Relay(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	if err := ConfirmSchemaCondition(ctx, r, method); err != nil {
+		return err
+	}
 	return r.call(ctx, request, methods.Of(method).Effect == methods.OnlyReads, func(ctx context.Context, l *link) error {
-		return l.conn.Invoke(ctx, method, request, reply, append(slices.Clip(options), l.key)...)
+		return l.invoke(ctx, method, request, reply, options)
 	})
 }
 
 func (r *Router) call(ctx context.Context, request any, onlyReads bool, send func(context.Context, *link) error) error {
-	grace := callTimeout
+	grace, hold := callTimeout, r.holdForChange
 	if onlyReads {
-		grace = 0
+		grace, hold = 0, r.holdLink
 	}
 	var unreachable error
 	for refusals, tries := 0, ctx; ; refusals++ {
-		l, err := r.holdLink(tries, refusals)
+		l, err := hold(tries, refusals)
 		if err != nil {
 			return cmp.Or(unreachable, err)
 		}
@@ -124,11 +131,13 @@ func (l *link) ties(now time.Time) (namesAndValues []string) {
 // It ends a link that the node has found out of date. But a node of another history cannot speak for the stream's.
 func (l *link) failure(ctx context.Context, err error) error {
 	if checkstream.Is(err, checkstream.ErrOtherHistory) {
-		l.astray.Store(true)
+		l.diverted.Store(true)
 		pause.Wake(l.renew)
 		pause.Wake(l.queued)
 	} else if checkstream.Outdated(err) {
 		l.cancel(err)
+	} else if l.timedOutByGreeting(ctx, err) {
+		pause.Wake(l.renew)
 	}
 	switch {
 	case status.Code(err) != codes.Canceled || errors.Is(ctx.Err(), context.Canceled) || l.node.router.ctx.Err() != nil:
@@ -139,21 +148,59 @@ func (l *link) failure(ctx context.Context, err error) error {
 	return status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
 }
 
+// timedOutByGreeting reports whether a node may have given up on a call early because the link's greeting was slow.
+// The node counts a change's timeout from the link's reckoning of its clock, which trails by that delay.
+func (l *link) timedOutByGreeting(ctx context.Context, err error) bool {
+	const rounding = 10 * time.Millisecond
+	if status.Code(err) != codes.DeadlineExceeded {
+		return false
+	}
+	deadline, _ := ctx.Deadline()
+	left := time.Until(deadline)
+	return rounding < left && left < l.took+rounding
+}
+
 // holdLink waits for a link that is up. The caller must release it.
 func (r *Router) holdLink(ctx context.Context, refusals int) (*link, error) {
-	for expires := time.Now().Add(CheckTimeout); ctx.Err() == nil; pause.For(ctx, waitForNode) {
-		routes := r.routes.Load()
-		if l := routes.choose(&target{hash: rand.Uint64()}); refusals == 0 && l != nil && l.hold() {
+	for expires := time.Now().Add(CheckTimeout); ctx.Err() == nil; {
+		if l := r.holdAny(refusals); l != nil {
 			return l, nil
 		}
-		for l := range routes.preferred(rand.IntN(1<<20), refusals) {
-			if l.hold() {
-				return l, nil
-			}
+		changed := r.outage.nextChange()
+		if l := r.holdAny(refusals); l != nil { // It came up before the channel was made.
+			return l, nil
 		}
 		if err := r.hopeless(expires); err != nil {
 			return nil, err
 		}
+		r.awaitChange(ctx, changed, expires)
 	}
 	return nil, r.Explain(ctx.Err())
+}
+
+// holdForChange is holdLink, but fails if the caller has hung up by then. A node would hear of that only after the change.
+func (r *Router) holdForChange(ctx context.Context, refusals int) (*link, error) {
+	l, err := r.holdLink(ctx, refusals)
+	if err != nil {
+		return nil, err
+	}
+	if gone := hangup.Check(ctx); gone != nil {
+		l.release()
+		return nil, status.FromContextError(gone).Err()
+	}
+	return l, nil
+}
+
+// holdAny returns the best link that takes a call, or nil.
+func (r *Router) holdAny(refusals int) *link {
+	routes := r.routes.Load()
+	if l := routes.choose(&target{hash: rand.Uint64()}); refusals == 0 && l != nil && l.hold() {
+		return l
+	}
+	for l := range routes.preferred(rand.IntN(1<<20), refusals) {
+		if l.hold() {
+			return l
+		}
+	}
+	return nil
 }

@@ -68,7 +68,7 @@ func (b *Batch) Flush() {
 }
 
 // Start sends a check, as part of a batch if there is one. The receiver is called exactly once, perhaps before Start returns.
-// The router keeps only a copy of the check.
+// The router keeps only a copy of the check, and reads the query's strings only until it calls the receiver.
 func (r *Router) Start(k *Check, b *Batch) {
 	size := k.Query.SizeBytes() + len(k.Query.Token) + len(k.Query.Context)
 	switch inFlight := r.inFlight.Add(1); {

@@ -3,80 +3,54 @@ package router
 import (
 	"cmp"
 	"errors"
-	"slices"
-	"time"
+	"fmt"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/token"
+	"quillhouse.example/pemba/internal/model/succession"
 	"quillhouse.example/pemba/internal/platform/pause"
-	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
-
-// maxOverlap is how long a successor may seem to have run beside the group's cluster. The two may have different clocks.
-const maxOverlap = time.Minute
 
 var (
-	errOtherCluster = fault.Unavailable("it belongs to another cluster than the one that this client is using")
-	errAbandoned    = fault.Unavailable("it belongs to a cluster that the one in use was restored from; stop it, or restart this client to go back to it")
-	errUnrelated    = fault.Unavailable("it belongs to another cluster, which is no restore of the one in use; to move to it, restart this client or proxy")
-	errOldAnswers   = fault.Unavailable("it belongs to another cluster, and the one in use still answers; to move, stop the one in use")
-	errShared       = fault.Unavailable("it leads to another cluster than the one in use, but not always; leave only one cluster's running nodes behind it")
-	errStray        = fault.Unavailable("it belongs to another cluster, which has shared an endpoint with the one in use; to move to it, restart this client or proxy")
-	errBeside       = fault.Unavailable("it belongs to another cluster, which has run beside the one in use; if it is a stray, stop it, and to move to it, restart its nodes or this client or proxy")
-	// errNoCensus asks for a census of the link's endpoint.
-	errNoCensus = errors.New("the endpoint may lead to several clusters")
+	// errOtherCluster is wrapped by every refusal of a node's history.
+	errOtherCluster = fault.Unavailable("it is not of the cluster that this client uses")
+	errOldAnswers   = refuseCluster("that cluster still answers, so this may be a copy of it")
+	errUndecided    = refuseCluster("it may be that cluster after a restart, which the client has yet to make sure of")
 )
 
+func refuseCluster(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", errOtherCluster, fmt.Sprintf(format, args...))
+}
+
 // wrongCluster reports whether admit has refused a link.
-func wrongCluster(err error) bool {
-	return slices.ContainsFunc([]error{errOtherCluster, errAbandoned, errUnrelated, errOldAnswers, errShared, errStray, errBeside}, func(refusal error) bool { return errors.Is(err, refusal) })
-}
+func wrongCluster(err error) bool { return errors.Is(err, errOtherCluster) }
 
-// heir may be a restore or a copy of the group's cluster, or that cluster after a cold start, which the group has met and not followed.
-type heir struct {
-	// met is when it was first reached at each endpoint.
-	met map[string]time.Time
-	// stray is set once one of those has led to the group's own cluster again.
-	stray bool
-}
-
-// admit keeps all of a group's links in one history. The caller holds g.mu.
-//
-// When the group moves to another, it closes all that it had with the old.
+// admit keeps all of a group's links in one history. When the group moves to another, it closes all that it had with
+// the old. The caller holds g.mu.
 func (g *Group) admit(l *link) error {
 	d := &g.directory
-	if d.history != "" && d.history != l.history {
-		if err := g.judgeMove(l); err != nil {
+	if d.history != l.history {
+		if err := g.leaveFor(l); err != nil {
 			return err
 		}
 		for old := range g.links {
-			old.sever(errOtherCluster)
+			old.sever(errMoved)
 		}
 		for addr := range g.admitted {
 			g.admitted[addr] = ""
 		}
-		delete(g.heirs, g.heirName(l.history))
 		*d = newDirectory()
 	}
-	for _, h := range g.heirs {
-		if met, there := h.met[l.node.addr]; there && l.liveAfter.After(met) {
-			h.stray = true
-		}
-	}
 	d.cluster, d.history, d.secret = l.cluster, l.history, cmp.Or(l.secret, d.secret)
-	if len(l.ancestors) > 0 {
-		d.ancestors = l.ancestors
+	// A node that trails the log may not have heard of a promotion, and one of version 6 knows of none.
+	if d.identity.ID == "" || (l.identity.ID != "" && l.headRevision() >= d.identifiedAt) {
+		d.identity, d.idSince, d.identifiedAt = l.identityOrFirst(), l.idSince, l.headRevision()
 	}
-	if len(l.earlier) > 0 {
-		d.earlier = l.earlier
-	}
-	d.ranUntil = max(d.ranUntil, l.logTime)
 	d.hasher, d.routingRefusal = cmp.Or(d.hasher, l.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)
-	g.links[l] = struct{}{}
+	g.links[l], l.newest = struct{}{}, d.newest
 	if !g.hasAdmitted(l.node.addr) {
 		g.admitted[l.node.addr] = ""
 	}
-	return nil
+	return l.newest.note(l.head)
 }
 
 func (g *Group) hasAdmitted(addr string) bool {
@@ -84,71 +58,55 @@ func (g *Group) hasAdmitted(addr string) bool {
 	return admitted
 }
 
-// judgeMove returns nil if a link's history has taken the place of the group's, as after a restore or a cold start.
-//
-// A cluster that the group's own was restored from lacks every revocation since, and an unrelated one may be a stray machine.
-// A restore that has strayed from a drill greets just as a successor does. So the old cluster must also be gone, both from
-// the group's links and from the endpoint, and must never have come back there after the other. In an outage all that
-// holds of a stray too, so the other's node must also have begun to serve only as the old cluster ended.
-func (g *Group) judgeMove(l *link) error {
+// leaveFor ends the group's use of its history if a link's may take its place, as package succession describes.
+func (g *Group) leaveFor(l *link) error {
 	d := &g.directory
-	succeeds := l.cluster == d.cluster || slices.Contains(l.ancestors, token.ShortName(d.cluster))
+	if d.history == "" {
+		return g.checkPin(l)
+	}
+	isPromoted := l.identity.Succeeds(d.identity.ID, l.relation)
 	switch {
-	case !succeeds && slices.Contains(d.ancestors, token.ShortName(l.cluster)):
-		return errAbandoned
-	case !succeeds:
-		return errUnrelated
-	case g.meetsStray(l):
-		return errStray
+	case !l.node.endpoint && !g.hasAdmitted(l.node.addr): // A node's old address may have been given to anyone.
+		return errOtherCluster
+	case l.identity.ID == "":
+		return refuseCluster("it runs version 6 or earlier, so it cannot show that it has all that this client has seen; " +
+			"upgrade it, or restart this client or proxy")
+	case l.asked.History != d.history || l.asked.IDSince != d.idSince:
+		return errUndecided
+	case isPromoted:
+	case l.relation != succession.Continues:
+		return g.errUnpromoted(l)
 	case g.hearsOwn():
 		return errOldAnswers
-	case !g.mayFollow(l):
-		return errOtherCluster
-	case g.ranBeside(l):
-		return errBeside
-	case l.node.endpoint && l.census == nil:
-		return errNoCensus
-	case slices.ContainsFunc(l.census, func(s sighting) bool { return g.contests(s, l) }):
-		return errShared
+	case l.hasUntriedRival():
+		return errUndecided
+	}
+	if !d.newest.leaveIf(func(newest string) bool { return isPromoted || newest == l.asked.Token }) {
+		return errUndecided
 	}
 	return nil
 }
 
-// heirName is the same for a restore after a cold start of its own. A copy has only its epoch to be known by.
-func (g *Group) heirName(history string) string {
-	if cluster := checkstream.ClusterIn(history); cluster != checkstream.ClusterIn(g.directory.history) {
-		return cluster
+func (g *Group) errUnpromoted(l *link) error {
+	own := g.directory.identity
+	what := fmt.Sprintf("it is cluster %s, which has not been promoted in place of %s", l.identity.ID, own.ID)
+	switch {
+	case l.identity.ID == own.ID:
+		what = "it lacks writes that this client has seen, so it runs on a copy of the disks"
+	case own.Succeeds(l.identity.ID, succession.Restores):
+		what = fmt.Sprintf("it is cluster %s, which %s has replaced", l.identity.ID, own.ID)
 	}
-	return history
+	return refuseCluster("%s. If clients are to move there, run `pemba promote --endpoint %s --replaces %s`", what, l.node.addr, own.ID)
 }
 
-func (g *Group) meet(n *node, history string, when time.Time) *heir {
-	name := g.heirName(history)
-	h := cmp.Or(g.heirs[name], &heir{met: map[string]time.Time{}})
-	if _, before := h.met[n.addr]; n.endpoint && !before {
-		g.heirs[name], h.met[n.addr] = h, when
+// checkPin judges the first history that a group meets.
+func (g *Group) checkPin(l *link) error {
+	pin, met := succession.ID(g.config.Cluster), l.identityOrFirst()
+	if pin == "" || met.Satisfies(pin) {
+		return nil
 	}
-	return h
-}
-
-// meetsStray notes a link's history, and reports whether it is a stray, or was one before it restarted.
-// What it was before it parted from the group's own history says nothing of it.
-func (g *Group) meetsStray(l *link) bool {
-	d, h := &g.directory, g.meet(l.node, l.history, l.greeted)
-	for _, history := range l.earlier {
-		if was := g.heirs[history]; was != nil && was.stray {
-			h.stray = true
-		}
-		if history == d.history || slices.Contains(d.earlier, history) {
-			break
-		}
-	}
-	return h.stray
-}
-
-// ranBeside reports whether the group's cluster has greeted well after a link's node began to serve another history.
-func (g *Group) ranBeside(l *link) bool {
-	return l.since != 0 && min(g.directory.ranUntil, l.logTime).UTC().Sub(l.since.UTC()) > maxOverlap
+	return refuseCluster("it is cluster %s, and this client is pinned to %s. If clients are to move there, "+
+		"run `pemba promote --endpoint %s --replaces %s`", met.ID, pin, l.node.addr, pin)
 }
 
 // hearsOwn reports whether any node of the group's history still answers.
@@ -162,32 +120,14 @@ func (g *Group) hearsOwn() (hears bool) {
 	return hears
 }
 
-// contests reports whether a sighting shows that a link's history lacks its endpoint to itself. A restore needs all of it.
-// After what may be a cold start, only another claimant to the cluster's name counts, since some nodes may be down or behind.
-func (g *Group) contests(s sighting, l *link) bool {
-	if s.history == l.history || (s.answered && s.history == "") {
-		return false
-	}
-	h, namesake := g.heirs[s.history], checkstream.ClusterIn(s.history) == checkstream.ClusterIn(l.history)
-	if !namesake {
-		return l.cluster != g.directory.cluster
-	}
-	return s.serving && (h == nil || !h.stray)
-}
-
-// mayFollow lets only an endpoint lead to another cluster: a node's old address may have been given to anyone.
-func (g *Group) mayFollow(l *link) bool {
-	n, sameCluster := l.node, l.cluster == g.directory.cluster
-	isRival := func(other *node) bool { return other.addr != n.addr && (other.endpoint || !n.endpoint) }
-	// An endpoint that the cluster gave as its node's is as good as one that has answered for it.
-	may := (g.hasAdmitted(n.addr) && (n.endpoint || sameCluster)) || (n.endpoint && sameCluster && g.directory.names(n.addr))
-	// A rival with no link may only be slower to greet. One that refuses the key has not said which cluster it is.
-	for _, other := range n.router.nodes {
-		if isRival(other) && (other.lastFailure == nil || (keyRefused(other.lastFailure) && !sameCluster && g.hasAdmitted(other.addr))) {
-			may = false
+// hasUntriedRival reports whether another address may only be slower to greet for the group's own history.
+func (l *link) hasUntriedRival() bool {
+	for _, other := range l.node.router.nodes {
+		if other.addr != l.node.addr && (other.endpoint || !l.node.endpoint) && other.lastFailure == nil {
+			return true
 		}
 	}
-	return may
+	return false
 }
 
 func (g *Group) forget(l *link) {

@@ -23,6 +23,7 @@ func TestAllOfAGroupsRoutersFollowAnEndpointToAnotherCluster(t *testing.T) {
 		first.Nodes[0].Client().MustWriteSchema("definition first {}")
 		second.RestoreFrom(first)
 		second.Nodes[0].Client().MustWriteSchema("definition second {}")
+		second.Promote()
 		var behindBalancer atomic.Pointer[testcluster.Process]
 		dial := grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr != "balancer:1" {

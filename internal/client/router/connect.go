@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"net"
 	"net/netip"
@@ -24,6 +23,8 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/succession"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/platform/rawconn"
@@ -47,8 +48,10 @@ const WindowBytes = 1 << 20
 type greeting struct {
 	cluster, history, secret string
 	stopping, level2         bool
-	// earlier has the cluster's histories before this one, newest first. Both are empty from a node of an earlier version.
-	ancestors, earlier []string
+	// These are empty from a node of version 6. idSince and head are tokens, and relation is the verdict on the client's position.
+	identity      succession.Identity
+	idSince, head string
+	relation      succession.Relation
 	// hasher gives IDs whose slots are the cluster's. If it is nil, routingRefusal may say why.
 	hasher         *ident.Cluster
 	routingRefusal string
@@ -57,20 +60,29 @@ type greeting struct {
 	// logTime is what the log's clock showed at about the time greeted. It is zero if the node did not say.
 	logTime tuple.Time
 	greeted time.Time
-	// since is as in checkstream.SinceHeader.
-	since tuple.Time
+	// took bounds how old the clock's reading was by then.
+	took time.Duration
+}
+
+func (g *greeting) headRevision() tuple.Revision { return token.RevisionOf(g.head) }
+
+func (g *greeting) identityOrFirst() succession.Identity {
+	if g.identity.ID == "" {
+		return succession.Identity{ID: succession.FirstID(g.cluster)}
+	}
+	return g.identity
 }
 
 // clockAt returns the least that the node's clock should show at a time.
 func (g *greeting) clockAt(now time.Time) checkstream.Clock { return g.clock.Add(now.Sub(g.greeted)) }
 
 // connect returns a link that has been greeted. Each has a new connection, so that a balancer chooses afresh.
-func (n *node) connect(ctx context.Context) (*link, error) {
+func (n *node) connect(ctx context.Context, via string) (*link, error) {
 	r, l := n.router, newLink(n)
 	key, options := newLinkKey(n)
 	l.key = grpc.PerRPCCredentials(key)
 	var err error
-	if l.conn, err = r.group.dial(n.addr, &l.received, options...); err != nil {
+	if l.conn, err = r.group.dial(n.addr, via, &l.received, options...); err != nil {
 		l.sever(err)
 		return nil, err
 	}
@@ -87,7 +99,8 @@ func (n *node) connect(ctx context.Context) (*link, error) {
 		l.sever(err)
 		return nil, context.Cause(l.life)
 	}
-	l.measure(l.greeted.Sub(start))
+	l.took = l.greeted.Sub(start)
+	l.measure(l.took)
 	r.outage.addLinks(1, l.greeted)
 	r.running.Go(func() { l.keepSending(stream) })
 	r.running.Go(func() { l.keepReceiving(stream) })
@@ -107,15 +120,13 @@ func (l *link) awaitGoAway() {
 }
 
 func (l *link) greet() (grpc.ClientStream, error) {
-	r, began := l.node.router, time.Now()
+	r := l.node.router
 	if err := l.node.challenge(l.askHealth); err != nil {
 		return nil, err
 	}
 	starting := time.Since(r.group.started) < startTime
-	if !starting {
-		l.liveAfter = began
-	}
-	stream, err := l.conn.NewStream(metadata.NewOutgoingContext(l.ctx, r.group.offer(!starting)), streamDesc, checkstream.Method, l.key)
+	l.asked = r.group.position()
+	stream, err := l.conn.NewStream(metadata.NewOutgoingContext(l.ctx, r.group.offer(l.asked, !starting)), streamDesc, checkstream.Method, l.key)
 	if err != nil {
 		return nil, err
 	}
@@ -134,16 +145,18 @@ func (l *link) greet() (grpc.ClientStream, error) {
 	}
 	l.greeting = greetingOf(header, message.Directory.Cluster)
 	l.web = newWebConn(l.life, l.node, l.history)
-	if err = r.learn(l, message.Directory); errors.Is(err, errNoCensus) {
-		l.census = l.awaitCensus(began)
-		err = r.learn(l, message.Directory)
-	}
-	return stream, err
+	return stream, r.learn(l, message.Directory)
+}
+
+func (g *Group) position() checkstream.Position {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return checkstream.Position{History: g.directory.history, Token: g.directory.newest.get(), IDSince: g.directory.idSince}
 }
 
 // offer returns the headers with which a stream is opened.
-func (g *Group) offer(catchUp bool) metadata.MD {
-	md := metadata.Pairs(checkstream.StoppingHeader, "1", checkstream.LevelHeader, "2")
+func (g *Group) offer(from checkstream.Position, catchUp bool) metadata.MD {
+	md := metadata.Pairs(checkstream.StoppingHeader, "1", checkstream.LevelHeader, "2", checkstream.PositionHeader, from.String())
 	if catchUp {
 		md.Set(checkstream.CatchUpHeader, "1")
 	}
@@ -155,14 +168,17 @@ func (g *Group) offer(catchUp bool) metadata.MD {
 
 func greetingOf(header metadata.MD, cluster string) greeting {
 	logTime, _ := strconv.ParseInt(valueOf(header, checkstream.TimeHeader), 10, 64)
-	since, _ := strconv.ParseInt(valueOf(header, checkstream.SinceHeader), 10, 64)
 	g := greeting{
 		cluster: cluster, history: cmp.Or(valueOf(header, checkstream.HistoryHeader), checkstream.History(cluster, 0)),
 		secret: valueOf(header, checkstream.SecretHeader), routingRefusal: valueOf(header, checkstream.RoutingRefusalHeader),
 		stopping: valueOf(header, checkstream.StoppingHeader) != "", level2: valueOf(header, checkstream.LevelHeader) == "2",
 		clock:   checkstream.ParseClock(valueOf(header, checkstream.ClockHeader)),
-		logTime: tuple.Time(logTime), ancestors: header.Get(checkstream.AncestorsHeader), greeted: time.Now(),
-		earlier: checkstream.EarlierHistories(cluster, valueOf(header, checkstream.EpochsHeader)), since: tuple.Time(since),
+		logTime: tuple.Time(logTime), greeted: time.Now(), identity: succession.Identity{ID: succession.ID(valueOf(header, checkstream.IDHeader))},
+		idSince: valueOf(header, checkstream.IDSinceHeader),
+		head:    valueOf(header, checkstream.NewestHeader), relation: succession.Relation(valueOf(header, checkstream.RelationHeader)),
+	}
+	for _, id := range strings.Fields(strings.ReplaceAll(valueOf(header, checkstream.ReplacesHeader), ",", " ")) { // A balancer may join them.
+		g.identity.Replaces = append(g.identity.Replaces, succession.ID(id))
 	}
 	var hasher ident.Cluster
 	if copy(hasher.HashKey[:], valueOf(header, checkstream.HashKeyHeader)) == len(hasher.HashKey) {
@@ -173,28 +189,21 @@ func greetingOf(header metadata.MD, cluster string) greeting {
 
 func valueOf(header metadata.MD, name string) string { return strings.Join(header.Get(name), ",") }
 
-func (l *link) askHealth(challenge string) (metadata.MD, error) {
-	header, _, err := askHealth(l.ctx, l.conn, challenge)
-	return header, err
-}
-
 // anyChallenge makes a node tell its history.
 const anyChallenge = "history"
 
 // askHealth makes a health check. It is made as a stream, so that the caller's unary interceptors see only the caller's own calls.
-func askHealth(ctx context.Context, conn *grpc.ClientConn, challenge string) (header metadata.MD, serving bool, _ error) {
-	ctx = metadata.AppendToOutgoingContext(ctx, checkstream.ChallengeHeader, challenge)
-	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{}, healthpb.Health_Check_FullMethodName)
+func (l *link) askHealth(challenge string) (metadata.MD, error) {
+	ctx := metadata.AppendToOutgoingContext(l.ctx, checkstream.ChallengeHeader, challenge)
+	stream, err := l.conn.NewStream(ctx, &grpc.StreamDesc{}, healthpb.Health_Check_FullMethodName)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	_ = stream.SendMsg(&healthpb.HealthCheckRequest{}) // RecvMsg has the cause of a failure.
-	var reply healthpb.HealthCheckResponse
-	if err := stream.RecvMsg(&reply); err != nil {
-		return nil, false, err
+	if err := stream.RecvMsg(new(healthpb.HealthCheckResponse)); err != nil {
+		return nil, err
 	}
-	header, err = stream.Header()
-	return header, reply.GetStatus() == healthpb.HealthCheckResponse_SERVING, err
+	return stream.Header()
 }
 
 func (g *Group) isPlaintext(addr string) bool {
@@ -206,14 +215,14 @@ func (g *Group) verifies(addr string) bool {
 	return !g.isPlaintext(addr) && (g.config.TLS == nil || !g.config.TLS.InsecureSkipVerify)
 }
 
-// dial returns a connection that adds the bytes it receives to a count.
-func (g *Group) dial(addr string, received *atomic.Int64, more ...grpc.DialOption) (*grpc.ClientConn, error) {
+// dial returns a connection to addr, by way of one of its addresses, that adds the bytes it receives to a count.
+func (g *Group) dial(addr, via string, received *atomic.Int64, more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	transport := credentials.NewTLS(g.config.TLS)
 	if g.isPlaintext(addr) {
 		transport = insecure.NewCredentials()
 	}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(countingTransport{transport, received}),
+		grpc.WithTransportCredentials(countingTransport{transport, g, received}),
 		grpc.WithStaticStreamWindowSize(WindowBytes), // A window that adapts costs a ping for every batch.
 		grpc.WithStaticConnWindowSize(16 << 20),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)), // The node bounds its replies.
@@ -223,27 +232,32 @@ func (g *Group) dial(addr string, received *atomic.Int64, more ...grpc.DialOptio
 			MinConnectTimeout: greetTimeout,
 		}),
 	}
+	if via != addr && (g.config.TLS == nil || g.config.TLS.ServerName == "") { // A certificate is for the name.
+		options = append(options, grpc.WithAuthority(addr))
+	}
 	if g.config.Dial != nil {
 		options = append(options, grpc.WithContextDialer(g.config.Dial))
 	}
 	options = append(options, grpc.WithChainUnaryInterceptor(confirmUnary), grpc.WithChainStreamInterceptor(confirmStream))
-	return grpc.NewClient("passthrough:///"+addr, slices.Concat(options, more, g.config.DialOptions)...)
+	return grpc.NewClient("passthrough:///"+via, slices.Concat(options, more, g.config.DialOptions)...)
 }
 
 type countingTransport struct {
 	credentials.TransportCredentials
+	group    *Group
 	received *atomic.Int64
 }
 
 func (t countingTransport) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
+		t.group.dialsTCP.Store(true)
 		conn = rawconn.Wrap(tcp)
 	}
 	return t.TransportCredentials.ClientHandshake(ctx, authority, countingConn{conn, t.received})
 }
 
 func (t countingTransport) Clone() credentials.TransportCredentials {
-	return countingTransport{t.TransportCredentials.Clone(), t.received}
+	return countingTransport{t.TransportCredentials.Clone(), t.group, t.received}
 }
 
 type countingConn struct {

@@ -80,13 +80,13 @@ func TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom(t *testing.T) {
 		first := a.open()
 		a.expect(first, "definition live")
 
-		for _, stray := range []*testcluster.Process{abandoned, named(between, "between")} {
-			a.nodes.Store("balancer:1", stray)
-			a.expect(a.open(), "was restored from")
+		for _, other := range []*testcluster.Process{abandoned, named(between, "between")} {
+			a.nodes.Store("balancer:1", other)
+			a.expect(a.open(), unpromoted)
 			a.expect(first, "definition live")
 		}
 		live.Nodes[0].Crash()
-		a.expect(first, "was restored from")
+		a.expect(first, unpromoted)
 		live.Nodes[0].Start()
 		a.nodes.Store("balancer:1", live.Nodes[0])
 		a.expect(first, "definition live")
@@ -107,7 +107,7 @@ func TestAGroupThatMetItsClusterBeforeTheRestoreLearnsOfIt(t *testing.T) {
 
 		a.nodes.Store("balancer:1", abandoned)
 		live.Nodes[0].Crash()
-		a.expect(r, "was restored from")
+		a.expect(r, unpromoted)
 	})
 }
 
@@ -122,15 +122,15 @@ func (s earlierGreeting) Header() (metadata.MD, error) {
 	return header, err
 }
 
-func TestAStrayOfAnEarlierVersionIsKnownForAnAncestor(t *testing.T) {
+func TestAnAncestorOfAnEarlierVersionIsNotFollowed(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, old *testcluster.Cluster) {
 		abandoned, live := named(old, "abandoned"), testcluster.Start(t, testcluster.Options{})
 		live.RestoreFrom(old)
-		var strayed atomic.Bool
+		var isEarlier atomic.Bool
 		a := newAddressesWith(t, []string{"balancer:1"}, grpc.WithStreamInterceptor(
 			func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
 				stream, err := open(ctx, desc, conn, method, options...)
-				if err == nil && strayed.Load() {
+				if err == nil && isEarlier.Load() {
 					stream = earlierGreeting{stream}
 				}
 				return stream, err
@@ -138,14 +138,14 @@ func TestAStrayOfAnEarlierVersionIsKnownForAnAncestor(t *testing.T) {
 		a.nodes.Store("balancer:1", named(live, "live"))
 		r := a.open()
 		a.expect(r, "definition live")
-		strayed.Store(true)
+		isEarlier.Store(true)
 		a.nodes.Store("balancer:1", abandoned)
 		live.Nodes[0].Crash()
-		a.expect(r, "was restored from")
+		a.expect(r, "it runs version 6 or earlier")
 	})
 }
 
-func TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster(t *testing.T) {
+func TestAGroupDoesNotFollowANodeOfAnUnrelatedCluster(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, origin *testcluster.Cluster) {
 		named(origin, "origin")
 		cluster, sibling := testcluster.Start(t, testcluster.Options{}), testcluster.Start(t, testcluster.Options{})
@@ -154,15 +154,15 @@ func TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster(t *testing.T) {
 		a, live := newAddresses(t, "balancer:1"), named(cluster, "live")
 		a.nodes.Store("balancer:1", live)
 		first := a.open()
-		for _, stray := range []*testcluster.Cluster{testcluster.Start(t, testcluster.Options{}), sibling} {
+		for _, other := range []*testcluster.Cluster{testcluster.Start(t, testcluster.Options{}), sibling} {
 			a.expect(first, "definition live")
-			a.nodes.Store("balancer:1", named(stray, "stray"))
+			a.nodes.Store("balancer:1", named(other, "other"))
 			second := a.open()
-			a.expect(second, "no restore of the one in use")
+			a.expect(second, "has not been promoted")
 			a.expect(first, "definition live")
 
 			live.Crash()
-			a.expect(first, "no restore of the one in use")
+			a.expect(first, "has not been promoted")
 			live.Start()
 			a.nodes.Store("balancer:1", live)
 			a.expect(second, "definition live")
@@ -175,20 +175,21 @@ func TestAGroupDoesNotFollowAnUnrelatedClusterWithTheAddressOfItsOwn(t *testing.
 	const addr = "127.0.0.1:1"
 	alike := testcluster.Options{Configure: func(c *node.Config) { c.Self.API = addr }}
 	testcluster.Simulate(t, alike, func(t *testing.T, own *testcluster.Cluster) {
-		a, stray := newAddresses(t, addr), named(testcluster.Start(t, alike), "stray")
+		a, other := newAddresses(t, addr), named(testcluster.Start(t, alike), "other")
 		a.nodes.Store(addr, named(own, "own"))
 		r := a.open()
 		a.expect(r, "definition own")
 		own.CrashAll()
-		a.nodes.Store(addr, stray)
-		a.expect(r, "no restore of the one in use")
+		a.nodes.Store(addr, other)
+		a.expect(r, "has not been promoted")
 	})
 }
 
-func TestAGroupGoesBackFromACopyOnlyOnceThatHasStopped(t *testing.T) {
+func TestAGroupGoesBackFromACopyOnlyByAnotherPromotion(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		blue := named(cluster, "blue")
-		a, green := newAddresses(t, "balancer:1"), named(copyOf(t, cluster), "green")
+		copied := copyOf(t, cluster)
+		a, green, promoted := newAddresses(t, "balancer:1"), named(copied, "green"), copied.Promote()
 		a.nodes.Store("balancer:1", blue)
 		first := a.open()
 		a.expect(first, "definition blue")
@@ -200,9 +201,11 @@ func TestAGroupGoesBackFromACopyOnlyOnceThatHasStopped(t *testing.T) {
 		blue.Start()
 		cluster.AwaitServing()
 		a.nodes.Store("balancer:1", blue)
-		a.expect(a.open(), "another cluster")
+		a.expect(a.open(), "has replaced")
 		a.expect(first, "definition green")
 		green.Stop()
+		a.expect(first, "--replaces "+string(promoted))
+		cluster.Promote(promoted)
 		a.expect(first, "definition blue")
 	})
 }
@@ -254,15 +257,17 @@ func TestOneNodesRefusalOfAKeyFailsNoCallThatAnotherTakes(t *testing.T) {
 	})
 }
 
-// The balancer deals in turn. It gives the link's stream to the live cluster, and its connection for HTTP to a stray.
-func TestHTTPDoesNotStayWithAStrayBehindABalancer(t *testing.T) { dealInTurn(t, testcluster.Key) }
+// The balancer deals in turn. It gives the link's stream to the live cluster, and its connection for HTTP to another.
+func TestHTTPDoesNotStayWithAnotherClusterBehindABalancer(t *testing.T) {
+	dealInTurn(t, testcluster.Key)
+}
 
-func TestHTTPDoesNotStayWithAStrayThatLacksItsKey(t *testing.T) { dealInTurn(t, "another") }
+func TestHTTPDoesNotStayWithAnotherClusterThatLacksItsKey(t *testing.T) { dealInTurn(t, "another") }
 
-func dealInTurn(t *testing.T, straysKey string) {
+func dealInTurn(t *testing.T, othersKey string) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
-		stray := testcluster.Start(t, testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(straysKey, "")) }})
-		behind, turns := []*testcluster.Process{stray.Nodes[0], named(cluster, "live")}, new(atomic.Int32)
+		other := testcluster.Start(t, testcluster.Options{Configure: func(c *node.Config) { c.Keys = must.Get(auth.NewKeyring(othersKey, "")) }})
+		behind, turns := []*testcluster.Process{other.Nodes[0], named(cluster, "live")}, new(atomic.Int32)
 		r := must.Get(router.NewGroup(router.Config{Endpoints: []string{"balancer:1"}, Plaintext: true, Dial: func(ctx context.Context, addr string) (net.Conn, error) {
 			if addr != "balancer:1" {
 				return nil, errors.New("no route to host")

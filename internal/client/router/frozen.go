@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -16,9 +17,10 @@ import (
 func (n *node) patience() time.Duration { return 2*stallTime + 4*n.roundTrip() }
 
 // connectFirst returns the outcome of the first try to end. At an endpoint it begins further tries while none has.
-func connectFirst[Conn any](ctx context.Context, n *node, try func(context.Context) (Conn, error), discard func(Conn)) (Conn, error) {
+// Each try is told where to connect.
+func connectFirst[Conn any](ctx context.Context, n *node, try func(ctx context.Context, addr string) (Conn, error), discard func(Conn)) (Conn, error) {
 	if !n.endpoint {
-		return try(ctx)
+		return try(ctx, n.addr)
 	}
 	type outcome struct {
 		conn Conn
@@ -28,9 +30,14 @@ func connectFirst[Conn any](ctx context.Context, n *node, try func(context.Conte
 	defer settle()
 	outcomes, tries := make(chan outcome, 1), 0
 	for wait, again := n.patience(), true; again; wait, again = 2*wait, pause.For(ctx, wait) {
+		earlier := tries
 		tries++
 		go func() {
-			conn, err := try(ctx)
+			addr := n.addrAfter(ctx, earlier)
+			conn, err := try(ctx, addr)
+			if err != nil && addr != n.addr { // An address that leads nowhere must not end the tries at one that is only slow.
+				conn, err = try(ctx, n.addr)
+			}
 			outcomes <- outcome{conn, err}
 			settle()
 		}()
@@ -44,6 +51,19 @@ func connectFirst[Conn any](ctx context.Context, n *node, try func(context.Conte
 		}
 	}
 	return first.conn, first.err
+}
+
+// addrAfter returns where to connect after some tries that are silent. A dialer takes the first address of a name that accepts,
+// and the kernel accepts for a frozen process. So further tries take the name's other addresses in turn.
+func (n *node) addrAfter(ctx context.Context, tries int) string {
+	host, port, err := net.SplitHostPort(n.addr)
+	if tries == 0 || err != nil || !n.router.group.dialsTCP.Load() {
+		return n.addr
+	}
+	if ips, _ := net.DefaultResolver.LookupHost(ctx, host); len(ips) > 1 {
+		return net.JoinHostPort(ips[tries%len(ips)], port)
+	}
+	return n.addr
 }
 
 // webLine is one connection for HTTP.

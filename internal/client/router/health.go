@@ -24,6 +24,11 @@ func (g *Group) CheckHealth(ctx context.Context) (err error) {
 	if g.pingAny(ctx) {
 		return nil
 	}
+	for _, r := range g.siblings() {
+		if refusal := r.outage.refusalOfCluster(); refusal != nil {
+			return refusal
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
 	defer cancel()
 	verdicts := make(chan error, len(g.config.Endpoints))
@@ -52,7 +57,7 @@ func (g *Group) pingAny(ctx context.Context) bool {
 }
 
 func (g *Group) askHealth(ctx context.Context, addr string) error {
-	conn, err := g.dial(addr, new(atomic.Int64))
+	conn, err := g.dial(addr, addr, new(atomic.Int64))
 	if err != nil {
 		return err
 	}

@@ -140,6 +140,8 @@ type hedge struct {
 func newHedge(r *Router, k *Check, to *link) *hedge {
 	h := &hedge{router: r, first: *k, second: *k, to: to}
 	h.original.Store(new(*k))
+	h.first.Query = *k.Query.Clone() // Either copy may outlast the caller's check.
+	h.second.Query = h.first.Query
 	h.first.hedged, h.first.Receiver = true, h
 	h.second.hedged, h.second.extra, h.second.Receiver = true, true, answersOnly{h}
 	return h

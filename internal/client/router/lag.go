@@ -1,14 +1,21 @@
 package router
 
 import (
-	"math/rand/v2"
+	"cmp"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/token"
 )
 
-// maxDetours is how many checks one message from a node can turn away from it. Its next answer may show that it has caught up.
-const maxDetours = 256
+const (
+	// maxDetours is how many checks one message from a node can turn away from it. Its next answer may show that it has caught up.
+	maxDetours = 256
+	// The nodes that can help one which lags take turns of helperTurn, by the wall clock. So all clients choose
+	// the same, and the region needs one packet a tick to fetch those checks' lists, and not one from each node.
+	helperTurn = 20 * time.Millisecond
+)
 
 // position is how far in the log a link's node is. Like a slot, it is only a hint: the node that gets a check judges its token.
 type position struct {
@@ -41,11 +48,11 @@ func (l *link) notePosition(r *routes, read uint16, at string) {
 	}
 	p.revision.Store(revision)
 	lags := revision < p.expected
-	var helper *node
-	helper, p.expected = r.furthest()
+	var furthest *node
+	furthest, p.expected = r.furthest()
 	switch {
 	case lags && revision < p.expected:
-		p.lag.Store(&lag{helper: helper})
+		p.lag.Store(&lag{helper: cmp.Or(r.helperOf(l, time.Now()), furthest)})
 	case p.lag.Load() != nil:
 		p.lag.Store(nil)
 	}
@@ -55,16 +62,27 @@ func (p *position) mayHave(revision uint64) bool {
 	return p.lag.Load() == nil || revision <= p.revision.Load()
 }
 
-// furthest returns one of the usual nodes that have shown the highest revision, at random.
+// furthest returns a usual node that has shown the highest revision.
 func (r *routes) furthest() (best *node, revision uint64) {
-	first := rand.IntN(1 << 20)
-	for i := range r.usual {
-		n := r.usual[(first+i)%len(r.usual)]
+	for _, n := range r.usual {
 		if l := n.up(); l != nil && l.position.revision.Load() > revision {
 			best, revision = n, l.position.revision.Load()
 		}
 	}
 	return best, revision
+}
+
+// helperOf returns the node whose turn it is to help one that lags, or the next if that lags too or is behind. There may be none.
+func (r *routes) helperOf(lagging *link, now time.Time) *node {
+	after, others := slices.Index(r.usual, lagging.node)+1, len(r.usual)-1
+	for i := range others {
+		turn := (uint64(now.UnixNano())/uint64(helperTurn) + uint64(i)) % uint64(others)
+		l := r.usual[(after+int(turn))%len(r.usual)].up()
+		if l != nil && l.progress() == keepingUp && l.position.lag.Load() == nil && l.position.revision.Load() > lagging.position.revision.Load() {
+			return l.node
+		}
+	}
+	return nil
 }
 
 // around returns the link that was chosen for a check, unless its node lags behind the token and another can take it.

@@ -1,7 +1,11 @@
 package router
 
 import (
+	"maps"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/token"
@@ -82,4 +86,26 @@ func TestAnAnswerThatAPeerGaveDoesNotHideTheLag(t *testing.T) {
 	if r.around(links[0], &target{}, tokenAt(20)) != links[1] {
 		t.Error("a late answer was taken for the node's own")
 	}
+}
+
+func TestAllClientsTurnToOneHelperAndHelpersTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		turns := map[int]int{}
+		for range 8 {
+			chosen := map[int]bool{}
+			for range 8 {
+				r, links := regionAt(t, 20, 10, 20, 20, 20)
+				links[4].lastProgress.Store(int32(behind)) // The next node has its turns.
+				links[1].notePosition(r, 4, tokenAt(11))
+				chosen[slices.Index(links, r.around(links[1], &target{}, tokenAt(20)))] = true
+			}
+			for helper := range chosen {
+				turns[helper]++
+			}
+			time.Sleep(helperTurn)
+		}
+		if want := map[int]int{0: 4, 2: 2, 3: 2}; !maps.Equal(turns, want) {
+			t.Errorf("the nodes helped in %v turns, want %v", turns, want)
+		}
+	})
 }

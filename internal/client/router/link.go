@@ -42,12 +42,11 @@ type link struct {
 	web       *webConn
 	webClocks webClocks
 	greeting
-	// liveAfter, unless it is zero, is a time after which the link's address led to its node, and that node's log was running.
-	liveAfter time.Time
-	// census is taken only if the group would otherwise move to the link's history.
-	census []sighting
-	// astray is set once a standard call has reached another history than the stream's.
-	astray atomic.Bool
+	// asked is the position that the node was asked to judge, and newest is that of the link's history once it has been admitted.
+	asked  checkstream.Position
+	newest *newestToken
+	// diverted is set once a standard call has reached another history than the stream's.
+	diverted atomic.Bool
 	// life is the connection's, and ctx the stream's, which is no longer.
 	life, ctx     context.Context
 	sever, cancel context.CancelCauseFunc
@@ -59,6 +58,8 @@ type link struct {
 	held, lastProgress atomic.Int32
 	// watches counts the open calls of Watch.
 	watches atomic.Int32
+	// direct is set as the link is admitted, if its address is the node's own and not a balancer's.
+	direct bool
 	// busy repeats queue.isBusy for routing.
 	busy     atomic.Bool
 	position position
@@ -100,7 +101,7 @@ func newLink(n *node) *link {
 
 // hold keeps the connection open until release, unless it is too late for that.
 func (l *link) hold() bool {
-	if l.astray.Load() {
+	if l.diverted.Load() {
 		return false
 	}
 	if l.node.mustProve() && l.conn.GetState() != connectivity.Ready { // gRPC would connect again, and linkKey refuse the call.

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/client/router"
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 )
@@ -98,11 +97,11 @@ func twoAddresses(t *testing.T) (first, second net.Listener, _ *addresses) {
 // The first address takes connections, and never answers.
 func TestARouterTriesTheSecondAddressOfANameWhoseFirstIsFrozen(t *testing.T) {
 	first, second, a := twoAddresses(t)
-	knownbug.Expect(t, "name-with-frozen-address", `want "definition live"`, func(t *testing.T) {
-		pointNameAt(t, second, named(testcluster.Start(t, testcluster.Options{Loopback: true}), "live"))
-		everyName.Store(&[]netip.Addr{addressOf(first), addressOf(second)})
-		a.expect(a.open(), "definition live")
-	})
+	pointNameAt(t, second, named(testcluster.Start(t, testcluster.Options{Loopback: true}), "live"))
+	everyName.Store(&[]netip.Addr{addressOf(first), addressOf(second)})
+	r := a.open()
+	a.expect(r, "definition live")
+	expectSchemaOverHTTP(t.Context(), t, r)
 }
 
 func TestARouterFollowsAnEndpointsNameToAnotherAddress(t *testing.T) {

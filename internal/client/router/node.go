@@ -37,7 +37,7 @@ type node struct {
 
 	speedMu sync.Mutex // guards speed
 	speed   speed
-	// slow repeats speed.slow for routing, which takes no lock.
+	// slow repeats speed.Slow for routing, which takes no lock.
 	slow atomic.Bool
 }
 
@@ -63,13 +63,11 @@ func (n *node) run(ctx context.Context) {
 			wait = minRedial
 			n.router.outage.noteTrouble(n, nil)
 			n.replace(l)
+			n.router.outage.noteChange()
 			select {
 			case <-l.ctx.Done():
 				err = context.Cause(l.ctx)
 			case <-l.renew:
-				if n.endpoint && l.astray.Load() {
-					l.nameStray()
-				}
 			case <-time.After(maxLinkAge):
 				l.acceptDistance()
 			case <-ctx.Done():

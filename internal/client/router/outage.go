@@ -1,6 +1,8 @@
 package router
 
 import (
+	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -10,7 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 )
 
-// waitForNode is how often a call looks again while no node is up.
+// waitForNode is how often a router looks whether its waiting checks can be sent, or have ended.
 const waitForNode = 10 * time.Millisecond
 
 // refusalGrace is how long one node's refusal of the key waits for the others' verdicts. Their key files may be newer,
@@ -30,11 +32,39 @@ type outage struct {
 	refusal   error
 	refusedBy *node
 	waiting   []Check
+	// changed, unless it is nil, is closed once a call that waits for a link has reason to look again.
+	changed chan struct{}
+}
+
+// nextChange returns a channel that is closed after the next change of the links, the routes or a refusal of the key.
+func (o *outage) nextChange() <-chan struct{} {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.changed == nil {
+		o.changed = make(chan struct{})
+	}
+	return o.changed
+}
+
+// noteChange is for a new link or new routes.
+func (o *outage) noteChange() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.announce()
+}
+
+// announce needs the mutex.
+func (o *outage) announce() {
+	if o.changed != nil {
+		close(o.changed)
+		o.changed = nil
+	}
 }
 
 func (o *outage) addLinks(delta int, heard time.Time) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	o.announce()
 	o.links += delta
 	if heard.After(o.since) {
 		o.since = heard
@@ -45,7 +75,9 @@ func (o *outage) addLinks(delta int, heard time.Time) {
 func (o *outage) noteTrouble(n *node, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if err == nil || n.endpoint || o.trouble == nil || !o.troubleAt.endpoint { // Behind a balancer, no other address can be reached.
+	// Behind a balancer, no other address can be reached. The refusal of a cluster needs the operator, so it stays while its node gives it.
+	hidesRefusal := wrongCluster(o.trouble) && o.troubleAt.endpoint && o.troubleAt != n && o.troubleAt.failed.Load()
+	if err == nil || o.trouble == nil || (!hidesRefusal && (n.endpoint || !o.troubleAt.endpoint)) {
 		o.trouble, o.troubleAt = err, n
 	}
 	switch {
@@ -54,12 +86,25 @@ func (o *outage) noteTrouble(n *node, err error) {
 	case keyRefused(err):
 		o.refusal, o.refusedBy = err, n
 	}
+	if o.refusal != nil { // It stands as soon as every node has failed.
+		o.announce()
+	}
 }
 
 func (o *outage) refuser() *node {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.refusedBy
+}
+
+// refusalOfCluster returns the last trouble, if that was with a node of a cluster that the group does not follow.
+func (o *outage) refusalOfCluster() error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !wrongCluster(o.trouble) {
+		return nil
+	}
+	return fmt.Errorf("%s: %w", o.troubleAt.addr, o.trouble)
 }
 
 func keyRefused(err error) bool {
@@ -89,13 +134,49 @@ func (r *Router) keep(k *Check) {
 	}
 }
 
+// sendWaiting sends the checks that can now go or fail. It makes one look at the nodes for all of them.
 func (r *Router) sendWaiting() {
-	r.outage.mu.Lock()
-	waiting := r.outage.waiting
-	r.outage.waiting = nil
-	r.outage.mu.Unlock()
-	for i := range waiting {
-		r.send(&waiting[i], nil)
+	now := time.Now()
+	allLeave := r.Connected() || r.hopeless(now.Add(CheckTimeout)) != nil
+	var leaving []Check
+	o := &r.outage
+	o.mu.Lock()
+	if allLeave {
+		leaving, o.waiting = o.waiting, nil
+	}
+	for i := len(o.waiting) - 1; i >= 0; i-- {
+		if k, last := &o.waiting[i], len(o.waiting)-1; now.After(k.Expires) || (k.Context != nil && k.Context.Err() != nil) {
+			leaving = append(leaving, *k)
+			*k, o.waiting[last], o.waiting = o.waiting[last], Check{}, o.waiting[:last]
+		}
+	}
+	if len(o.waiting) > 0 {
+		time.AfterFunc(waitForNode, r.sendWaiting)
+	}
+	o.mu.Unlock()
+	for i := range leaving {
+		r.send(&leaving[i], nil)
+	}
+}
+
+// awaitChange waits until a channel from nextChange is closed, or until time alone could make a call hopeless.
+func (r *Router) awaitChange(ctx context.Context, changed <-chan struct{}, expires time.Time) {
+	o, wait := &r.outage, time.Until(expires)
+	o.mu.Lock()
+	if limit := r.group.config.MaxOutage; o.links == 0 && limit > 0 {
+		wait = min(wait, limit-time.Since(o.since))
+	}
+	if o.links == 0 && o.refusal != nil {
+		wait = min(wait, refusalGrace-time.Since(o.since))
+	}
+	o.mu.Unlock()
+	timer := time.NewTimer(wait + time.Millisecond)
+	defer timer.Stop()
+	select {
+	case <-changed:
+	case <-timer.C:
+	case <-ctx.Done():
+	case <-r.ctx.Done():
 	}
 }
 

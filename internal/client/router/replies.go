@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"time"
 
 	"quillhouse.example/pemba/internal/protocol/checkstream"
@@ -23,8 +24,14 @@ func (a *answer) succeeded() bool { return a.receiver != nil && a.reply.Outcome 
 // takeReplies settles the checks that a message answers, as far as it parses.
 func (l *link) takeReplies(message checkstream.NodeMessage, now time.Time) error {
 	var at string
+	var moved error
 	err := checkstream.ReadReplies(message.Replies, func(reply *checkstream.Reply) {
-		at = reply.Token
+		if reply.Token != at && moved == nil {
+			at, moved = reply.Token, l.newest.note(reply.Token)
+		}
+		if moved != nil { // The link ends, and its checks are sent again.
+			return
+		}
 		l.answers = append(l.answers, answer{reply: *reply})
 		if len(l.answers) == repliesAtOnce {
 			l.settleAnswers(now)
@@ -32,7 +39,7 @@ func (l *link) takeReplies(message checkstream.NodeMessage, now time.Time) error
 	})
 	l.notePosition(l.node.router.routes.Load(), message.Read, at)
 	l.settleAnswers(now)
-	return err
+	return cmp.Or(moved, err)
 }
 
 // settleAnswers empties l.answers.

@@ -18,14 +18,16 @@ import (
 
 	"google.golang.org/grpc"
 
+	"quillhouse.example/pemba/internal/model/succession"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// Config says how to reach a cluster. The Go client's Config describes the first five fields.
+// Config says how to reach a cluster. The Go client's Config describes the first six fields.
 type Config struct {
 	Endpoints   []string
 	RoutingKey  string
+	Cluster     string
 	TLS         *tls.Config
 	Plaintext   bool
 	DialOptions []grpc.DialOption
@@ -43,6 +45,8 @@ type Group struct {
 	started time.Time
 	hints   *hints
 
+	// dialsTCP is set once a connection has been plain TCP. A caller's own dialer may take names that DNS does not know.
+	dialsTCP atomic.Bool
 	// web makes the connections that carry HTTP.
 	web *http.Transport
 
@@ -54,10 +58,6 @@ type Group struct {
 	links map[*link]struct{}
 	// admitted has each address that has greeted as one of the group's cluster, with its region if that is known.
 	admitted map[string]string
-	// heirs is keyed by heirName.
-	heirs map[string]*heir
-	// censuses has the latest of each endpoint, until a link has used it.
-	censuses map[string]*census
 }
 
 // Counts are a group's totals since it was made.
@@ -83,11 +83,17 @@ func NewGroup(config Config) (*Group, error) {
 	g := &Group{
 		config: config, started: time.Now(), hints: newHints(), web: newWebTransport(config),
 		routers: map[*Router]struct{}{}, directory: newDirectory(), links: map[*link]struct{}{}, admitted: map[string]string{},
-		heirs: map[string]*heir{}, censuses: map[string]*census{},
 	}
 	g.config.Endpoints, g.config.RoutingKey = nil, strings.TrimSpace(config.RoutingKey)
 	if strings.ContainsFunc(g.config.RoutingKey, func(c rune) bool { return c <= ' ' || c > '~' }) {
 		return nil, errors.New("the routing key must be printable ASCII, with no spaces")
+	}
+	if config.Cluster != "" {
+		pin, err := succession.ParseID(config.Cluster)
+		if err != nil {
+			return nil, err
+		}
+		g.config.Cluster = string(pin)
 	}
 	for _, endpoint := range config.Endpoints {
 		endpoint = strings.TrimSpace(endpoint)
@@ -96,7 +102,7 @@ func NewGroup(config Config) (*Group, error) {
 		}
 		g.config.Endpoints = append(g.config.Endpoints, endpoint)
 	}
-	trial, err := g.dial(g.config.Endpoints[0], nil) // It judges the options, and does not connect.
+	trial, err := g.dial(g.config.Endpoints[0], g.config.Endpoints[0], nil) // It judges the options, and does not connect.
 	if err != nil {
 		return nil, err
 	}

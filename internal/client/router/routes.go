@@ -11,6 +11,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/succession"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
@@ -31,9 +32,11 @@ type directory struct {
 	cluster, history, secret string
 	hasher                   *ident.Cluster
 	routingRefusal           string
-	ancestors, earlier       []string
-	// ranUntil is the latest logTime of any greeting.
-	ranUntil tuple.Time
+	// identity and idSince are from the greeting with the newest head, which was at identifiedAt.
+	identity     succession.Identity
+	idSince      string
+	identifiedAt tuple.Revision
+	newest       *newestToken
 
 	// revision is the placement's, or zero if its node did not say.
 	revision  tuple.Revision
@@ -45,7 +48,7 @@ type directory struct {
 	seed int
 }
 
-func newDirectory() directory { return directory{seed: rand.IntN(1 << 20)} }
+func newDirectory() directory { return directory{newest: new(newestToken), seed: rand.IntN(1 << 20)} }
 
 // routes ranks the nodes that a client uses. It is immutable.
 type routes struct {
@@ -78,7 +81,8 @@ func (r *Router) learn(from *link, said *checkstream.Directory) error {
 		return context.Cause(from.life)
 	}
 	d, was := &g.directory, g.directory
-	if _, admitted := g.links[from]; !admitted {
+	_, admitted := g.links[from]
+	if !admitted {
 		if err := g.admit(from); err != nil {
 			return err
 		}
@@ -94,7 +98,11 @@ func (r *Router) learn(from *link, said *checkstream.Directory) error {
 		})
 	}
 	home := g.home()
-	if m := d.placement.Member(said.Node); m != nil {
+	m := d.placement.Member(said.Node)
+	if !admitted {
+		from.direct = !from.node.endpoint || (m != nil && m.API == from.node.addr)
+	}
+	if m != nil {
 		g.admitted[from.node.addr] = m.Region
 		d.viaLoopback = d.viaLoopback || sameLoopback(from.node.addr, m.API)
 	}
@@ -156,6 +164,7 @@ func (r *Router) reroute() {
 	next.usual, next.spares, next.far = use(usual), use(spares), use(far)
 	next.cells, next.farCells = d.cells(tables, used), d.cells(farTables, used)
 	r.routes.Store(next)
+	r.outage.noteChange()
 	for addr, n := range r.nodes {
 		if used[addr] == nil {
 			n.cancel()
@@ -262,11 +271,6 @@ func (d *directory) others(home string, usual []string) (spares, far []string) {
 		}
 	}
 	return spares, far
-}
-
-// names reports whether the cluster has given an address as that of one of its nodes.
-func (d *directory) names(addr string) bool {
-	return d.placement != nil && slices.ContainsFunc(d.placement.Members(), func(m *placement.Member) bool { return m.API == addr && d.reaches(m) })
 }
 
 // reaches is false for an address that would name this machine rather than the member's.

@@ -18,7 +18,7 @@ func (n *node) noteAnswers(answers []answer, now time.Time) {
 	if now.Sub(*last) >= speedPeriod && r.comparedAt.CompareAndSwap(last, new(now)) {
 		for _, slow := range r.findSlowNodes() {
 			if timely {
-				slow.audition(example.Query, now)
+				slow.audition(&example.Query, now)
 			}
 		}
 	}
@@ -58,8 +58,8 @@ func (r *Router) findSlowNodes() (slow []*node) {
 	}
 	compareSpeeds(speeds)
 	for _, n := range nodes {
-		n.slow.Store(n.speed.slow)
-		if n.speed.slow {
+		n.slow.Store(n.speed.Slow)
+		if n.speed.Slow {
 			slow = append(slow, n)
 		}
 		n.speedMu.Unlock()
@@ -68,7 +68,8 @@ func (r *Router) findSlowNodes() (slow []*node) {
 }
 
 // audition sends a slow node the copy of a check that has been answered, so that it can prove itself at no caller's expense.
-func (n *node) audition(query checkstream.Query, now time.Time) {
+func (n *node) audition(answered *checkstream.Query, now time.Time) {
+	query := *answered.Clone()
 	query.WantsSlot = false
 	if l := n.up(); l != nil {
 		l.enqueue(&Check{Query: query, Expires: now.Add(CheckTimeout), Receiver: nobody{}, extra: true}, nil)

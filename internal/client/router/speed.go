@@ -3,21 +3,22 @@ package router
 import (
 	"slices"
 	"time"
+
+	"quillhouse.example/pemba/internal/platform/peers"
 )
 
 const (
 	// Nodes are compared once in each speedPeriod in which checks are answered.
 	speedPeriod = 250 * time.Millisecond
-	// An answer is late if it takes lateFactor times as long as is usual on the other nodes, and lateMargin more.
-	lateFactor, lateMargin = 4, 50 * time.Millisecond
-	// A period is bad if one answer in lateShare is late.
+	// A node is late in a period if one answer in lateShare is.
 	lateShare = 4
-	// A bad period adds strikePoints and a good one takes one away. A node is slow at slowPoints.
-	strikePoints, slowPoints = 4, 12
-	// It must then have firstProbation good periods in a row. That doubles each time, until it has had longestProbation.
-	firstProbation, longestProbation = 20, 320
 	// A node is no standard for the others after stalePeriods without an answer.
 	stalePeriods = 40
+)
+
+var (
+	answerPatience = peers.Patience{Factor: 4, Margin: 50 * time.Millisecond}
+	slowRule       = peers.Rule{Verdict: 3 * speedPeriod, Forgiveness: 4}
 )
 
 // tally sums up how long some answers took.
@@ -44,9 +45,8 @@ type speed struct {
 	mean     time.Duration
 	validFor int
 	// limit is how long an answer may take, or zero if there is no other node to compare with.
-	limit                          time.Duration
-	slow                           bool
-	points, goodPeriods, probation int
+	limit time.Duration
+	peers.Standing
 }
 
 // compareSpeeds ends a period for the nodes of one region. Each is held to the median of the others,
@@ -65,7 +65,7 @@ func compareSpeeds(nodes []*speed) {
 		s.limit = 0
 		if len(means) > 0 {
 			slices.Sort(means)
-			s.limit = lateFactor*means[len(means)/2] + lateMargin
+			s.limit = answerPatience.Beside(means[len(means)/2])
 		}
 	}
 }
@@ -78,21 +78,5 @@ func (s *speed) endPeriod() {
 		return
 	}
 	s.mean, s.validFor = t.total/time.Duration(t.answers), stalePeriods
-	if t.late*lateShare >= t.answers {
-		s.strike()
-		return
-	}
-	s.points = max(s.points-1, 0)
-	s.goodPeriods++
-	s.slow = s.slow && s.goodPeriods < s.probation
-	if s.goodPeriods > longestProbation {
-		s.probation = 0
-	}
-}
-
-func (s *speed) strike() {
-	s.points, s.goodPeriods = min(s.points+strikePoints, slowPoints), 0
-	if s.points == slowPoints && !s.slow {
-		s.slow, s.probation = true, min(max(2*s.probation, firstProbation), longestProbation)
-	}
+	s.Note(slowRule, speedPeriod, t.late*lateShare >= t.answers)
 }

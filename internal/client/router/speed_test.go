@@ -43,8 +43,8 @@ func TestCompareSpeeds(t *testing.T) {
 					compareSpeeds(nodes)
 					period++
 					for i, s := range nodes {
-						if s.slow != slow[i] {
-							slow[i], got = s.slow, append(got, fmt.Sprintf("%d: %d slow %t", period, i, s.slow))
+						if s.Slow != slow[i] {
+							slow[i], got = s.Slow, append(got, fmt.Sprintf("%d: %d slow %t", period, i, s.Slow))
 						}
 					}
 				}

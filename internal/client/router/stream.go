@@ -1,22 +1,26 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"time"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // NewStream starts a standard streaming call, as the Go client's method of that name describes.
 func (r *Router) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
-	s := &stream{router: r, ctx: ctx, desc: desc, method: method, options: options}
+	s := &stream{router: r, ctx: ctx, desc: desc, method: method, options: options, tokenField: wire.TokenFieldOf(method)}
 	if err := s.open(); err != nil {
 		return nil, err
 	}
@@ -25,11 +29,12 @@ func (r *Router) NewStream(ctx context.Context, desc *grpc.StreamDesc, method st
 
 // stream is a standard streaming call, across its tries.
 type stream struct {
-	router  *Router
-	ctx     context.Context
-	desc    *grpc.StreamDesc
-	method  string
-	options []grpc.CallOption
+	router     *Router
+	ctx        context.Context
+	desc       *grpc.StreamDesc
+	method     string
+	options    []grpc.CallOption
+	tokenField wire.TokenField
 	// request is set from when the call's only request is sent until CloseSend.
 	request any
 	tries   int
@@ -44,7 +49,7 @@ type stream struct {
 // open begins another try.
 func (s *stream) open() error {
 	for {
-		l, err := s.router.holdLink(s.ctx, s.tries)
+		l, err := s.holdLink()
 		if err != nil {
 			return err
 		}
@@ -53,8 +58,8 @@ func (s *stream) open() error {
 			cancel()
 			l.release()
 		})
-		if s.method == v1.WatchService_Watch_FullMethodName {
-			l.countWatch(try)
+		if s.isWatch() {
+			context.AfterFunc(try, func() { l.watches.Add(-1) })
 		}
 		s.link, s.cancel = l, cancel
 		s.tries++
@@ -75,15 +80,38 @@ func (s *stream) open() error {
 	}
 }
 
+func (s *stream) isWatch() bool { return methods.Of(s.method).Memory == budget.Watches }
+
+// holdLink is the router's, except that a watch waits for a link that has room for it.
+func (s *stream) holdLink() (*link, error) {
+	r := s.router
+	for expires := time.Now().Add(CheckTimeout); ; {
+		changed := r.outage.nextChange()
+		l, err := r.holdLink(s.ctx, s.tries)
+		if err != nil || !s.isWatch() || l.addWatch() {
+			return l, err
+		}
+		l.watches.Add(-1)
+		l.release()
+		if err := r.hopeless(expires); err != nil {
+			return nil, err
+		}
+		r.awaitChange(s.ctx, changed, expires)
+	}
+}
+
 // manyWatches is half of the calls that a balancer which ends HTTP/2 usually allows on a connection. gRPC queues any past that limit.
 const manyWatches = 50
 
-// countWatch counts a watch until ctx ends. Watches last for ever, so a link that has many leaves later calls to a new one.
-func (l *link) countWatch(ctx context.Context) {
-	context.AfterFunc(ctx, func() { l.watches.Add(-1) })
-	if l.watches.Add(1) >= manyWatches && l.node.endpoint {
-		pause.Wake(l.renew)
+// addWatch counts a watch, and reports whether the link has room for it. Watches last for ever, so a link that may
+// pass through a balancer takes only so many, and then leaves all later calls to a new one.
+func (l *link) addWatch() (fits bool) {
+	watches := l.watches.Add(1)
+	if watches < manyWatches || l.direct {
+		return true
 	}
+	pause.Wake(l.renew)
+	return watches == manyWatches
 }
 
 func (s *stream) mayRetry(err error) bool {
@@ -134,8 +162,13 @@ func (s *stream) awaitAnswer() error {
 }
 
 func (s *stream) RecvMsg(m any) error {
-	if s.ended != nil {
-		return s.ended
+	err := s.ended
+	if err == nil {
+		err = s.link.failure(s.ctx, s.ClientStream.RecvMsg(m))
 	}
-	return s.link.failure(s.ctx, s.ClientStream.RecvMsg(m))
+	moved := s.link.newest.note(s.tokenField.In(m))
+	if err != nil || !s.desc.ServerStreams { // The call has ended.
+		moved = cmp.Or(moved, s.link.newest.noteTrailer(s.Trailer()))
+	}
+	return cmp.Or(moved, err)
 }

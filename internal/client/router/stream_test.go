@@ -12,7 +12,6 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
 	"quillhouse.example/pemba/internal/client/router"
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 )
@@ -27,7 +26,13 @@ func watchBehindBalancer(t *testing.T, cluster *testcluster.Cluster, interval ti
 	onward := &http.Transport{Protocols: protocols, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return node.Dial(ctx, addr) }}
 	t.Cleanup(onward.CloseIdleConnections)
 	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: "node"})
-	relay.Transport = onward
+	// For a response of unknown length, the relay sets a timer that is already due. Under synctest, Go 1.26 runs such timers
+	// on the caller's thread, and two at once crash the race detector.
+	relay.Transport, relay.FlushInterval = onward, time.Nanosecond
+	relay.ModifyResponse = func(r *http.Response) error {
+		r.ContentLength = max(r.ContentLength, 0)
+		return nil
+	}
 	balancer := &http.Server{Handler: relay, Protocols: protocols, HTTP2: &http.HTTP2Config{MaxConcurrentStreams: 100}, ReadHeaderTimeout: time.Minute}
 	listener := must.Get(cluster.Network.Host("balancer").Listen("balancer"))
 	go func() { _ = balancer.Serve(listener) }()
@@ -63,25 +68,13 @@ func watchBehindBalancer(t *testing.T, cluster *testcluster.Cluster, interval ti
 }
 
 func TestWatchesDoNotFillTheConnectionThatWritesNeed(t *testing.T) {
-	t.Run("opened one by one", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
-			if silent := watchBehindBalancer(t, cluster, 10*time.Millisecond); silent > 0 {
-				t.Errorf("%d watches have not begun", silent)
-			}
+	for name, interval := range map[string]time.Duration{"opened one by one": 10 * time.Millisecond, "opened at once": 0} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+				if silent := watchBehindBalancer(t, cluster, interval); silent > 0 {
+					t.Errorf("%d watches have not begun", silent)
+				}
+			})
 		})
-	})
-	t.Run("opened at once", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) { watchBehindBalancer(t, cluster, 0) })
-	})
-}
-
-func TestAllOfABurstOfWatchesBeginBehindABalancer(t *testing.T) {
-	testcluster.SkipOnRealClock(t)
-	knownbug.Expect(t, "watches-block-writes-behind-balancer", "have not begun", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
-			if silent := watchBehindBalancer(t, cluster, 0); silent > 0 {
-				t.Errorf("%d watches have not begun", silent)
-			}
-		})
-	})
+	}
 }

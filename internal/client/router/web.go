@@ -99,6 +99,10 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 	response, err := l.web.roundTrip(request.WithContext(try))
 	if err == nil {
 		l.webClocks.takeFrom(response.Header, sent)
+		if moved := l.newest.noteResponse(response.Header); moved != nil {
+			_ = response.Body.Close()
+			response, err = nil, moved
+		}
 	}
 	var refusal error
 	if err == nil && response.StatusCode == http.StatusServiceUnavailable {

@@ -26,11 +26,17 @@ func newWebTransport(c Config) *http.Transport {
 	}
 	t.Protocols.SetHTTP2(true)
 	t.Protocols.SetUnencryptedHTTP2(true)
-	if c.Dial != nil {
-		t.DialContext = func(ctx context.Context, _, addr string) (net.Conn, error) { return c.Dial(ctx, addr) }
+	t.DialContext = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if c.Dial != nil {
+			return c.Dial(ctx, addr)
+		}
+		return new(net.Dialer).DialContext(ctx, network, ctx.Value(viaKey{}).(string))
 	}
 	return t
 }
+
+// viaKey is that of the address at which a connection is to be made. Its certificate is still judged by the node's name.
+type viaKey struct{}
 
 // webConn carries HTTP to one node, on connections that have been challenged.
 type webConn struct {
@@ -146,12 +152,12 @@ func (w *webConn) retire() {
 	}
 }
 
-func (w *webConn) connect(ctx context.Context) (*http.ClientConn, error) {
+func (w *webConn) connect(ctx context.Context, via string) (*http.ClientConn, error) {
 	addr := w.node.addr
 	if _, _, err := net.SplitHostPort(addr); err != nil { // An address of a network in memory has no port.
 		addr = net.JoinHostPort(addr, "80")
 	}
-	conn, err := w.node.router.group.web.NewClientConn(ctx, w.scheme(), addr)
+	conn, err := w.node.router.group.web.NewClientConn(context.WithValue(ctx, viaKey{}, via), w.scheme(), addr)
 	if err != nil {
 		return nil, err
 	}
@@ -173,9 +179,6 @@ func (w *webConn) vet(ctx context.Context, conn *http.ClientConn) error {
 	ask := func(challenge string) (metadata.MD, error) {
 		header, err := w.askHealth(ctx, conn, challenge)
 		if history := valueOf(header, checkstream.HistoryHeader); w.history != "" && history != "" && history != w.history {
-			if l := w.node.up(); l != nil {
-				l.noteOther(history)
-			}
 			return nil, errOtherCluster
 		}
 		return header, err

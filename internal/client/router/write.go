@@ -4,7 +4,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
-	"strconv"
 	"strings"
 	"time"
 
@@ -13,6 +12,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -41,7 +42,7 @@ func (r *Router) write(ctx context.Context, request any, send func(context.Conte
 	var doubter *link // that had the last try which may have been saved
 	began := time.Now()
 	for tries, bound := 0, firstWritePause; ; tries, bound = tries+1, min(2*bound, maxWritePause) {
-		l, err := r.holdLink(ctx, tries)
+		l, err := r.holdForChange(ctx, tries)
 		tooLate := tries > 0 && lapsed(began)
 		lacksKey := err == nil && doubter != nil && l.cluster != doubter.cluster
 		if tooLate || lacksKey {
@@ -51,7 +52,11 @@ func (r *Router) write(ctx context.Context, request any, send func(context.Conte
 			break
 		}
 		if err == nil {
-			err = l.try(l.limitLife(ctx), writeGrace, uploadGrace(request, tries), send)
+			limited, ownLimit := l.limitLife(ctx)
+			err = l.try(limited, writeGrace, uploadGrace(request, tries), send)
+			if ownLimit && isTooLate(err) { // The greeting's time may be out of date.
+				err = l.failure(ctx, checkstream.ErrLate)
+			}
 			if inDoubt(err) {
 				doubter = l
 			}
@@ -60,7 +65,7 @@ func (r *Router) write(ctx context.Context, request any, send func(context.Conte
 		}
 		last = err
 		code := status.Code(err)
-		retriable := code == codes.Unavailable || code == codes.DeadlineExceeded
+		retriable := code == codes.Unavailable || (code == codes.DeadlineExceeded && !isTooLate(err))
 		if !retriable || !pause.For(ctx, rand.N(bound)) {
 			break
 		}
@@ -72,20 +77,28 @@ func (r *Router) write(ctx context.Context, request any, send func(context.Conte
 }
 
 // limitLife keeps a try that is held up on its way from being applied once the log has forgotten its key.
-func (l *link) limitLife(ctx context.Context) context.Context {
-	if l.logTime == 0 {
-		return ctx
+// It adds no limit if the caller has set an earlier one.
+func (l *link) limitLife(ctx context.Context) (_ context.Context, added bool) {
+	notAfter := l.logTime + tuple.Time((time.Since(l.greeted) + tryLife).Microseconds())
+	md, _ := metadata.FromOutgoingContext(ctx)
+	callers, _ := wire.Until(md.Get(wire.NotAfterHeader)) // The node refuses a malformed one.
+	if l.logTime == 0 || (callers != 0 && callers <= notAfter) {
+		return ctx, false
 	}
-	notAfter := int64(l.logTime) + (time.Since(l.greeted) + tryLife).Microseconds()
-	return metadata.AppendToOutgoingContext(ctx, checkstream.NotAfterHeader, strconv.FormatInt(notAfter, 10))
+	md.Set(wire.NotAfterHeader, append([]string{wire.AtLogTime(notAfter)}, md.Get(wire.NotAfterHeader)...)...) // Version 6 reads only the first.
+	return metadata.NewOutgoingContext(ctx, md), true
 }
+
+func isTooLate(err error) bool { return fault.ReasonOf(status.Convert(err)) == wire.TooLate }
 
 // inDoubt reports whether a try that was sent, and ended so, may have been saved or may yet be.
 func inDoubt(err error) bool {
 	switch status.Code(err) {
 	case codes.Unavailable:
 		return !checkstream.Outdated(err)
-	case codes.DeadlineExceeded, codes.Canceled, codes.Unknown, codes.Internal:
+	case codes.DeadlineExceeded:
+		return !isTooLate(err)
+	case codes.Canceled, codes.Unknown, codes.Internal:
 		return true
 	default:
 		return false

@@ -55,8 +55,10 @@ type Config struct {
 	Replica  *replica.Replica
 	Endpoint *mesh.Endpoint
 	Log      Log
-	// Self is the node as configured. Its Cell may be placement.AnyCell.
-	Self   placement.Member
+	// Self is the node as configured. Its Cell may be placement.AnyCell or OwnCell.
+	Self placement.Member
+	// Rejoin makes a node that left before this start join again.
+	Rejoin bool
 	Format format.Limit
 	// Version is the program's, for Status.
 	Version string

@@ -167,7 +167,7 @@ func TestStatusFailsOnceMoreVotersLeaveRowsInTooFewRegions(t *testing.T) {
 				for _, region := range []string{"us-west", "eu-west"} {
 					added := c.ListVoter(region+"-log", region+"-log", region, nil)
 					added.Start()
-					must.Do(c.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &added.Seat}))
+					must.Do(c.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &added.AsVoter}))
 				}
 				time.Sleep(10 * time.Second)
 				if problems := problemsOf(t, c.Nodes[0]); !strings.Contains(problems, "none in eu-west, us-west") {

@@ -21,7 +21,7 @@ const (
 )
 
 // ErrLeft is the result of Run on a node that has been removed from the cluster.
-var ErrLeft = errors.New("this node has left the cluster; to add it again, empty its data directory first")
+var ErrLeft = errors.New("this node has left the cluster; to add it again, start it with --rejoin")
 
 // stayEnrolled keeps the placement's entry for this node true: it adds a new node, records new addresses,
 // and brings back a node that was taken for dead.
@@ -70,7 +70,7 @@ func (s *Controller) enrol(ctx context.Context, routes *replica.Routes, listed b
 		if err != nil {
 			return nil, err
 		}
-		if enrolled || listed {
+		if listed || (enrolled && !s.config.Rejoin) {
 			return nil, ErrLeft
 		}
 	case old.Addr != self.Addr && (listed || s.answersElsewhere(ctx, old)):

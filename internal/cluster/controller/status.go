@@ -79,6 +79,8 @@ type NodeStatus struct {
 	// Warming says that it is reading its relationships into memory, and answers more slowly meanwhile.
 	Warming       bool
 	Head, Durable tuple.Revision
+	// Purged is as in store.Store.
+	Purged tuple.Revision `cbor:",omitempty"`
 	// HeadTime is the log's time for Head.
 	HeadTime tuple.Time
 	// Age is how long before the status was returned the node answered.
@@ -94,7 +96,7 @@ type NodeStatus struct {
 	// Format is the highest level that it says it reads.
 	Format  format.Level
 	Version string
-	// Complaints are those that have lasted, and SyncTime is how long its disk takes to sync. Earlier releases give neither.
+	// Complaints are those that have lasted, and SyncTime is how long its disk takes to sync.
 	Complaints []Complaint `cbor:",omitempty"`
 	SyncTime   time.Duration
 	// Resuming says that it could not serve a moment ago, so its Load may count the refusals of that time.
@@ -242,7 +244,7 @@ func (s *Controller) describeRegion(ctx context.Context, routes *replica.Routes,
 		node := NodeStatus{Member: *m, Stranger: survey.strangers[m.Name]}
 		if r := survey.reports[m.Name]; r != nil {
 			node = NodeStatus{
-				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable,
+				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable, Purged: r.Purged,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
 				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
 				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors, Warnings: r.Warnings, Format: r.Format, Version: r.Version,

@@ -57,7 +57,8 @@ type report struct {
 	Complaints []Complaint `cbor:",omitempty"`
 	Warnings   []string    `cbor:",omitempty"`
 	SyncTime   time.Duration
-	Resuming   bool `cbor:",omitempty"`
+	Resuming   bool           `cbor:",omitempty"`
+	Purged     tuple.Revision `cbor:",omitempty"`
 
 	// heardAt is when the asker got the report.
 	heardAt time.Time
@@ -82,7 +83,7 @@ func (s *Controller) report(_ context.Context, advice *advice) (*report, error) 
 		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
 		Cold: s.config.Cold(), KeyErrors: s.config.KeyErrors(), Format: s.config.Format.Reads(), Version: s.config.Version,
 		Complaints: s.complaints.lasting(time.Now(), s.config.Complaints()), SyncTime: s.config.SyncTime(), Resuming: s.config.Resuming(),
-		Warnings: s.config.Warnings(),
+		Warnings: s.config.Warnings(), Purged: s.replica.Purged(),
 	}, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 func simulate(t *testing.T, o testcluster.Options, test func(*testing.T, *testcluster.Cluster)) {
@@ -261,13 +262,13 @@ func TestNoOverrideIsAdvisedDuringAnOrdinaryRecovery(t *testing.T) {
 }
 
 func TestVersionsShowAndSoDoesWhoHoldsTheFormatBack(t *testing.T) {
-	simulate(t, testcluster.Options{Regions: 3, OldFormat: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+	simulate(t, testcluster.Options{Regions: 3, Format: format.Oldest}, func(t *testing.T, cluster *testcluster.Cluster) {
 		oldVoter, oldNode := cluster.Voters[1], cluster.Nodes[1]
 		for _, p := range cluster.Processes() {
 			p.Outdated.Store(p == oldVoter || p == oldNode)
 		}
 		time.Sleep(time.Second)
-		r := report(t, cluster.Nodes[0], "keeps format 1", "removed: "+oldVoter.Name+", "+oldNode.Name+".", "Nothing is wrong")
+		r := report(t, cluster.Nodes[0], "keeps format 5", "removed: "+oldVoter.Name+", "+oldNode.Name+".", "Nothing is wrong")
 		for _, region := range r.Regions {
 			if region.Voter.Version != "0.0.0-test" || region.Nodes[0].Version != "0.0.0-test" {
 				t.Errorf("the versions in %s are %q and %q", region.Name, region.Voter.Version, region.Nodes[0].Version)

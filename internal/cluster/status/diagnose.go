@@ -129,15 +129,20 @@ func (r *Report) hasNode(matches func(Node) bool) bool {
 // diagnose returns what is wrong, worst first.
 func diagnose(r *Report) []string {
 	q, problems := r.quorum(), []string{}
-	if r.farFromLog() {
-		problems = append(problems, r.describeDistance())
-	}
 	if !r.farFromLog() || q.answers() {
 		problems = append(problems, diagnoseLog(r)...)
+	}
+	if isOutage := q.answers() && !q.works() && !r.logMoves; r.farFromLog() && isOutage {
+		problems = append(problems, r.describeDistance())
+	} else if r.farFromLog() {
+		problems = slices.Insert(problems, 0, r.describeDistance())
 	}
 	problems = append(problems, slices.Concat(diagnoseStrangers(r), diagnoseSchema(r.schema), diagnoseKeys(r))...)
 	if r.split != "" {
 		problems = slices.Insert(problems, 0, r.split)
+	}
+	if r.awaitsUpgrade {
+		problems = append(problems, fmt.Sprintf("The data has format %d, so upgraded nodes refuse every call. The log raises the format once an upgraded voter leads: upgrade every voter.", r.Format))
 	}
 	if r.restoring {
 		problems = append(problems, "A restore has not finished, so every other call is refused. If `pemba restore` has stopped, run it again with --resume.")
@@ -147,10 +152,10 @@ func diagnose(r *Report) []string {
 	}
 	all := symptoms(r, q.works() || q.electing() || r.logMoves)
 	affected := make([][]string, len(all))
-	var silentRegions []string
+	var silentRegions []Region
 	for _, region := range r.Regions {
 		if len(region.Nodes) > 0 && !slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable || n.Condition == unknown }) {
-			silentRegions = append(silentRegions, region.Name)
+			silentRegions = append(silentRegions, region)
 			continue
 		}
 		for _, n := range region.Nodes {
@@ -169,13 +174,22 @@ func diagnose(r *Report) []string {
 }
 
 // diagnoseSilentRegions says whose clients to move. A node that has lost the log can serve nobody, so it never calls for more.
-func diagnoseSilentRegions(r *Report, names []string) (problems []string) {
+// Slow links look like silence, so a region is called down only once the other voters have lost its voter too.
+func diagnoseSilentRegions(r *Report, silent []Region) (problems []string) {
+	var names []string
+	for _, region := range silent {
+		finding, v := ": the region is down or cut off. Send its clients to another.", region.Voter
+		switch {
+		case v != nil && v.Reachable:
+			finding = ", but its voter does. They are down, or slow to reach. Ask one of them, and if it does not serve, send its clients to another region."
+		case v != nil && slices.ContainsFunc(r.voters(), func(other *Voter) bool { return slices.Contains(other.heardLately, v.Name) }):
+			finding = ", and its voter has only just fallen silent. If that lasts, send its clients to another region."
+		}
+		names, problems = append(names, region.Name), append(problems, "No node of "+region.Name+" answers "+r.SeenFrom+finding)
+	}
 	if len(names) > 0 && r.cutOffFromLog() {
 		return []string{fmt.Sprintf("No node of %s answers %s, so its own region may be the one cut off. "+
 			"Ask a node of another region. If the log works for that one, send the clients of %s there.", list(names), r.SeenFrom, r.region)}
-	}
-	for _, name := range names {
-		problems = append(problems, fmt.Sprintf("No node of %s answers %s: the region is down or cut off. Send its clients to another.", name, r.SeenFrom))
 	}
 	return problems
 }

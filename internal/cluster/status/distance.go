@@ -41,18 +41,29 @@ func (r *Report) markUnknown() {
 	}
 }
 
-// isSlowToReach reports whether a region's voter did not answer in time, although most voters hear from it.
+// isSlowToReach reports whether a region's voter did not answer in time, although other voters hear from it.
 func (r *Report) isSlowToReach(region Region) bool {
-	return region.Voter != nil && !region.Voter.Reachable && r.quorum().weaknessOf(region.Voter) == fitness.SlowTrips
+	v := region.Voter
+	return v != nil && !v.Reachable && (r.quorum().weaknessOf(v) == fitness.SlowTrips || len(r.hearersOf(v)) > 0)
+}
+
+// hearersOf names the voters that are in touch with one.
+func (r *Report) hearersOf(v *Voter) []string {
+	return r.quorum().names(func(other *Voter) bool { return other != v && slices.Contains(other.inTouch, v.Name) })
 }
 
 // diagnoseSlowRegions names those whose nodes are unknown for their own slow links.
 func diagnoseSlowRegions(r *Report) (problems []string) {
 	for _, region := range r.Regions {
-		if !r.farFromLog() && slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Condition == unknown }) {
-			problems = append(problems, fmt.Sprintf("No node of %s answered %s within %v, and its voter answers the others late, so the region is slow to reach. "+
-				"It may still serve, and its lag is unknown. To find out, ask one of its nodes.", region.Name, r.SeenFrom, voterTimeout))
+		if r.farFromLog() || !slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Condition == unknown }) {
+			continue
 		}
+		cause := "and its voter answers the others late, so the region is slow to reach"
+		if r.quorum().weaknessOf(region.Voter) != fitness.SlowTrips {
+			cause = fmt.Sprintf("but its voter answers %s, so the link between %s and %s is slow or cut", list(r.hearersOf(region.Voter)), r.region, region.Name)
+		}
+		problems = append(problems, fmt.Sprintf("No node of %s answered %s within %v, %s. It may still serve, and its lag is unknown. To find out, ask one of its nodes.",
+			region.Name, r.SeenFrom, voterTimeout, cause))
 	}
 	return problems
 }

@@ -13,7 +13,7 @@ import (
 
 	"quillhouse.example/pemba/internal/cluster/controller"
 	"quillhouse.example/pemba/internal/log/voter"
-	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/succession"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -44,6 +44,8 @@ type Config struct {
 	Voters []voter.Member
 	// Followed returns the addresses of the voters that the node follows, in case all of the first have gone.
 	Followed func() []string
+	// ClusterID is as in Report.
+	ClusterID func() succession.ID
 }
 
 // Gatherer makes reports on request. Requests share only a report that has not begun, since operators act on them.
@@ -105,8 +107,9 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 
 	report := &Report{
 		SeenFrom: g.config.Name, region: g.config.Region, Leader: log.Leader, Revision: uint64(head.Revision), majorityAfter: log.majorityAfter,
-		Format: head.Format, schema: head.Schema, restoring: head.Restoring, split: log.split,
-		logMoves: head.Revision > before.Revision+1, // One may have been on its way as the log stopped.
+		Format: head.Format, schema: head.Schema, restoring: head.Restoring, awaitsUpgrade: head.AwaitsUpgrade, split: log.split,
+		ClusterID: g.config.ClusterID(),
+		logMoves:  head.Revision > before.Revision+1, // One may have been on its way as the log stopped.
 	}
 	regions := map[string]Region{}
 	for name, v := range log.Voters {
@@ -142,7 +145,7 @@ func nodeOf(n controller.NodeStatus, surveyedAt time.Time) Node {
 		Name: n.Member.Name, API: n.Member.API, Cell: n.Member.Cell, State: n.Member.State.String(),
 		Reachable: n.Alive, Fresh: n.Fresh, Warming: n.Warming, Revision: uint64(n.Head), KeyErrors: n.KeyErrors,
 		Slots: n.Slots, MissingSlots: n.Missing, StoreBytes: n.StoreBytes, FreeBytes: n.FreeBytes, Load: n.Load,
-		progress: progress{n.Head, n.HeadTime, surveyedAt.Add(-n.Age)}, cover: n.Cover,
+		purged: n.Purged, progress: progress{n.Head, n.HeadTime, surveyedAt.Add(-n.Age)}, cover: n.Cover,
 		addr: n.Member.Addr, complaints: n.Complaints, syncTime: n.SyncTime, resuming: n.Resuming, warnings: n.Warnings,
 	}
 	if n.Stranger != nil {
@@ -281,8 +284,8 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 	a := g.fetch(ctx, members, timeout)
 	log = Log{Voters: map[string]*Voter{}, seconds: map[string]*Voter{}, split: describeSplit(a.statuses), majorityAfter: a.majorityAfter}
 	var newest *voter.Status
-	// seated has the newest members.
-	seated := new(voter.Status)
+	// latestMembers has the newest members.
+	latestMembers := new(voter.Status)
 	for i, m := range members {
 		// A node that has joined knows only addresses, until a voter answers.
 		v, region := &Voter{Name: cmp.Or(m.Name, m.Addr), Address: m.Addr}, cmp.Or(m.Region, m.Addr)
@@ -296,8 +299,8 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 				v.describe(s, a.heardAt[i])
 				v.prompt = a.heardAt[i].Sub(a.askedAt) <= voterTimeout
 			}
-			if v.Reachable && s.MembershipIndex > seated.MembershipIndex {
-				seated = s
+			if v.Reachable && s.MembershipIndex > latestMembers.MembershipIndex {
+				latestMembers = s
 			}
 			if log.ahead == nil || s.Revision > log.ahead.Revision {
 				log.ahead = s
@@ -311,11 +314,10 @@ func (g *Gatherer) askVoters(ctx context.Context, members []voter.Member, timeou
 		log.Leader, current = newest.Leader, membersOf(newest)
 	}
 	for _, v := range log.Members() {
-		if i := slices.IndexFunc(seated.Peers, func(p voter.Peer) bool { return p.Name == v.Name }); i >= 0 {
-			v.Learner, v.Demoted = seated.Peers[i].Learner, seated.Peers[i].Demoted
+		if i := slices.IndexFunc(latestMembers.Peers, func(p voter.Peer) bool { return p.Name == v.Name }); i >= 0 {
+			v.Learner, v.Demoted = latestMembers.Peers[i].Learner, latestMembers.Peers[i].Demoted
 		}
 		v.Condition = v.condition(log.Leader)
-		v.learnRoom(log.Members())
 	}
 	return log, current
 }
@@ -333,7 +335,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	}
 	v.copying, v.lacksKeys, v.impairment, v.changingVotes = s.Serving && !v.Serving, s.CopyingKeys, s.Impairment, s.ChangingVotes
 	v.Revision, v.Trimmed, v.progress = uint64(s.Revision), uint64(s.Trimmed), progress{s.Revision, s.Time, heardAt}
-	v.Program, v.logIsSmall = Program{s.Version, s.Format}, s.LogIsSmall
+	v.Program, v.logIsSmall, v.purged = Program{s.Version, s.Format}, s.LogIsSmall, s.Purged
 	v.changeObstacle, v.stillFor, v.stalled = s.ChangeObstacle, s.StillFor, s.Stalled()
 	v.starting, v.testimony = s.Uptime > 0 && s.Uptime < voter.StartingTime, s.Testimony
 	v.wrongTime, v.wrongClock, v.awaiting = s.Offset.Problem(), s.ClockError.OfOneClock(), s.Awaiting
@@ -347,30 +349,14 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 		if peer.Healthy {
 			v.inTouch = append(v.inTouch, peer.Name)
 		}
+		if peer.Silence > 0 && peer.Silence < leaseTime && s.Uptime > leaseTime {
+			v.heardLately = append(v.heardLately, peer.Name)
+		}
 		if peer.Impairment == voter.Absent {
 			v.unheard = append(v.unheard, peer.Name)
 		}
 		if peer.Healthy && peer.Impairment != voter.Able {
 			v.impaired = append(v.impaired, peer)
-		}
-	}
-}
-
-// learnRoom is for a voter of the fifth release, which tells only other voters that its disk is full. Newer ones pass that on.
-func (v *Voter) learnRoom(others []*Voter) {
-	if v.Format != format.Level4 {
-		return
-	}
-	v.roomIsUnknown = true
-	for _, other := range others {
-		if other.Format <= format.Level4 || !slices.Contains(other.inTouch, v.Name) {
-			continue
-		}
-		switch i := slices.IndexFunc(other.impaired, func(p voter.Peer) bool { return p.Name == v.Name }); {
-		case i < 0:
-			v.roomIsUnknown = false
-		case other.impaired[i].Impairment == voter.Full:
-			v.roomIsUnknown, v.impairment = false, voter.Full
 		}
 	}
 }

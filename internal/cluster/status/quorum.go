@@ -9,8 +9,10 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
-	"quillhouse.example/pemba/internal/model/format"
 )
+
+// leaseTime is how long a node that has lost the log goes on answering, at most.
+const leaseTime = 5 * time.Second
 
 // quorum is the voters that count towards a majority of the log. Its methods only compute.
 type quorum []*Voter
@@ -24,9 +26,6 @@ func (v *Voter) HasVote() bool { return !v.Learner && !v.Demoted }
 
 // IsShortOfSpace reports whether the voter's disk lacks room for some writes.
 func (v *Voter) IsShortOfSpace() bool { return v.impairment == voter.Full }
-
-// RoomIsKnown reports whether IsShortOfSpace rests on a recent word.
-func (v *Voter) RoomIsKnown() bool { return v.Reachable && !v.roomIsUnknown }
 
 func (q quorum) rules() recovery.Survey {
 	return recovery.Survey{Voters: len(q), IsVoter: true, OneDemoted: q.demoted() != ""}
@@ -85,9 +84,8 @@ func (q quorum) electing() bool {
 
 // standsStill reports whether nothing has been committed for so long that no node can answer a check.
 func (q quorum) standsStill() bool {
-	const lease = 5 * time.Second
 	return slices.ContainsFunc(q, func(v *Voter) bool {
-		return v.stillFor > lease && !slices.ContainsFunc(q, func(other *Voter) bool { return other.Revision > v.Revision })
+		return v.stillFor > leaseTime && !slices.ContainsFunc(q, func(other *Voter) bool { return other.Revision > v.Revision })
 	})
 }
 
@@ -182,7 +180,8 @@ func (q quorum) ifStopped(stopped *Voter) string {
 	case !q.works():
 		return "the log lacks a majority already"
 	case len(witnesses) < q.rules().Needed():
-		return outage + ", and even a clean restart would not end that without the missing voters or `pemba voter override`"
+		return outage + ", and even a clean restart would not end that without the missing voters or `pemba voter override`, " +
+			"unless the voter kept its watermark, which a reboot or a new container loses"
 	default:
 		return outage + " until it was back"
 	}
@@ -215,22 +214,11 @@ func (q quorum) doubtAbout(carriers []string, stopped *Voter) (doubt string) {
 			}
 		}
 	}
-	for _, name := range staying.names(func(v *Voter) bool { return v.roomIsUnknown }) {
-		distrust(name, "runs the fifth version, so it is unknown whether its disk has room. Only an upgraded voter can tell: until there is one, look at the disks yourself")
-	}
-	// Unlike later ones, a leader of the fifth release stays for as long as any majority answers it.
-	mayCling := q.names(func(old *Voter) bool {
-		reached := q.names(func(v *Voter) bool { return v != stopped && slices.Contains(old.inTouch, v.Name) })
-		useful := slices.DeleteFunc(slices.Clone(reached), func(name string) bool { return !slices.Contains(able, name) })
-		return old.Format == format.Level4 && slices.Contains(able, old.Name) && len(reached) >= q.majority() && len(useful) < q.majority()
-	})
 	switch {
 	case slices.ContainsFunc(q, func(v *Voter) bool { return v.Works() && v.changingVotes }):
 		return "the voters are being changed"
 	case !q.canElect(able):
 		return doubt
-	case len(mayCling) > 0:
-		return list(mayCling) + " could come to lead without a majority that works, and must be upgraded first"
 	case !keysAreKept:
 		return "no other voter has all the idempotency keys, so writes that have a key would fail until it was back"
 	}

@@ -7,7 +7,6 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
-	"quillhouse.example/pemba/internal/model/format"
 )
 
 // soundVoters returns voters that are all in touch, after edit has seen the status of each.
@@ -66,30 +65,6 @@ func TestAnOutageIsNotSaidToEndWhileANeededDiskStalls(t *testing.T) {
 	}, "a", "b")
 	if got := (quorum{v[0], v[1], {Name: "c"}}).remedy(); !strings.Contains(got, "does not end by itself: mend the disk of b") {
 		t.Errorf("the remedy is %q", got)
-	}
-}
-
-func TestOnlyAnUpgradedVoterKnowsWhetherOneOfTheFifthReleaseIsFull(t *testing.T) {
-	for name, c := range map[string]struct {
-		level format.Level
-		sees  voter.Impairment
-		want  string
-	}{
-		"none is upgraded": {format.Level4, voter.Able, "unknown whether its disk has room"},
-		"they have room":   {format.Level5, voter.Able, ""},
-		"one is full":      {format.Level5, voter.Full, "need c, which is short of disk space"},
-	} {
-		q := quorum(soundVoters(func(s *voter.Status) {
-			if s.Format = format.Level4; s.Name == "a" {
-				s.Format, s.Peers[2].Impairment = c.level, c.sees
-			}
-		}, "a", "b", "c"))
-		for _, v := range q {
-			v.learnRoom(q)
-		}
-		if got := q.ifStopped(q[0]); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
-			t.Errorf("if %s, the harm of a stop is %q; want %q", name, got, c.want)
-		}
 	}
 }
 

@@ -80,3 +80,39 @@ func TestARegionBehindSlowLinksIsNeitherUpToDateNorDown(t *testing.T) {
 		}
 	})
 }
+
+func TestARegionThatServesIsNeverCalledDown(t *testing.T) {
+	for name, c := range map[string]struct {
+		isSlow func(cluster *testcluster.Cluster, inside, other *testcluster.Process) bool
+		want   string
+	}{
+		"one link": {
+			func(c *testcluster.Cluster, _, other *testcluster.Process) bool {
+				return other.Region == c.Nodes[1].Region
+			},
+			"the link between us-west and eu-west is slow",
+		},
+		"its nodes' links": {
+			func(c *testcluster.Cluster, inside, _ *testcluster.Process) bool { return inside != c.Voters[2] },
+			"slow to reach",
+		},
+		"all its links": {func(_ *testcluster.Cluster, _, _ *testcluster.Process) bool { return true }, "slow to reach"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+				time.Sleep(6 * time.Second)
+				for _, inside := range []*testcluster.Process{cluster.Voters[2], cluster.Nodes[2]} {
+					for _, other := range cluster.Processes() {
+						if other.Region != inside.Region && c.isSlow(cluster, inside, other) {
+							cluster.Network.Delay(inside.Name, other.Name, 3*time.Second)
+						}
+					}
+				}
+				for range 6 {
+					report(t, cluster.Nodes[1], "!down or cut off")
+				}
+				report(t, cluster.Nodes[1], c.want)
+			})
+		})
+	}
+}

@@ -10,6 +10,8 @@ import (
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/succession"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/meter"
 )
 
@@ -17,6 +19,8 @@ import (
 type Report struct {
 	// SeenFrom names the node that gathered the report.
 	SeenFrom string `json:"seen_from"`
+	// ClusterID is what a client pins, and a promotion replaces. It is empty until that node has heard from the log.
+	ClusterID succession.ID `json:"cluster_id,omitempty"`
 	// Leader is empty if no voter that could be reached leads the log.
 	Leader   string `json:"leader"`
 	Revision uint64 `json:"revision"`
@@ -44,6 +48,7 @@ type Report struct {
 	majorityAfter time.Duration
 	schema        *schema.Schema
 	restoring     bool
+	awaitsUpgrade bool
 	split         string
 }
 
@@ -110,15 +115,19 @@ type Voter struct {
 	IfStopped  string `json:"if_stopped,omitempty"`
 
 	progress progress
+	// purged is a revision such that its disk has nothing that had been removed by then.
+	purged tuple.Revision
 	// inTouch names the recovered voters that it hears from, itself included.
 	inTouch []string
-	// unheard names the members that it does not hear at all. A voter of the fifth release does not say.
+	// heardLately names the other members that have sent it anything within leaseTime.
+	heardLately []string
+	// unheard names the members that it does not hear at all.
 	unheard []string
 	// impairment is its own judgement of itself, and impaired holds those of inTouch that it would not count on.
 	impairment voter.Impairment
 	impaired   []voter.Peer
-	// stalled says that it is waiting for its disk, and roomIsUnknown that nobody has said whether that is full.
-	stalled, roomIsUnknown bool
+	// stalled says that it is waiting for its disk.
+	stalled bool
 	// copying says that it votes, and is not Serving only because it has a copy to finish.
 	copying bool
 	// stillFor is how long its log has stood still.
@@ -182,7 +191,9 @@ type Node struct {
 	Stranger string `json:"stranger,omitempty"`
 
 	progress progress
-	cover    controller.Cover
+	// purged is a revision such that its disk has nothing that had been removed by then.
+	purged tuple.Revision
+	cover  controller.Cover
 	// addr is its address on the mesh, and the rest are as in controller.NodeStatus.
 	addr       string
 	complaints []controller.Complaint

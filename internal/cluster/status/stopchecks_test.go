@@ -106,7 +106,7 @@ func TestAStopThatIsAllowedInTheMiddleOfASwapCostsClientsNothing(t *testing.T) {
 				var swapping sync.WaitGroup
 				defer swapping.Wait()
 				defer cancel()
-				swapping.Go(func() { _ = admin.ChangeMembers(ctx, voter.MemberChange{Add: &fresh.Seat, Remove: old.Name}) }) // It may never end.
+				swapping.Go(func() { _ = admin.ChangeMembers(ctx, voter.MemberChange{Add: &fresh.AsVoter, Remove: old.Name}) }) // It may never end.
 				for began := time.Now(); !slices.ContainsFunc(voters, hasVotes(len(voters))); time.Sleep(time.Millisecond) {
 					if time.Since(began) > time.Minute {
 						t.Fatal("both voters of the swap were never seen to vote")

@@ -100,7 +100,7 @@ func stopWhateverIsAllowed(t *testing.T, cluster *testcluster.Cluster, random *r
 		var swapping sync.WaitGroup
 		defer swapping.Wait()
 		defer cancel()
-		swapping.Go(func() { _ = admin.ChangeMembers(ctx, voter.MemberChange{Add: &fresh.Seat, Remove: old.Name}) }) // It may never end.
+		swapping.Go(func() { _ = admin.ChangeMembers(ctx, voter.MemberChange{Add: &fresh.AsVoter, Remove: old.Name}) }) // It may never end.
 		time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
 	}
 	for _, i := range random.Perm(len(voters)) {

@@ -51,6 +51,9 @@ func (r *Report) Print(out io.Writer) error {
 	if r.Layout != "" {
 		fmt.Fprint(out, "\n", r.Layout)
 	}
+	if r.ClusterID != "" {
+		fmt.Fprintf(out, "\nThe cluster's ID is %s.", r.ClusterID)
+	}
 	if r.Upgrade != "" {
 		fmt.Fprint(out, "\n", r.Upgrade)
 	} else if r.Format != 0 {

@@ -24,7 +24,7 @@ func TestNodesKnowTheVotersOnceAllTheFirstAreGone(t *testing.T) {
 		for _, old := range cluster.Voters {
 			fresh := cluster.ListVoter(old.Name+"2", old.Name+"2", old.Region, old)
 			fresh.Start()
-			must.Get(0, cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &fresh.Seat, Remove: old.Name}))
+			must.Get(0, cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &fresh.AsVoter, Remove: old.Name}))
 			old.Stop()
 			time.Sleep(5 * time.Second)
 		}
@@ -84,7 +84,7 @@ func TestTwoLeadersShow(t *testing.T) {
 		for _, region := range []string{"us-west", "eu-west"} {
 			fresh := cluster.ListVoter(region+"-log", region+"-log", region, nil)
 			fresh.Start()
-			must.Get(0, cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &fresh.Seat}))
+			must.Get(0, cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &fresh.AsVoter}))
 		}
 		report(t, cluster.Nodes[0], "Nothing is wrong")
 		first.Stop()
@@ -95,7 +95,7 @@ func TestTwoLeadersShow(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		alone := must.Get(node.StartVoter(node.VoterConfig{
 			Host: node.Host{FS: old, Dir: testcluster.Dir, Network: cluster.Network.Host(first.Name), Bind: first.Addr, Logger: slog.New(slog.DiscardHandler)},
-			Name: first.Name, Voters: []voter.Member{first.Seat},
+			Name: first.Name, Voters: []voter.Member{first.AsVoter},
 		}))
 		defer alone.Close()
 		time.Sleep(2 * time.Second)
@@ -118,7 +118,7 @@ func TestADeadReplacementInTheSameRegionIsNamed(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
-		if err := cluster.Admin().ChangeMembers(ctx, voter.MemberChange{Add: &fresh.Seat, Remove: old.Name}); err == nil {
+		if err := cluster.Admin().ChangeMembers(ctx, voter.MemberChange{Add: &fresh.AsVoter, Remove: old.Name}); err == nil {
 			t.Fatal("the swap ended")
 		}
 		fresh.Stop()

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -27,6 +28,9 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 )
 
+// DefaultPatience is that of a new Session.
+const DefaultPatience = time.Minute
+
 // Session is one data set on one target.
 type Session struct {
 	World *workload.World
@@ -37,6 +41,8 @@ type Session struct {
 	Bars     bool
 	// Child, if set, returns the command for one part of a run. Each of the run's generators is then a process, which calls Ready.
 	Child func(ctx context.Context, part ChildPart) *exec.Cmd
+	// Patience is how long the verifier may wait for the server once a run's calls have ended.
+	Patience time.Duration
 
 	dir   string
 	state *history.State
@@ -51,7 +57,7 @@ func Open(dir string, spec workload.Spec, t *target.Target, progress io.Writer) 
 	if err != nil {
 		return nil, err
 	}
-	s := &Session{World: world, Target: t, Progress: progress, dir: dir, state: &history.State{Spec: spec}}
+	s := &Session{World: world, Target: t, Progress: progress, Patience: DefaultPatience, dir: dir, state: &history.State{Spec: spec}}
 	if dir == "" {
 		return s, nil
 	}
@@ -150,10 +156,13 @@ func (s *Session) load(ctx context.Context, l target.Load) error {
 }
 
 // Run drives one run from this machine alone, and verifies it unless its sample is zero.
-// A broken promise is in the report, not the error.
+// A broken promise is in the report, not the error, and so is a failure of the server to answer the verifier.
 func (s *Session) Run(ctx context.Context, config driver.Config) (*report.Report, error) {
 	if err := config.Check(); err != nil {
 		return nil, err
+	}
+	if config.SyncRate > 0 && !strings.Contains(s.World.Schema(), "definition group {\n\trelation member: user") {
+		return nil, errors.New("a directory sync needs a workload whose groups have users as members, such as quillhouse")
 	}
 	head, err := s.Target.Head(ctx, s.Target.Nodes...)
 	if err != nil {
@@ -180,14 +189,49 @@ func (s *Session) Run(ctx context.Context, config driver.Config) (*report.Report
 			return err
 		})
 	}
-	measurement, records, err := s.drive(ctx, config)
+	log := newFollower(s.World, s.Target.Changes, head)
+	following, stopFollowing := context.WithCancel(ctx)
+	if config.Sample > 0 {
+		go log.follow(following)
+	}
+	directory := newDirectorySync(s.Target, log, config.Settings)
+	if config.SyncRate > 0 {
+		config.Beside = func(ctx context.Context, origin time.Time) {
+			directory.run(ctx, origin.Add(time.Duration(config.Warmup)*time.Second), time.Duration(config.Seconds)*time.Second)
+		}
+	}
+	measurement, records, err := s.drive(ctx, config, func(p *driver.Page) {
+		if config.Sample > 0 && head.Revision != 0 {
+			log.note(p.Writes, p.Acknowledged)
+		}
+	})
+	stopFollowing()
 	close(ended)
 	if err := errors.Join(err, beside.Wait()); err != nil {
 		return nil, err
 	}
-	measurement.Onboarded = onboarded
+	measurement.Onboarded, measurement.Synced = onboarded, directory.summary(config.Seconds)
 	if config.Sample == 0 {
 		return report.New(measurement, nil), nil
 	}
-	return s.verified(ctx, measurement, records...)
+	ctx, cancel := context.WithTimeout(ctx, s.Patience)
+	defer cancel()
+	if err := errors.Join(s.audit(ctx, config, log, records), directory.readBack(ctx)); err != nil {
+		return unverified(measurement, err), nil
+	}
+	r, err := s.verified(ctx, measurement, log, records)
+	if r != nil && r.Verification != nil {
+		r.Verification.Add(&directory.result)
+	}
+	return r, err
+}
+
+// audit completes each generator's record.
+func (s *Session) audit(ctx context.Context, config driver.Config, log *follower, records []*history.Record) error {
+	group, ctx := errgroup.WithContext(ctx)
+	config.Changes = log.changes
+	for _, record := range records {
+		group.Go(func() error { return driver.Audit(ctx, s.World, s.Target, config, record) })
+	}
+	return group.Wait()
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/bench"
@@ -40,6 +41,10 @@ type fixture struct {
 	// lie, if set, stands between the generator and the node.
 	lie  atomic.Pointer[func(request, reply any, call func() error) error]
 	runs uint64
+	// dropKeys has writes reach the node without their idempotency keys.
+	dropKeys atomic.Bool
+	// refuseWatches, if set, is the code with which they fail.
+	refuseWatches atomic.Uint32
 }
 
 func start(t *testing.T, name string, scenarios ...string) *fixture {
@@ -47,14 +52,24 @@ func start(t *testing.T, name string, scenarios ...string) *fixture {
 	f := &fixture{t: t, dir: t.TempDir()}
 	f.cluster = testcluster.Start(t, testcluster.Options{Loopback: true})
 	intercept := func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		if f.dropKeys.Load() {
+			ctx = metadata.NewOutgoingContext(ctx, nil)
+		}
 		call := func() error { return invoke(ctx, method, request, reply, conn, options...) }
 		if lie := f.lie.Load(); lie != nil {
 			return (*lie)(request, reply, call)
 		}
 		return call()
 	}
+	interceptStream := func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+		if code := codes.Code(f.refuseWatches.Load()); code != codes.OK && method == v1.WatchService_Watch_FullMethodName {
+			return nil, status.Error(code, "the test refuses it")
+		}
+		return open(ctx, desc, conn, method, options...)
+	}
 	server, err := target.Open([]*target.Node{{Name: "node", Region: "here", Addr: f.cluster.Nodes[0].API, Options: []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithPerRPCCredentials(wire.Bearer(testcluster.Key)), grpc.WithUnaryInterceptor(intercept),
+		grpc.WithStreamInterceptor(interceptStream),
 	}}}, testcluster.Key)
 	f.must(err)
 	t.Cleanup(server.Close)
@@ -218,6 +233,34 @@ func TestPlantedFaultsFailTheVerifier(t *testing.T) {
 	}
 }
 
+func TestADirectorySyncIsVerified(t *testing.T) {
+	f := start(t, "quillhouse")
+	for want, spoil := range map[verify.Violation]func([]*v1.RelationshipUpdate) []*v1.RelationshipUpdate{
+		"":              func(all []*v1.RelationshipUpdate) []*v1.RelationshipUpdate { return all },
+		verify.BadWrite: func(all []*v1.RelationshipUpdate) []*v1.RelationshipUpdate { return all[1:] },
+		verify.LostWrite: func(all []*v1.RelationshipUpdate) []*v1.RelationshipUpdate {
+			all[0].Operation = v1.RelationshipUpdate_OPERATION_DELETE
+			return all[:1]
+		},
+	} {
+		f.lie.Store(new(func(request, _ any, call func() error) error {
+			if write, ok := request.(*v1.WriteRelationshipsRequest); ok && len(write.Updates) == 100 {
+				write.Updates = spoil(write.Updates)
+			}
+			return call()
+		}))
+		config := f.config(driver.Standard)
+		config.SyncRate = 200
+		r, err := f.Run(t.Context(), config)
+		f.must(err)
+		v := r.Verification
+		if r.Synced.UpdatesPerSecond != 200 || v.Checks["directory sync"] != 4 || (want == "") != (v.Broken() == 0) ||
+			(want != "" && v.Violations[want] != 2) || (want == verify.LostWrite && v.Violations[verify.WrongAnswer] != 2) {
+			t.Errorf("wanting %q, the sync saved %+v, and the verification is %+v", want, r.Synced, v)
+		}
+	}
+}
+
 func TestWritesOfUnknownOutcomeArePlaced(t *testing.T) {
 	f := start(t, "quillhouse")
 	var writes, applied atomic.Int64
@@ -377,6 +420,8 @@ func TestAWriteThatIsAppliedTwiceFailsTheVerifier(t *testing.T) {
 		}
 		return call()
 	}))
+	f.clean(f.config(driver.Standard)) // Each write's idempotency key makes its repeat harmless.
+	f.dropKeys.Store(true)
 	r, err := f.Run(t.Context(), f.config(driver.Standard))
 	f.must(err)
 	if r.Verification.Violations[verify.BadWrite] == 0 {
@@ -384,8 +429,35 @@ func TestAWriteThatIsAppliedTwiceFailsTheVerifier(t *testing.T) {
 	}
 }
 
+func TestLatenciesAreReportedIfTheServerDoesNotAnswerTheVerifier(t *testing.T) {
+	f := start(t, "quillhouse")
+	f.lie.Store(new(func(request, _ any, call func() error) error {
+		err := call()
+		if _, write := request.(*v1.WriteRelationshipsRequest); write {
+			f.refuseWatches.Store(uint32(codes.Unavailable))
+			return status.Error(codes.Unavailable, "the outcome is unknown")
+		}
+		return err
+	}))
+	f.Patience = 4 * time.Second
+	r, err := f.Run(t.Context(), f.config(driver.Standard))
+	f.must(err)
+	if r.Checks.Answered == 0 || r.Verification != nil || r.Err() == nil || !strings.Contains(r.Line(), "UNVERIFIED") {
+		t.Fatalf("the report says %q, and its error is %v", r.Line(), r.Err())
+	}
+	f.lie.Store(nil)
+	f.refuseWatches.Store(0)
+	f.Patience = bench.DefaultPatience
+	f.clean(f.config(driver.Lean))
+}
+
 func TestLeanWritesAreVerified(t *testing.T) {
-	f := start(t, "conditional")
+	for _, name := range []string{"quillhouse", "conditional"} { // Only a workload with caveats builds messages.
+		t.Run(name, func(t *testing.T) { leanWritesAreVerified(t, start(t, name)) })
+	}
+}
+
+func leanWritesAreVerified(t *testing.T, f *fixture) {
 	var standard atomic.Uint64
 	f.lie.Store(new(func(request, _ any, call func() error) error {
 		if _, isWrite := request.(*v1.WriteRelationshipsRequest); isWrite {

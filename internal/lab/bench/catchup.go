@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,37 +37,32 @@ func (s *Session) catchUp(ctx context.Context, through history.Snapshot) error {
 	return nil
 }
 
-// readUnclaimed gives the first record the commits during the run that no record has acknowledged.
-func (s *Session) readUnclaimed(ctx context.Context, records []*history.Record) error {
-	first := slices.MinFunc(records, func(a, b *history.Record) int { return cmp.Compare(a.Start.Revision, b.Start.Revision) })
-	last := slices.MaxFunc(records, func(a, b *history.Record) int { return cmp.Compare(a.End.Revision, b.End.Revision) })
-	if err := s.catchUp(ctx, first.Start); err != nil {
-		return err
-	}
-	var acknowledged []tuple.Revision
-	for _, r := range records {
-		for _, w := range r.Writes {
-			acknowledged = append(acknowledged, w.Revision)
-		}
-	}
-	slices.Sort(acknowledged)
-	err := s.Target.Changes(ctx, s.World, first.Start, last.End, func(c history.Change) {
-		if _, claimed := slices.BinarySearch(acknowledged, c.Revision); !claimed {
-			records[0].Unclaimed = append(records[0].Unclaimed, c)
-		}
+// readUnclaimed gives the first record the commits that no record has acknowledged, from the state's snapshot to the run's end.
+func (s *Session) readUnclaimed(ctx context.Context, log *follower, records []*history.Record) error {
+	last := slices.MaxFunc(records, func(a, b *history.Record) int { return bySnapshot(a.End, b.End) })
+	unclaimed := map[tuple.Revision]bool{}
+	var changes []history.Change
+	err := log.changes(ctx, s.World, s.state.At, last.End, func(c history.Change) {
+		changes, unclaimed[c.Revision] = append(changes, c), true
 	})
+	for _, r := range records { // An acknowledgement may have come after its revision was read.
+		for _, w := range r.Writes {
+			delete(unclaimed, w.Revision)
+		}
+	}
+	records[0].Unclaimed = slices.DeleteFunc(changes, func(c history.Change) bool { return !unclaimed[c.Revision] })
 	if status.Code(err) == codes.OutOfRange {
 		s.unread, err = true, nil
 	}
 	return err
 }
 
-// verified judges the records of a run, after reading the commits that they lack if there is a target to ask.
-func (s *Session) verified(ctx context.Context, m *report.Measurement, records ...*history.Record) (*report.Report, error) {
-	if s.Target == nil || records[0].Opaque {
+// verified judges the records of a run, after reading the commits that they lack if there is a log to read.
+func (s *Session) verified(ctx context.Context, m *report.Measurement, log *follower, records []*history.Record) (*report.Report, error) {
+	if log == nil || records[0].Opaque {
 		s.unread = true
-	} else if err := s.readUnclaimed(ctx, records); err != nil {
-		return nil, fmt.Errorf("read the run's commits: %w", err)
+	} else if err := s.readUnclaimed(ctx, log, records); err != nil {
+		return unverified(m, fmt.Errorf("read the run's commits: %w", err)), nil
 	}
 	verification, err := verify.Run(s.World, s.state, records...)
 	if err != nil {
@@ -77,4 +71,11 @@ func (s *Session) verified(ctx context.Context, m *report.Measurement, records .
 	verification.Adopted += s.adopted
 	verification.Unread, s.adopted, s.unread = s.unread, 0, false
 	return report.New(m, verification), s.save()
+}
+
+// unverified returns the latencies of a run whose verification could not be finished.
+func unverified(m *report.Measurement, cause error) *report.Report {
+	r := report.New(m, nil)
+	r.Unverified = cause.Error()
+	return r
 }

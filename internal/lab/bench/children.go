@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,6 +26,7 @@ import (
 // region and writes to all, so its tokens still cross regions.
 //
 // A child writes a line once its connections are open. When all have, the parent answers with the start time, in Unix nanoseconds.
+// The child then writes its journal, and at the end saves the rest of its result to a file.
 
 // startLead is the time in which every child is to learn the start time.
 const startLead = 100 * time.Millisecond
@@ -55,16 +57,13 @@ func Ready(parentOut io.Reader, parentIn io.Writer, orphaned func()) (time.Time,
 	return time.Unix(0, nanoseconds), nil
 }
 
-// drive sends a run's traffic, from this process or from children.
-func (s *Session) drive(ctx context.Context, config driver.Config) (*report.Measurement, []*history.Record, error) {
+// drive sends a run's traffic, from this process or from children, and shows each page of their journals to visit.
+func (s *Session) drive(ctx context.Context, config driver.Config, visit func(*driver.Page)) (*report.Measurement, []*history.Record, error) {
+	drive := s.driveChildren
 	if s.Child == nil {
-		result, err := driver.Run(ctx, s.World, s.Target, config)
-		if err != nil {
-			return nil, nil, err
-		}
-		return result.Measurement, []*history.Record{result.Record}, nil
+		drive = s.driveHere
 	}
-	results, err := s.driveChildren(ctx, config)
+	results, err := drive(ctx, config, visit)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -81,8 +80,37 @@ func (s *Session) drive(ctx context.Context, config driver.Config) (*report.Meas
 	return total, records, nil
 }
 
+// spooled runs a generator, and completes its result with the journal that it has passed to read.
+func spooled(visit func(*driver.Page), generate func(read func(io.Reader) error) (*driver.Result, error)) (*driver.Result, error) {
+	spool, err := driver.NewSpool()
+	if err != nil {
+		return nil, err
+	}
+	defer spool.Close()
+	result, err := generate(func(journal io.Reader) error { return driver.ReadJournal(io.TeeReader(journal, spool), visit) })
+	if err != nil {
+		return nil, err
+	}
+	return result, spool.Complete(result)
+}
+
+func (s *Session) driveHere(ctx context.Context, config driver.Config, visit func(*driver.Page)) ([]*driver.Result, error) {
+	result, err := spooled(visit, func(read func(io.Reader) error) (*driver.Result, error) {
+		out, in := io.Pipe()
+		var reading errgroup.Group
+		reading.Go(func() error {
+			defer out.Close()
+			return read(out)
+		})
+		config.Journal = in
+		result, err := driver.Run(ctx, s.World, s.Target, config)
+		return result, errors.Join(err, in.Close(), reading.Wait())
+	})
+	return []*driver.Result{result}, err
+}
+
 // driveChildren returns each child's result, and then what the servers used.
-func (s *Session) driveChildren(ctx context.Context, config driver.Config) ([]*driver.Result, error) {
+func (s *Session) driveChildren(ctx context.Context, config driver.Config, visit func(*driver.Page)) ([]*driver.Result, error) {
 	regions, count := config.Regions(s.Target), config.Generators
 	if count%len(regions) != 0 {
 		return nil, fmt.Errorf("%d processes cannot share %d regions evenly; use a multiple of %[2]d", count, len(regions))
@@ -114,18 +142,20 @@ func (s *Session) driveChildren(ctx context.Context, config driver.Config) ([]*d
 				return err
 			}
 			part := ChildPart{Index: i, Rate: config.Rate, Region: regions[i%len(regions)], Record: filepath.Join(dir, strconv.Itoa(i))}
-			if err := runChild(s.Child(ctx, part), ready); err != nil {
-				return fmt.Errorf("generator %d of %d: %w", i+1, count, err)
-			}
-			results[i], err = driver.ReadResult(part.Record)
+			results[i], err = spooled(visit, func(read func(io.Reader) error) (*driver.Result, error) {
+				if err := runChild(s.Child(ctx, part), ready, read); err != nil {
+					return nil, fmt.Errorf("generator %d of %d: %w", i+1, count, err)
+				}
+				return driver.ReadResult(part.Record)
+			})
 			return err
 		})
 	}
 	return results, group.Wait()
 }
 
-// runChild calls ready when the child is, and tells it the time that ready returns.
-func runChild(child *exec.Cmd, ready func() time.Time) error {
+// runChild calls ready when the child is, and tells it the time that ready returns. It passes the child's journal to read.
+func runChild(child *exec.Cmd, ready func() time.Time, read func(io.Reader) error) error {
 	in, err := child.StdinPipe()
 	if err != nil {
 		return err
@@ -138,9 +168,12 @@ func runChild(child *exec.Cmd, ready func() time.Time) error {
 		return err
 	}
 	// If the child has failed, Wait says so.
-	if _, err := bufio.NewReader(out).ReadString('\n'); err == nil {
+	buffered := bufio.NewReader(out)
+	if _, ended := buffered.ReadString('\n'); ended == nil {
 		fmt.Fprintln(in, ready().UnixNano())
-		_, _ = io.Copy(io.Discard, out)
+		if err = read(buffered); err != nil {
+			in.Close() // That ends the child.
+		}
 	}
-	return child.Wait()
+	return errors.Join(err, child.Wait())
 }

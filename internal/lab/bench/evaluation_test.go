@@ -20,10 +20,10 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/batch"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
-	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 var (
@@ -32,7 +32,7 @@ var (
 	tupleCount   = flag.Int64("tuples", 20_000_000, "and its size")
 	noSubjects   = flag.Bool("no-subjects", false, "keep subjects out of the skeleton")
 	mixes        = flag.String("scenarios", "plain", "mixes of traffic to time, such as 'plain deep hot-folder,deep'")
-	batchSize    = flag.Int("batch", skeleton.BatchSize, "checks in each batch")
+	batchSize    = flag.Int("batch", batch.Size, "checks in each batch")
 	evictBytes   = flag.Int("evict", 0, "bytes to read between batches, as other processes would, so that the caches are cold")
 	writeRate    = flag.Float64("writes", 0, "ordinary writes a second beside the checks, which leave new documents in the data")
 )
@@ -124,7 +124,7 @@ func timeChecks(b *testing.B, n *node.Node, traffic *workload.Traffic) {
 		b.ReportMetric(float64(samples[len(samples)/2])/float64(batchesPerSample*len(requests)), "median-ns")
 	}
 	b.ReportMetric(float64(stats.Batched-before.Batched)/checks, "batched")
-	b.ReportMetric(float64(stats.Meetings-before.Meetings)/checks, "meetings")
+	b.ReportMetric(float64(stats.Bidirectional-before.Bidirectional)/checks, "bidirectional")
 	b.ReportMetric(float64(answers.allowed.Load())/checks, "allowed")
 	b.ReportMetric(float64(stats.Skeleton.Bytes)/float64(*tupleCount), "skeleton-B/tuple")
 	b.ReportMetric(float64(stats.Own.ResidentBytes)/float64(*tupleCount), "lists-B/tuple")

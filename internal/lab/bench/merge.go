@@ -57,7 +57,17 @@ func Merge(ctx context.Context, dir string, t *target.Target, paths []string) (*
 		s.state.Behind = true
 		return report.New(total, nil), s.save()
 	}
-	return s.verified(ctx, total, records...)
+	if t == nil || records[0].Opaque {
+		return s.verified(ctx, total, nil, records)
+	}
+	if err := s.catchUp(ctx, start); err != nil {
+		return nil, err
+	}
+	log := newFollower(s.World, t.Changes, start)
+	for _, r := range records {
+		log.note(r.Writes, history.Snapshot{})
+	}
+	return s.verified(ctx, total, log, records)
 }
 
 // whole fails if a machine's record is missing.

@@ -18,7 +18,7 @@ const (
 )
 
 // Top searches for the highest rate that holds the latency target, from a first guess: it raises or
-// lowers the rate by half as much again, then bisects. It returns the run at that rate; or the first that broke a promise; or,
+// lowers the rate by half as much again, then bisects. It returns the run at that rate; or the first that broke a promise or could not be verified; or,
 // if no rate held, the slowest.
 func (s *Session) Top(ctx context.Context, guess float64, at func(rate float64) driver.Config) (*report.Report, error) {
 	var held, missed *report.Report
@@ -29,7 +29,7 @@ func (s *Session) Top(ctx context.Context, guess float64, at func(rate float64) 
 			return nil, err
 		}
 		fmt.Fprintln(s.Progress, r.Line())
-		if r.Verification != nil && r.Verification.Err() != nil {
+		if r.Err() != nil {
 			return r, nil
 		}
 		if r.Held {

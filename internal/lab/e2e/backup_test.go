@@ -34,7 +34,7 @@ func TestARevocationOutlivesItsClusterAndAKilledBackup(t *testing.T) {
 		follower := start(t, "backup", dir, "--follow", "--endpoint", old.API, "--key", testcluster.Key)
 		holds := func(until archive.Until) func() bool {
 			return func() bool {
-				_, err := archive.Open(dir, until)
+				_, err := new(archive.Storage).Open(dir, until)
 				return err == nil
 			}
 		}
@@ -52,7 +52,7 @@ func TestARevocationOutlivesItsClusterAndAKilledBackup(t *testing.T) {
 	cluster.CrashAll()
 
 	last, early := testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0], testcluster.Start(t, testcluster.Options{Loopback: true}).Nodes[0]
-	succeed(t, last.API, "The data is as it was at ", "restore", dir)
+	succeed(t, last.API, "The cluster has the writes that were made until ", "restore", dir)
 	succeed(t, last.API, "  - "+viewer(1, 1), "audit", "--object", "doc:d1")
 	succeed(t, early.API, "Restored the backup", "restore", dir, "--until", granted.GetToken())
 	if last.Client().MustAllow(wire.AtLeast(revoked), viewer(1, 1)) || !early.Client().MustAllow(wire.AtLeast(granted), viewer(1, 1)) {

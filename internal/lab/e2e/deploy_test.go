@@ -132,13 +132,12 @@ func missSwap(t *testing.T, joined bool) {
 	resume := func() { must(t, node.cmd.Process.Signal(syscall.SIGCONT)) }
 	defer resume()
 	list("east", "west")
-	start(t, "voter", "--config", file, "--name", "west-log").await("it was added", func() bool {
-		output, code := start(t, "voter", "add", "west-log", "--replace", "east-log", "--config", file).wait()
-		if stillStarting := strings.Contains(output, "start voter west-log first"); code != 0 && !stillStarting {
-			t.Fatal(output)
-		}
-		return code == 0
-	})
+	add := start(t, "voter", "add", "west-log", "--replace", "east-log", "--config", file)
+	add.await("it waits for the voter", func() bool { return strings.Contains(add.output.String(), "west-log does not answer") })
+	start(t, "voter", "--config", file, "--name", "west-log")
+	if output, code := add.wait(); code != 0 {
+		t.Fatal(output)
+	}
 	old.signal(syscall.SIGKILL)
 	list("west")
 	resume()

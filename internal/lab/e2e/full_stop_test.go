@@ -3,9 +3,12 @@ package e2e
 import (
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc/metadata"
 
@@ -16,7 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
-// TestUpgradeByAFullStop follows docs/operating.md. One node comes back late, so the others must work in the old format.
+// TestUpgradeByAFullStop follows docs/operating.md. One node comes back late, so the others must work at the oldest format that is served.
 func TestUpgradeByAFullStop(t *testing.T) { fromEach(t, allReleases, upgradeByAFullStop) }
 
 func upgradeByAFullStop(t *testing.T, from oldRelease) {
@@ -25,6 +28,18 @@ func upgradeByAFullStop(t *testing.T, from oldRelease) {
 	tokens := takeSteps(t, u.old, client, backup)
 	for _, other := range u.clients {
 		other.MustAllow(wire.Latest(), viewer(1, 1)) // Every node has something to migrate.
+	}
+
+	// The first release has no keys. The second counts a key's quotes as part of it.
+	keyed, revoked := metadata.AppendToOutgoingContext(t.Context(), "idempotency-key", `"k"`), viewer(2, 2)
+	grantAndRevoke := sync.OnceValue(func() *v1.ZedToken {
+		granted, err := client.Write(keyed, testcluster.Touch(revoked))
+		must(t, err)
+		client.MustWrite(testcluster.Delete(revoked))
+		return granted
+	})
+	if from != firstRelease {
+		grantAndRevoke()
 	}
 
 	nodes := u.nodes()
@@ -41,11 +56,8 @@ func upgradeByAFullStop(t *testing.T, from oldRelease) {
 		u.running[p.Name].awaitServing(u.clients[i])
 	}
 	expectHistory(t, client, tokens)
-	keyed, revoked := metadata.AppendToOutgoingContext(t.Context(), "idempotency-key", "k"), viewer(2, 2)
-	granted, err := client.Write(keyed, testcluster.Touch(revoked))
-	must(t, err)
-	client.MustWrite(testcluster.Delete(revoked))
-	if got := u.status().Format; got != from.format {
+	granted := grantAndRevoke()
+	if got := u.status().Format; got != format.Oldest {
 		t.Errorf("with a node down, the format went from %d to %d", from.format, got)
 	}
 
@@ -63,6 +75,56 @@ func upgradeByAFullStop(t *testing.T, from oldRelease) {
 		expectHistory(t, u.clients[i], tokens)
 	}
 	expectBackupToRestore(t, backup, freePorts(t))
+}
+
+// TestUpgradeWithADeadVoterAndADeadNode stops a cluster, and never starts two of its members again.
+func TestUpgradeWithADeadVoterAndADeadNode(t *testing.T) {
+	fromEach(t, allReleases, upgradeWithDeadMembers)
+}
+
+func upgradeWithDeadMembers(t *testing.T, from oldRelease) {
+	u := startRelease(t, from, "--nodes", "2", "--cells", "2")
+	client, deadVoter, deadNode := u.clients[0], u.voters()[2], u.nodes()[3]
+	// The first two releases lay out the lists of a type that inherits from its own kind in another way.
+	client.MustWriteSchema(`definition user {}
+		definition folder {
+			relation parent: folder
+			relation viewer: user
+			permission view = viewer + parent->view
+		}`)
+	const ana, bob = "folder:b#view@user:ana", "folder:b#view@user:bob"
+	granted := client.MustWrite(testcluster.Touch("folder:a#viewer@user:ana", "folder:a#viewer@user:bob", "folder:b#parent@folder:a"))
+	revoked := client.MustWrite(testcluster.Delete("folder:a#viewer@user:bob"))
+
+	u.stop(u.Nodes...)
+	u.Nodes = slices.DeleteFunc(u.Nodes, func(p local.Process) bool { return p.Name == deadVoter.Name || p.Name == deadNode.Name })
+	u.start(self(t), u.Nodes...)
+	operate := func(args ...string) {
+		u.await(strings.Join(args, " "), func() bool {
+			output, code := start(t, append(args, "--config", deadNode.Command[3])...).wait()
+			t.Log(output)
+			return code == 0
+		})
+	}
+	operate("voter", "override")
+	for _, p := range u.nodes() {
+		c := testcluster.Connect(t, p.API, testcluster.Key)
+		u.running[p.Name].awaitServing(c)
+		if !c.MustAllow(wire.AtLeast(revoked), ana) || c.MustAllow(wire.AtLeast(revoked), bob) || !c.MustAllow(wire.Exactly(granted), bob) {
+			t.Errorf("%s answers wrongly", p.Name)
+		}
+	}
+	client.MustWrite(testcluster.Delete("folder:a#viewer@user:ana"))
+	if got := u.status().Format; got != format.Oldest {
+		t.Errorf("with two members dead, the format went from %d to %d", from.format, got)
+	}
+
+	operate("leave", deadNode.Name)
+	operate("voter", "remove", deadVoter.Name)
+	u.awaitFormat(format.Newest)
+	if client.MustAllow(wire.Latest(), ana) {
+		t.Error("a revocation had no effect")
+	}
 }
 
 // killInMigration starts a node on a store of the first release, and kills it once it has written so many segments.

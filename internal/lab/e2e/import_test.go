@@ -70,7 +70,7 @@ func TestATableIsImportedAndThenRecoveredAsOfATime(t *testing.T) {
 	// The log's time is not this clock's to the microsecond, so the moment is taken from the log.
 	saved := filepath.Join(t.TempDir(), "now")
 	run(old, 0, "3 relationships", "backup", saved)
-	manifest, err := archive.VerifyBackup(saved)
+	manifest, err := new(archive.Storage).VerifyBackup(saved)
 	must(t, err)
 	for old.Node.Replica.Head().Time.UTC().Equal(manifest.Time) {
 		old.Client().MustWrite(testcluster.Touch(viewer(2, 2)))

@@ -37,8 +37,8 @@ type oldRelease struct {
 var (
 	firstRelease = oldRelease{"96acf78", format.Level1}
 	// lastRelease is the only one that a rolling upgrade may start from.
-	lastRelease   = oldRelease{"de224f49", format.Level4}
-	olderReleases = []oldRelease{firstRelease, {"4706286", format.Level1}, {"0d57b4c", format.Level2}, {"0388a78", format.Level3}}
+	lastRelease   = oldRelease{"179c1c54", format.Level5}
+	olderReleases = []oldRelease{firstRelease, {"4706286", format.Level1}, {"0d57b4c", format.Level2}, {"0388a78", format.Level3}, {"de224f49", format.Level4}}
 	allReleases   = append(slices.Clone(olderReleases), lastRelease)
 )
 

@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"strconv"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -34,15 +35,33 @@ func TestMain(m *testing.M) {
 	if signal.Ignored(os.Interrupt) {
 		signal.Notify(make(chan os.Signal, 1), os.Interrupt) // A child inherits a signal that is ignored, but not one that is caught.
 	}
-	os.Exit(m.Run())
+	os.Exit(longTests.Run(m))
 }
 
 // program is one running pemba command.
 type program struct {
 	t      *testing.T
 	cmd    *exec.Cmd
-	output bytes.Buffer // may be read once exited is closed
+	output output
 	exited chan struct{}
+}
+
+// output is what a program has printed. It may be read while the program runs.
+type output struct {
+	mu   sync.Mutex
+	text bytes.Buffer
+}
+
+func (o *output) Write(p []byte) (int, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.text.Write(p)
+}
+
+func (o *output) String() string {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.text.String()
 }
 
 func start(t *testing.T, args ...string) *program {

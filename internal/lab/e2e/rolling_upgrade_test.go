@@ -138,13 +138,13 @@ func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
 	}
 }
 
-// intercept gives each of the witness's writes a key, and repeats it through another node if it succeeds.
+// intercept gives each write a key if it has none, and repeats it through another node if it succeeds.
 func (u *loadedUpgrade) intercept(
 	ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {
 	write, isWrite := request.(*v1.WriteRelationshipsRequest)
-	if isWrite {
-		ctx = metadata.AppendToOutgoingContext(ctx, "idempotency-key", rand.Text())
+	if sent, _ := metadata.FromOutgoingContext(ctx); isWrite && len(sent.Get(wire.IdempotencyKey)) == 0 {
+		ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, rand.Text())
 	}
 	began := u.steady.Load()
 	err := invoke(ctx, method, request, reply, conn, options...)

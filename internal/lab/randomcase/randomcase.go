@@ -2,7 +2,8 @@
 // the options decide everything.
 //
 // Cases are small and dense: a few ids of each type, so that cycles, diamonds and overlapping
-// grants and bans arise by themselves. shapes.go adds cases that chance would rarely make.
+// grants and bans arise by themselves. shapes.go adds cases that chance would rarely make,
+// and skew.go grows a case in one dimension, to find costs that grow with it.
 package randomcase
 
 import (
@@ -89,14 +90,19 @@ type generator struct {
 	written []tuple.Tuple
 }
 
-// Generate returns the case of a seed.
-func Generate(seed uint64, options Options) *Case {
+func newGenerator(seed uint64, options Options) *generator {
 	g := &generator{Options: options, random: rand.New(rand.NewPCG(seed, 0))}
 	if g.Steps == 0 {
 		g.Steps = 8
 	}
 	g.inventTypes()
 	g.inventObjects()
+	return g
+}
+
+// Generate returns the case of a seed.
+func Generate(seed uint64, options Options) *Case {
+	g := newGenerator(seed, options)
 	c := &Case{Name: fmt.Sprint("seed ", seed)}
 	c.Steps = append(c.Steps, g.nextSchema(), g.nextWrite(len(g.objects)*(3+g.random.IntN(9)), 0))
 	for range g.Steps {

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/lab/reference"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -57,7 +58,21 @@ type assertions struct {
 
 // Load reads a scenario, or a bare schema from a .zed file. A misspelt key is an error, since its
 // assertions would otherwise pass unrun.
-func Load(path string) (*Scenario, error) {
+func Load(path string) (*Scenario, error) { return load(path, true) }
+
+// LoadPart is Load for one of several files, which may leave the schema to another.
+func LoadPart(path string) (*Scenario, error) { return load(path, false) }
+
+// Statements returns those of the schema and of the files that it imports. They may refer to types that they lack.
+func (s *Scenario) Statements() ([]schema.Statement, error) {
+	text, err := schema.Join(s.Schema, s.imports)
+	if err != nil {
+		return nil, err
+	}
+	return schema.Statements(text, schema.Free)
+}
+
+func load(path string, needsSchema bool) (*Scenario, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -76,7 +91,7 @@ func Load(path string) (*Scenario, error) {
 	if !restIsEmpty(decoder) {
 		return nil, errors.New("there is a second YAML document after `---`; put each scenario in its own file")
 	}
-	if s.Schema, err = doc.schema(filepath.Dir(path)); err != nil {
+	if s.Schema, err = doc.schema(filepath.Dir(path), needsSchema); err != nil {
 		return nil, err
 	}
 	s.imports = os.DirFS(filepath.Join(filepath.Dir(path), filepath.Dir(doc.SchemaFile)))
@@ -100,8 +115,8 @@ func restIsEmpty(decoder *yaml.Decoder) bool {
 	}
 }
 
-func (d *document) schema(dir string) (string, error) {
-	if (d.Schema == "") == (d.SchemaFile == "") {
+func (d *document) schema(dir string, needed bool) (string, error) {
+	if (d.Schema == "") == (d.SchemaFile == "") && (needed || d.Schema != "") {
 		return "", errors.New("give either `schema` or `schemaFile`")
 	}
 	if d.SchemaFile == "" {

@@ -184,7 +184,7 @@ func (w *world) swapAnyVoter() func() {
 		old.Crash()
 	}
 	w.startVoter(fresh)
-	w.reseat(voter.MemberChange{Add: &fresh.Seat, Remove: old.Seat.Name})
+	w.changeVoters(voter.MemberChange{Add: &fresh.AsVoter, Remove: old.AsVoter.Name})
 	return old.Crash
 }
 

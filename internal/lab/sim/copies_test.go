@@ -46,6 +46,9 @@ func (w *world) moveVoters(count int) func() {
 	if count == len(w.Voters) { // No voter is left to tell the nodes, so they need the new config.
 		w.crash(w.Nodes...)()
 	}
+	if 2*count > len(w.Voters) {
+		w.Promote()
+	}
 	return func() {}
 }
 
@@ -100,7 +103,7 @@ func (w *world) useCopy(staging *testcluster.Cluster) {
 	w.wait(0, 4*time.Second)
 	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 	defer cancel()
-	if err := staging.Admin().ChangeMembers(ctx, voter.MemberChange{Add: &fresh.Seat, Remove: old.Seat.Name}); err != nil {
+	if err := staging.Admin().ChangeMembers(ctx, voter.MemberChange{Add: &fresh.AsVoter, Remove: old.AsVoter.Name}); err != nil {
 		w.Errorf("the copy's swap failed: %v", err)
 	}
 

@@ -13,9 +13,9 @@
 // TestUpkeepSeeds replaces and damages voters whose idempotency keys and audit trail are only on disk, and asks for both.
 // TestCopySeeds moves voters, and runs copies of the whole cluster beside it.
 //
-//	go test ./internal/lab/sim                            # a few seeds, which between them run every fault
-//	go test ./internal/lab/sim -first 100 -seeds 50       # seeds 100 to 149
-//	go test ./internal/lab/sim -first 117 -seeds 1 -v     # one seed, with its faults
+//	go test ./internal/lab/sim -run .                          # a few seeds, which between them run every fault
+//	go test ./internal/lab/sim -run . -first 100 -seeds 50     # seeds 100 to 149
+//	go test ./internal/lab/sim -run . -first 117 -seeds 1 -v   # one seed, with its faults
 //
 // A seed fixes the cluster's shape, the faults, and each client's choices. It does not fix the order in which
 // Go runs goroutines that are ready at one instant, so a failure that depends on that may need -count to recur.

@@ -86,7 +86,7 @@ func (w *world) settle() {
 
 func (w *world) leader() *testcluster.Process {
 	for _, p := range w.Voters {
-		if p.Running() && p.Voter.Log.Status().Leader == p.Seat.Name {
+		if p.Running() && p.Voter.Log.Status().Leader == p.AsVoter.Name {
 			return p
 		}
 	}

@@ -26,10 +26,10 @@ const (
 	loadTimeout  = 30 * time.Second
 )
 
-// TestPileSeeds runs other kinds of seed in turn, with loads whose parts are sorted together.
-func TestPileSeeds(t *testing.T) {
+// TestSpillSeeds runs other kinds of seed in turn, with loads whose parts are sorted together.
+func TestSpillSeeds(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		w := &world{seed: seed, piles: true}
+		w := &world{seed: seed, spills: true}
 		if seed%3 == 0 {
 			run(t, fmt.Sprint(seed), w)
 		} else {
@@ -74,14 +74,14 @@ func (w *world) loadNowAndThen(ctx context.Context) {
 
 // load makes each call through any node, gives up on some too soon, and repeats even a commit that has succeeded.
 func (w *world) load(ctx context.Context, random *rand.Rand, commit loading.Commit, parts [][]tuple.Tuple) (token *v1.ZedToken, err error) {
-	if w.piles {
-		commit.Pile = commit.Load
+	if w.spills {
+		commit.Spill = commit.Load
 	}
 	commit.Parts = make([]loading.ID, len(parts))
 	step := func() error {
 		ctx, cancel := context.WithTimeout(ctx, pick(random, between(random, 100*time.Millisecond, 2*time.Second), 15*time.Second))
 		defer cancel()
-		client := loading.Client{Conn: pick(random, w.clients...).Conn, Pile: commit.Pile}
+		client := loading.Client{Conn: pick(random, w.clients...).Conn, Spill: commit.Spill}
 		if i := slices.Index(commit.Parts, loading.ID{}); i >= 0 {
 			commit.Parts[i], err = client.Stage(ctx, func(send func([]*v1.Relationship) error) error {
 				relationships := make([]*v1.Relationship, len(parts[i]))

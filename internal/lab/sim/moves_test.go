@@ -147,8 +147,8 @@ func (m *moving) keepLoading(ctx context.Context, client loading.Client) {
 		}
 		commit := loading.Commit{Overwrite: true}
 		binary.BigEndian.PutUint64(commit.Load[:], uint64(n))
-		if m.piles {
-			client.Pile, commit.Pile = commit.Load, commit.Load
+		if m.spills {
+			client.Spill, commit.Spill = commit.Load, commit.Load
 		}
 		part, err := client.Stage(ctx, func(send func([]*v1.Relationship) error) error { return send(rows) })
 		if err != nil {

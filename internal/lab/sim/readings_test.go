@@ -51,7 +51,7 @@ func (w *world) readSomething(random *rand.Rand, client *testcluster.Client, _ s
 	send := pick(random, op.cover, op.filter, op.grants, op.check)
 	w.timed(&op.call, client, callTimeout, func(ctx context.Context) (*v1.ZedToken, error) {
 		if len(op.assumed) > 0 {
-			ctx = metadata.AppendToOutgoingContext(ctx, wire.AssumeHeader, wire.FormatAssumed(op.assumed))
+			ctx = metadata.AppendToOutgoingContext(ctx, wire.AssumeHeader, wire.FormatAssumed(op.assumed), wire.PlainAssumeHeader, wire.FormatPlainAssumed(op.assumed))
 		}
 		return send(ctx, client, q)
 	})

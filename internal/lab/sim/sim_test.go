@@ -66,15 +66,15 @@ type world struct {
 	began  time.Time
 	// alwaysAsks makes checks copy no lists, some owners trail the log, and one more client check every document.
 	alwaysAsks bool
-	// piles makes each load add its parts to a pile, where they would be sorted alone.
-	piles bool
+	// spills makes each load add its parts to a spill, where they would be sorted alone.
+	spills bool
 	// storage is nil unless the run is aimed at the stores.
 	storage *storage
 	// mesh is nil unless the run is aimed at the skeleton.
 	mesh *meshRun
 	// voterFaults is nil unless the run is aimed at the voters.
 	voterFaults []fault
-	// shape, unless it is nil, gives the numbers of regions, nodes and cells.
+	// shape, unless it is nil, gives the numbers of regions, nodes and cells, and whether voters keep watermarks.
 	shape *testcluster.Options
 	// clocks is nil unless some of the voters' clocks are wrong throughout. The clients then make every kind of call.
 	clocks *clocks
@@ -142,7 +142,7 @@ func (w *world) startCluster() {
 	}
 	shape.Regions, shape.Delays, shape.MemoryBytes, shape.LogLevel = 5, true, 4<<20, slog.Level(*logLevel)
 	if w.shape != nil {
-		shape.Regions, shape.Nodes, shape.Cells = w.shape.Regions, w.shape.Nodes, w.shape.Cells
+		shape.Regions, shape.Nodes, shape.Cells, shape.Watermarks = w.shape.Regions, w.shape.Nodes, w.shape.Cells, w.shape.Watermarks
 	}
 	keys := w.keyFile()
 	shape.Configure = func(c *node.Config) {

@@ -161,11 +161,11 @@ func (w *world) runSkeletonFaults() {
 			w.Network.Delay(a.Name, b.Name, 5*time.Millisecond) // Or no record could arrive during a transfer.
 		}
 	})
-	w.awaitOnSomeNode("a search from both ends", func(s querycheck.Stats) bool { return s.Meetings > 0 })
+	w.awaitOnSomeNode("a search from both ends", func(s querycheck.Stats) bool { return s.Bidirectional > 0 })
 	w.awaitOnSomeNode("a batch with subjects in the skeleton", func(s querycheck.Stats) bool { return s.Batched > 0 && s.Skeleton.Subjects })
 	w.awaitOnSomeNode("a batch with subjects' lists", func(s querycheck.Stats) bool { return s.Batched > 0 && s.Skeleton.Memberships == 0 })
 	w.awaitOnSomeNode("new labels", func(s querycheck.Stats) bool { return s.Skeleton.Relabellings > 0 })
-	w.awaitOnSomeNode("a search in a part of the skeleton", func(s querycheck.Stats) bool { return s.Skeleton.Omitted > 0 && s.Meetings > 0 })
+	w.awaitOnSomeNode("a search in a part of the skeleton", func(s querycheck.Stats) bool { return s.Skeleton.Omitted > 0 && s.Bidirectional > 0 })
 	w.awaitOnSomeNode("an import to be read", func(s querycheck.Stats) bool { return s.Skeleton.Behind })
 	w.awaitOnSomeNode("an import to be read ahead", func(s querycheck.Stats) bool { return s.Skeleton.ReadAhead > 0 })
 	w.starveOfPeers(pick(w.random, w.Nodes[:6]...))

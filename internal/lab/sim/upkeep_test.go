@@ -140,7 +140,7 @@ func (u *upkeep) swapEveryVoter() {
 	for _, old := range u.some(len(u.roomyVoters()), u.roomyVoters()) {
 		fresh := u.listVoter(old, false)
 		u.startVoter(fresh)
-		u.reseat(voter.MemberChange{Add: &fresh.Seat, Remove: old.Seat.Name})
+		u.changeVoters(voter.MemberChange{Add: &fresh.AsVoter, Remove: old.AsVoter.Name})
 		old.Crash()
 	}
 }

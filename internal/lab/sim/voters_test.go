@@ -35,7 +35,7 @@ var voterFaults = []fault{
 func (w *world) listVoter(old *testcluster.Process, keepsName bool) *testcluster.Process {
 	machine, name := old.Name+"+", old.Name+"+"
 	if keepsName {
-		name = old.Seat.Name
+		name = old.AsVoter.Name
 	}
 	w.note("%s, as %s, is to replace %s", machine, name, old.Name)
 	return w.ListVoter(machine, name, old.Region, old)
@@ -47,7 +47,7 @@ func (w *world) startVoter(p *testcluster.Process) {
 	w.noteStart(p)
 }
 
-func (w *world) reseat(r voter.MemberChange) {
+func (w *world) changeVoters(r voter.MemberChange) {
 	w.Helper()
 	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 	defer cancel()
@@ -96,7 +96,7 @@ func (w *world) swapVoter() func() {
 	ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
 	defer cancel()
 	go func() {
-		swapped <- admin.ChangeMembers(ctx, voter.MemberChange{Add: &fresh.Seat, Remove: old.Seat.Name})
+		swapped <- admin.ChangeMembers(ctx, voter.MemberChange{Add: &fresh.AsVoter, Remove: old.AsVoter.Name})
 	}()
 	w.wait(0, 3*time.Second)
 	w.crash(restarts)()
@@ -174,9 +174,11 @@ func (w *world) crashAfterOverride() func() {
 	lost[0].Disk = vfs.NewCrashableMem()
 	w.startVoters(processes{holder, lost[0]}, ignorant)
 	time.Sleep(2 * time.Second)
-	ctx, cancel := context.WithTimeout(w.Context(), between(w.random, 100*time.Millisecond, 1200*time.Millisecond))
+	ctx, cancel := context.WithCancel(w.Context())
 	defer cancel()
-	_, err := w.Admin().Override(ctx, false)
+	admin, patience := w.Admin(), between(w.random, 100*time.Millisecond, 1200*time.Millisecond)
+	admin.Waiting = func(string) { time.AfterFunc(voter.OverrideDelay+patience, cancel) }
+	_, err := admin.Override(ctx, false)
 	w.note("an override gives %v", err)
 	w.crash(holder)
 	time.Sleep(5 * time.Second)
@@ -189,12 +191,12 @@ func (w *world) putBackLoneDisk() func() {
 	order := w.some(5, w.Voters)
 	lone, others := order[0], order[1:]
 	for _, p := range others {
-		w.reseat(voter.MemberChange{Remove: p.Seat.Name})
+		w.changeVoters(voter.MemberChange{Remove: p.AsVoter.Name})
 	}
 	time.Sleep(time.Second)
 	disk := lone.CopyDisk()
 	for _, p := range others {
-		w.reseat(voter.MemberChange{Add: &p.Seat})
+		w.changeVoters(voter.MemberChange{Add: &p.AsVoter})
 	}
 	w.settle()
 	w.crash(lone)

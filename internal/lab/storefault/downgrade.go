@@ -30,11 +30,7 @@ func Downgrade(ctx context.Context, fs vfs.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	comparer := *pebble.DefaultComparer
-	comparer.Name, comparer.Split = "pemba.anchors.1", prefixLen
-	options := &pebble.Options{FS: fs, Comparer: &comparer, Logger: quiet{pebble.DefaultLogger}}
-	options.Experimental.EnableColumnarBlocks = func() bool { return true } // See store.Config.ColumnBlocks.
-	db, err := pebble.Open(fs.PathJoin(dir, "tuples"), options)
+	db, err := openPebble(fs, dir)
 	if err != nil {
 		return err
 	}
@@ -123,3 +119,11 @@ func prefixLen(key []byte) int {
 type quiet struct{ pebble.Logger }
 
 func (quiet) Infof(string, ...any) {}
+
+func openPebble(fs vfs.FS, dir string) (*pebble.DB, error) {
+	comparer := *pebble.DefaultComparer
+	comparer.Name, comparer.Split = "pemba.anchors.1", prefixLen
+	options := &pebble.Options{FS: fs, Comparer: &comparer, Logger: quiet{pebble.DefaultLogger}}
+	options.Experimental.EnableColumnarBlocks = func() bool { return true } // See store.Config.ColumnBlocks.
+	return pebble.Open(fs.PathJoin(dir, "tuples"), options)
+}

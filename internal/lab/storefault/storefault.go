@@ -26,13 +26,13 @@ type Work string
 
 // The kinds of work.
 const (
-	MergingBase   Work = "store.(*Store).mergeBase"
-	MergingLayers Work = "store.(*Store).mergeImports"
-	Joining       Work = "store.(*Store).join"
-	Staging       Work = "store.(*Store).Stage"
+	MergingBase   Work = "store.(*merger).mergeBase"
+	MergingLayers Work = "store.(*merger).mergeImports"
+	Joining       Work = "store.(*merger).join"
+	Staging       Work = "store.(*staging).Stage"
 	Receiving     Work = "store.(*Store).Ingest"
 	Sending       Work = "store.(*Store).Export"
-	Migrating     Work = "store.(*Store).migrateShard"
+	Migrating     Work = "store.(*migration).migrateShard"
 	Saving        Work = "store.(*Store).Sync"
 	ReadingList   Work = "store.(*Store).Read"
 )

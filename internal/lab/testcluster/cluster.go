@@ -43,13 +43,16 @@ type Options struct {
 	RequestBytes int
 	// VoterBytes is each voter's memory. Zero means all that it has use for.
 	VoterBytes int
+	// Watermarks gives each voter a SharedMemory. Without that, each of its starts is like one after a reboot.
+	Watermarks bool
+	// History, if set, is every process's, and the log's tail too.
+	History time.Duration
 	// Delays puts netem's round trips between the regions.
 	Delays bool
 	// Loopback gives each node a real port for clients, for programs outside the test.
 	Loopback bool
-	// OldFormat holds the cluster at format.Level1 until RaiseFormat.
-	OldFormat bool
-	// Format, if set, holds it at that level instead.
+	// Format, if set, holds the cluster at that level until RaiseFormat. Below format.Oldest the cluster serves all the same,
+	// so that a test can give it the log of an early release.
 	Format format.Level
 	// Configure may adjust a node's config each time that it starts.
 	Configure func(*node.Config)
@@ -79,7 +82,7 @@ type Cluster struct {
 // Start starts a cluster and waits until all of it serves.
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
-	held := o.OldFormat || o.Format != 0
+	held := o.Format != 0
 	o.Format = cmp.Or(o.Format, format.Level1)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, defaultMemoryBytes)
 	c := &Cluster{Network: mesh.NewMemory(), t: t, options: o, held: held}
@@ -190,7 +193,7 @@ func (c *Cluster) AwaitSettled() {
 	}
 }
 
-// RaiseFormat ends Options.OldFormat or Format, with no restart, and waits until the newest format is in force on every node.
+// RaiseFormat ends Options.Format, with no restart, and waits until the newest format is in force on every node.
 // Every process must be running.
 func (c *Cluster) RaiseFormat() {
 	c.t.Helper()

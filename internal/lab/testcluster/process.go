@@ -26,13 +26,15 @@ const version = "0.0.0-test"
 // Process is a voter or a node, across its restarts. Its methods are for one goroutine at a time.
 type Process struct {
 	placement.Member
-	// Seat is a voter as the log knows it. Its name is the process's, unless that has taken another's place.
-	Seat voter.Member
+	// AsVoter is the process as the log knows it. Its name is the process's, unless that has taken another's place.
+	AsVoter voter.Member
 	// Node or Voter is set while the process runs.
 	Node  *node.Node
 	Voter *node.Voter
 	// Disk may be replaced while the process is stopped, by an empty one or an old copy.
 	Disk *vfs.MemFS
+	// SharedMemory is nil unless a voter keeps a watermark. It outlasts Crash, and a test replaces it to reboot the machine.
+	SharedMemory *SharedMemory
 	// WrapDisk, if set, is applied to a voter's disk at each start.
 	WrapDisk func(vfs.FS) vfs.FS
 	// Skew is how far a voter's wall clock is ahead, in nanoseconds. Any goroutine may set it.
@@ -47,7 +49,7 @@ type Process struct {
 	isVoter bool
 	plug    *plug
 	stutter atomic.Pointer[stutter]
-	// lastVoters is set once a voter has been replaced.
+	// lastVoters is set once a voter has been replaced, or by KeepConfig.
 	lastVoters []voter.Member
 }
 
@@ -60,8 +62,11 @@ func (c *Cluster) newProcess(m placement.Member, isVoter bool) *Process {
 		}
 	}
 	p := &Process{Member: m, Disk: vfs.NewCrashableMem(), cluster: c, isVoter: isVoter}
-	p.Seat = voter.Member{Name: m.Name, Region: m.Region, Addr: m.Addr}
+	p.AsVoter = voter.Member{Name: m.Name, Region: m.Region, Addr: m.Addr}
 	p.Outdated.Store(c.held)
+	if isVoter && c.options.Watermarks {
+		p.SharedMemory = NewSharedMemory()
+	}
 	return p
 }
 
@@ -83,7 +88,11 @@ func (p *Process) Start() {
 		if host.FS = storefault.Slow(p.Disk, &p.SyncDelay); p.WrapDisk != nil {
 			host.FS = p.WrapDisk(host.FS)
 		}
-		p.Voter, err = node.StartVoter(node.VoterConfig{Host: host, Name: p.Seat.Name, Voters: p.listedVoters(), Clock: p.clock, Version: version})
+		config := node.VoterConfig{Host: host, Name: p.AsVoter.Name, Voters: p.listedVoters(), Clock: p.clock, History: c.options.History, Version: version}
+		if p.SharedMemory != nil {
+			config.Watermark, config.Boot = p.SharedMemory, p.SharedMemory.Boot
+		}
+		p.Voter, err = node.StartVoter(config)
 	} else {
 		p.Node, err = p.startNode(host)
 	}
@@ -123,7 +132,7 @@ func (p *Process) startNode(host node.Host) (*node.Node, error) {
 	config := node.Config{
 		Host: host, Self: p.Member, Initial: c.initial, Voters: c.voters,
 		Listener: listener, Keys: keys, MemoryBytes: c.options.MemoryBytes, RequestBytes: c.options.RequestBytes, Version: version,
-		ColumnBlocks: isSimulated(),
+		ColumnBlocks: isSimulated(), History: c.options.History, LogTail: c.options.History,
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&config)
@@ -175,18 +184,21 @@ func (p *Process) Crash() {
 // the disk, which the test must put in its place once it has stopped the process.
 func (p *Process) CutPower(unsynced vfs.CrashCloneCfg) *vfs.MemFS {
 	p.unplug()
+	if p.SharedMemory != nil {
+		p.SharedMemory = p.SharedMemory.takeAway()
+	}
 	return p.Disk.CrashClone(unsynced)
 }
 
 // Stagings counts the files of a running node that are no layer of its store: shares, finished or not, and any that have leaked.
-// It counts each pile too.
+// It counts each spill too.
 func (p *Process) Stagings() int {
 	files, err := storefault.Segments(p.Disk, Dir)
-	piles, listErr := p.Disk.List(p.Disk.PathJoin(Dir, "store", "piles"))
+	spills, listErr := p.Disk.List(p.Disk.PathJoin(Dir, "store", "piles"))
 	if err := errors.Join(err, disk.IgnoreNotExist(listErr)); err != nil {
 		p.cluster.t.Fatal(err)
 	}
-	return len(piles) + len(files) - p.Node.Replica.Store().Layers().Len()
+	return len(spills) + len(files) - p.Node.Replica.Store().Layers().Len()
 }
 
 // CopyDisk returns what would be on the process's disk after a crash now.

@@ -38,16 +38,16 @@ func (c *Cluster) StartProxy(name string, endpoint *Process, routingKey string) 
 // StartProxyOf starts a proxy whose Dial may lead anywhere.
 func (c *Cluster) StartProxyOf(name string, nodes router.Config) *Proxy {
 	c.t.Helper()
-	network, listen := c.Network.Host(name), name+"-api"
-	if c.options.Loopback {
-		network, listen = mesh.TCP{}, "127.0.0.1:0"
+	open, listen := c.Network.Host(name).Listen, name+"-api"
+	if c.options.Loopback { // The port polls a plain socket itself, as it does in the program.
+		open, listen = func(addr string) (net.Listener, error) { return net.Listen("tcp", addr) }, "127.0.0.1:0"
 	}
 	running, err := proxy.New(proxy.Config{Nodes: nodes, MemoryBytes: 1 << 30, Logger: c.logger.With("name", name)})
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	c.t.Cleanup(func() { running.Stop(c.t.Context()) })
-	listener, err := network.Listen(listen)
+	listener, err := open(listen)
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -1,12 +1,15 @@
 package testcluster
 
 import (
+	"context"
 	"errors"
 	"io"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/succession"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -31,4 +34,11 @@ func (c *Cluster) RestoreFrom(other *Cluster) {
 	}))
 	must.Get(loader.FinishRestore(ctx, loading.FinishRestore{Backup: lineage, Parts: []loading.ID{part}}))
 	c.AwaitServing()
+}
+
+// Promote does what `pemba promote` does, and returns the cluster's new ID.
+func (c *Cluster) Promote(replaces ...succession.ID) succession.ID {
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	return must.Get(c.Nodes[0].Node.Promote(ctx, replaces)).ID
 }

@@ -27,16 +27,19 @@ func (c *Cluster) Admin() voter.Admin {
 // nil. Its voter has the given name, which may be the other's. The one is not started, and the other is not stopped.
 func (c *Cluster) ListVoter(machine, name, region string, old *Process) *Process {
 	p := c.newProcess(member(machine, region), true)
-	p.Seat.Name = name
+	p.AsVoter.Name = name
 	c.Voters, c.voters = slices.Clone(c.Voters), slices.Clone(c.voters)
 	if i := slices.Index(c.Voters, old); i >= 0 {
 		old.lastVoters = slices.Clone(c.voters)
-		c.Voters[i], c.voters[i], c.unlisted = p, p.Seat, append(c.unlisted, old)
+		c.Voters[i], c.voters[i], c.unlisted = p, p.AsVoter, append(c.unlisted, old)
 	} else {
-		c.Voters, c.voters = append(c.Voters, p), append(c.voters, p.Seat)
+		c.Voters, c.voters = append(c.Voters, p), append(c.voters, p.AsVoter)
 	}
 	return p
 }
+
+// KeepConfig has a voter start with the present list of voters from now on.
+func (p *Process) KeepConfig() { p.lastVoters = slices.Clone(p.cluster.voters) }
 
 // listedVoters returns the voters in the process's config, which is as it was if the process is no longer listed.
 func (p *Process) listedVoters() []voter.Member {

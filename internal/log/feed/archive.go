@@ -19,7 +19,7 @@ import (
 const archiveTimeout = 5 * time.Second
 
 // Since returns a revision after which the voters have every record, and whether those include all from a time on.
-// If not, it is the earliest that any voter within reach has. It needs format.Level2.
+// If not, it is the earliest that any voter within reach has.
 func (c *Client) Since(ctx context.Context, t tuple.Time) (after tuple.Revision, whole bool, err error) {
 	found := false
 	for _, addr := range c.archives() {
@@ -41,7 +41,7 @@ func (c *Client) Since(ctx context.Context, t tuple.Time) (after tuple.Revision,
 }
 
 // Replay delivers the records after one revision and through another, which is committed, even if the log has been
-// trimmed past them. It returns change.ErrTrimmed if no voter has the next. It needs format.Level2.
+// trimmed past them. It returns change.ErrTrimmed if no voter has the next.
 func (c *Client) Replay(ctx context.Context, after, through tuple.Revision, deliver func([]change.Record) error) error {
 	var failure error
 	for addrs, next := c.archives(), 0; after < through; {
@@ -68,7 +68,7 @@ func (c *Client) Replay(ctx context.Context, after, through tuple.Revision, deli
 	return nil
 }
 
-// Keys returns the idempotency keys of some committed records, in order, or change.ErrTrimmed. It needs format.Level4.
+// Keys returns the idempotency keys of some committed records, in order, or change.ErrTrimmed.
 func (c *Client) Keys(ctx context.Context, after, through tuple.Revision) (keys []sequence.Keyed, failure error) {
 	for _, addr := range c.archives() {
 		r, err := c.askArchive(ctx, addr, message.KeysMethod, message.Request{Revision: after, Number: uint64(through)})
@@ -83,7 +83,7 @@ func (c *Client) Keys(ctx context.Context, after, through tuple.Revision) (keys 
 }
 
 // KeptKeys delivers every idempotency key that still counts, of the records through a committed revision. If a voter
-// fails, the next begins again, so a key may come twice. It needs format.Level5.
+// fails, the next begins again, so a key may come twice.
 func (c *Client) KeptKeys(ctx context.Context, through tuple.Revision, deliver func([]change.KeptKey) error) error {
 	var page message.KeyPage
 	for addrs := c.archives(); ; {

@@ -8,16 +8,6 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 )
 
-// SetFormat gives the client a way to tell the cluster's format. Until then it assumes the newest.
-func (c *Client) SetFormat(inForce func() format.Level) { c.format.Store(&inForce) }
-
-func (c *Client) formatInForce() format.Level {
-	if inForce := c.format.Load(); inForce != nil {
-		return (*inForce)()
-	}
-	return format.Newest
-}
-
 // proposeByCall sends a copy that races or hedges a proposal, apart from the lane's stream.
 func (c *Client) proposeByCall(ctx context.Context, addr string, p *proposal) (change.Receipt, error) {
 	ctx, cancel := context.WithDeadline(ctx, p.expiry)

@@ -17,13 +17,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"quillhouse.example/pemba/internal/log/feed/fresh"
 	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/hardwareclock"
@@ -42,8 +43,10 @@ type Config struct {
 	RegionNodes int
 	// Voters are addresses to start from, nearest first. The rest are learned from any that answers.
 	Voters []string
-	// Listed, if set, returns the addresses that the config has now.
-	Listed func() []string
+	// Configured are the voters that the node was started with. See outgrown.go.
+	Configured []voter.Member
+	// Listed, if set, returns the voters that the config has now, or nothing if it cannot be read.
+	Listed func() []voter.Member
 	// Hinted, if set, returns the addresses that another process has for the voters. It may follow a copy of the log.
 	Hinted func(context.Context) []string
 	// HardwareClock, if set, is as hardwareclock.Read.
@@ -60,6 +63,7 @@ type Client struct {
 	running  sync.WaitGroup
 
 	following     following
+	configured    configured
 	voters        *voters
 	subscriptions *subscriptions
 	standby       standby
@@ -68,7 +72,6 @@ type Client struct {
 	probes        *fresh.Merger[tuple.Revision]
 	raceDue       atomic.Bool
 	lanes         [voter.Lanes]*lane
-	format        atomic.Pointer[func() format.Level]
 	limit         atomic.Pointer[func() int]
 	beside        atomic.Bool
 	applied       atomic.Pointer[func() tuple.Revision]
@@ -86,6 +89,7 @@ func Connect(config Config) *Client {
 		config.Logger = slog.Default()
 	}
 	c := &Client{endpoint: config.Endpoint, logger: config.Logger}
+	c.configured = configured{voters: config.Configured, listed: config.Listed, hinted: config.Hinted, warning: rate.Sometimes{Interval: warningInterval}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.following.current.Store(&history{left: make(chan struct{})})
 	c.following.terms.Store(new(token.Terms))
@@ -93,6 +97,7 @@ func Connect(config Config) *Client {
 	for kind := range voter.Lanes {
 		c.lanes[kind] = newLane(c, kind)
 	}
+	c.proofs.Hardware = hardwareclock.Start(c.ctx, config.HardwareClock, c.logger)
 	c.voters = newVoters(c.ctx, config, c.busy)
 	c.subscriptions = newSubscriptions(c)
 	c.probes = fresh.NewMerger(c.ctx, c.probeNow)
@@ -105,13 +110,10 @@ func Connect(config Config) *Client {
 	c.running.Go(c.coverStalls)
 	c.running.Go(c.keepLanes)
 	if config.Listed != nil {
-		c.running.Go(func() { c.followList(config.Voters, config.Listed) })
+		c.running.Go(func() { c.followList(config.Voters) })
 	}
 	if config.Hinted != nil {
 		c.running.Go(func() { c.followHints(config.Hinted) })
-	}
-	if config.HardwareClock != nil {
-		hardwareclock.Watch(c.ctx, config.HardwareClock, c.proofs.NoteHardwareClock)
 	}
 	for _, l := range c.lanes {
 		c.running.Go(l.run)
@@ -199,9 +201,7 @@ func (c *Client) exchange(ctx context.Context, addr, method string, req message.
 		r, err = mesh.Call[message.ReadRequest, message.Reply](ctx, c.endpoint, addr, method, message.ReadRequest(req))
 	case message.ProbeMethod:
 		known := c.recollect()
-		if req.Proposal = known.newest; c.formatInForce() >= format.Level5 {
-			req.Proposal = message.WithAnchor(known.newest, known.anchor)
-		}
+		req.Proposal = message.WithAnchor(known.newest, known.anchor)
 		if r, err = mesh.Call[message.ProbeRequest, message.Reply](ctx, c.endpoint, addr, method, message.ProbeRequest(req)); err == nil {
 			err = c.following.holdTo(known, r)
 		}

@@ -14,7 +14,9 @@ import (
 const (
 	// queueTime is how much longer than a probe a proposal may take. It covers syncs and applying, and the rest is a queue.
 	queueTime = 400 * time.Millisecond
-	// tripCreep is how much each probe may raise the least trip, so that a longer route is learned in a minute or so.
+	// A proposal that takes lateTime longer than a probe has met a queue.
+	lateTime = queueTime / 2
+	// tripCreep is how much each probe may raise the least trip, so that a route that lengthens by degrees is learned too.
 	tripCreep = time.Millisecond
 	// A key may have lightBytes under way even if others have filled the window.
 	lightBytes = 16 << 10
@@ -27,6 +29,11 @@ const (
 	burstBytes  = 4 << 20
 	roomTime    = time.Second
 	overdueTime = 4 * time.Second
+	// A window takes some trips to open, so each burstDelay by which they have been held up gives a burst that room again.
+	burstDelay = 300 * time.Millisecond
+	// Medium writes of up to syncWriteBytes come in thousands, as from a directory sync. They are refused once their key has
+	// syncRoomBytes waiting and roomTime's worth, which leaves memory for its small writes.
+	syncWriteBytes, syncRoomBytes = 64 << 10, 16 << 20
 	// A burst has become a flood once all of its key's proposals have met a queue beyond the door for standingTime,
 	// or it overflows with one that has waited so long here. The room is then floodRoomTime's worth, or floodRoomBytes,
 	// until nothing has been refused for floodMemory.
@@ -58,7 +65,7 @@ var leastWindowBytes = [voter.Lanes]int{voter.Small: 64 << 10, voter.Medium: 2 <
 // here, where it delays no probe. The least window is what makes the nodes' shares equal.
 //
 // The rest wait in a queue for each client key. The queues take turns, so one key's flood keeps no other out.
-// Only small writes are refused on arrival. Heavier ones are few, the memory for requests bounds them, and they are
+// Only light writes are refused on arrival. Heavier ones are few, the memory for requests bounds them, and they are
 // refused if they are still here when their time is nearly up.
 type door struct {
 	lane voter.Lane
@@ -87,7 +94,8 @@ type door struct {
 	recoversAt     time.Time
 	bytesBeforeGap float64
 	// leastTrip is that of the node's probes, which take the same way as proposals but wait behind none.
-	leastTrip time.Duration
+	// detour is what is left of their last sudden rise. A queue that the window feeds rises by degrees, and a route at once.
+	leastTrip, lastTrip, detour time.Duration
 }
 
 // keyQueue is one client key's part of a door.
@@ -120,7 +128,7 @@ func (d *door) enter(p *proposal) bool {
 	}
 	if len(q.waiting) == 0 {
 		d.turns = append(d.turns, q)
-	} else if p.refusable && d.lane == voter.Small && d.refuses(q, p.arrivedAt) {
+	} else if p.refusable && p.weightBytes <= syncWriteBytes && d.refuses(q, p.arrivedAt) {
 		return false
 	}
 	p.inFlood = p.refusable && p.arrivedAt.Sub(q.floodedAt) <= floodMemory
@@ -132,6 +140,9 @@ func (d *door) enter(p *proposal) bool {
 func (d *door) refuses(q *keyQueue, now time.Time) bool {
 	waited := now.Sub(q.waiting[0].arrivedAt)
 	excused := d.stalled + min(now.Sub(d.agedAt), overdueTime)
+	if d.lane != voter.Small {
+		return q.waitingBytes >= max(syncRoomBytes, d.burstRoomBytes(excused))
+	}
 	refused := q.waitingBytes >= d.burstRoomBytes(excused) || waited > overdueTime
 	longRefused := refused && waited > standingTime+excused
 	unexplained := q.standing() && !d.recovering()
@@ -149,10 +160,11 @@ func (d *door) refuses(q *keyQueue, now time.Time) bool {
 
 // burstRoomBytes is how much a key that is not flooding may have waiting.
 func (d *door) burstRoomBytes(excused time.Duration) int {
+	opening := min(int(burstBytes*(burstDelay+d.detour+excused)/burstDelay), syncRoomBytes)
 	if d.recovering() {
 		excused += slowStartLoss
 	}
-	return max(burstBytes, d.bytesIn(roomTime+excused))
+	return max(opening, d.bytesIn(roomTime+excused))
 }
 
 // sheds reports whether a proposal that waits must be refused because this node trails the log. Other nodes' writes
@@ -185,10 +197,11 @@ func (d *door) next(now time.Time) *proposal {
 	}
 	q := d.turns[turn]
 	p := q.waiting[0]
-	q.waiting[0], q.waiting = nil, q.waiting[1:]
-	d.turns = slices.Delete(d.turns, turn, turn+1)
-	if len(q.waiting) > 0 {
-		d.turns = append(d.turns, q)
+	q.waiting[0], d.turns = nil, slices.Delete(d.turns, turn, turn+1)
+	if len(q.waiting) > 1 {
+		q.waiting, d.turns = q.waiting[1:], append(d.turns, q)
+	} else {
+		q.waiting = q.waiting[:0] // The next one has its place.
 	}
 	d.countWaiting(q, -p.weightBytes)
 	d.countUnderWay(q, p.weightBytes)
@@ -233,8 +246,15 @@ func (d *door) release(p *proposal) { d.countUnderWay(p.queue, -p.weightBytes) }
 
 // noteTrip takes the time of a probe.
 func (d *door) noteTrip(trip time.Duration) {
-	d.leastTrip = min(trip, cmp.Or(d.leastTrip, trip)+tripCreep)
+	if rise := trip - cmp.Or(d.lastTrip, trip); rise > lateTime/2 {
+		d.detour = max(d.detour, rise)
+	}
+	d.leastTrip, d.lastTrip = min(trip, cmp.Or(d.leastTrip, trip)+tripCreep), trip
+	d.detour = min(d.detour, trip-d.leastTrip)
 }
+
+// trip is how long a proposal takes that meets no queue.
+func (d *door) trip() time.Duration { return d.leastTrip + d.detour }
 
 // advance frees the window of what this node has applied, through a revision. Zero means that nothing should wait for that.
 func (d *door) advance(applied tuple.Revision, now time.Time) {
@@ -250,7 +270,7 @@ func (d *door) advance(applied tuple.Revision, now time.Time) {
 		d.recentBytes += float64(first.bytes) * float64(d.windowTime()) / float64(max(took, d.windowTime()/maxGain))
 		d.plainBytes += float64(first.bytes)
 		first.queue.lastTook = took
-		first.queue.noteDelivery(took > d.leastTrip+queueTime/2, now)
+		first.queue.noteDelivery(took > d.trip()+lateTime, now)
 	}
 	for len(d.withheld) > 0 && now.Sub(d.withheld[0].admittedAt) >= d.windowTime() {
 		d.countUnderWay(d.withheld[0].queue, -d.withheld[0].bytes)
@@ -300,7 +320,7 @@ func (d *door) age(applied tuple.Revision, now time.Time) {
 func (d *door) recovering() bool { return d.agedAt.Before(d.recoversAt) }
 
 // windowTime is how much work the log is given.
-func (d *door) windowTime() time.Duration { return d.leastTrip + queueTime }
+func (d *door) windowTime() time.Duration { return d.trip() + queueTime }
 
 // deliveredBytes is what was delivered in the last windowTime.
 func (d *door) deliveredBytes() float64 { return min(d.recentBytes, d.plainBytes) }

@@ -120,3 +120,21 @@ func (n *node) timeWrite(ctx context.Context, sizeBytes int) (time.Duration, err
 	_, err := n.Commit(ctx, change.Proposal{ReadAt: n.head(), Body: change.Body{Kind: change.Write, Author: "app", Metadata: make([]byte, sizeBytes)}})
 	return time.Since(began), err
 }
+
+func TestASyncThatOutrunsTheLogIsRefusedBeforeItHasTakenItsKeysMemory(t *testing.T) {
+	l, now := newLane(nil, voter.Medium), time.Now()
+	c := &Client{lanes: [voter.Lanes]*lane{voter.Medium: l}}
+	hundred := slices.Repeat([]tuple.Update{{Tuple: tuple.MustParse("group:staff#member@user:ana")}}, 100)
+	weightBytes := voter.WeightBytes(&change.Proposal{Body: change.Body{Updates: hundred}})
+	enter := func(key string, weightBytes int) bool {
+		return l.door.enter(&proposal{key: key, weightBytes: weightBytes, refusable: true, arrivedAt: now})
+	}
+	for waiting := 0; waiting < 2*syncRoomBytes; waiting += weightBytes {
+		if busy, entered := c.IsBusy("sync", hundred), enter("sync", weightBytes); busy == entered || entered != (waiting < syncRoomBytes) {
+			t.Fatalf("after %d bytes, the door is busy: %v, and a write has entered: %v", waiting, busy, entered)
+		}
+	}
+	if c.IsBusy("other", hundred) || !enter("other", weightBytes) || c.IsBusy("sync", hundred[:2]) || !enter("sync", syncWriteBytes+1) {
+		t.Error("the door refuses another key's write, or a write of another size")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/log/feed/message"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
 // resendBytes of proposals add a second to the pause before they are sent to the same voter again.
@@ -34,6 +35,19 @@ func (f *flight) answer(number uint64) (p *proposal) {
 	return p
 }
 
+const prefetchedProposals = 16
+
+// prefetch begins to load the proposals that are likely to be answered next.
+func (f *flight) prefetch() {
+	burst := make(prefetch.Burst, 0, 5*prefetchedProposals)
+	for _, p := range f.sent[:min(len(f.sent), prefetchedProposals)] {
+		if p != nil {
+			burst = prefetch.AppendWhole(burst, p)
+		}
+	}
+	burst.Start()
+}
+
 func (l *lane) newFlight() *flight {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -43,11 +57,26 @@ func (l *lane) newFlight() *flight {
 
 // settle acts on a voter's answers. Waiters hear of commits after the hold, or sooner if their deadlines are near.
 func (l *lane) settle(f *flight, a message.Answers) (err error) {
+	held := idleCommits.Get().(*commits)
 	l.mu.Lock()
-	defer l.unlock()
-	now, held := time.Now(), make(settlements, 0, len(a.Outcomes))
+	err = l.noteAnswers(f, a, &held.settlements)
+	l.unlock()
+	if a.Hold > 0 {
+		time.AfterFunc(a.Hold, held.tellAndFree)
+	} else {
+		held.tellAndFree()
+	}
+	return err
+}
+
+// noteAnswers adds to held the commits that can wait for the hold.
+func (l *lane) noteAnswers(f *flight, a message.Answers, held *settlements) (err error) {
+	now := time.Now()
 	var newest tuple.Revision
-	for _, o := range a.Outcomes {
+	for i, o := range a.Outcomes {
+		if i%prefetchedProposals == 0 {
+			f.prefetch()
+		}
 		p := f.answer(o.Number)
 		if p == nil {
 			err = fmt.Errorf("the voter answered proposal %d, which awaits no answer", o.Number)
@@ -68,11 +97,6 @@ func (l *lane) settle(f *flight, a message.Answers) (err error) {
 			held.add(p, o.Receipt, nil)
 		}
 		p.recycle()
-	}
-	if a.Hold > 0 {
-		time.AfterFunc(a.Hold, held.tell)
-	} else {
-		l.due = append(held, l.due...)
 	}
 	if newest != 0 {
 		l.client.subscriptions.expect(newest)

@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/model/change"
 )
 
@@ -150,4 +152,34 @@ func TestABusyNodeThatChangesVotersAllTheTimeSeldomResends(t *testing.T) {
 			t.Errorf("%d changes of voter recalled the proposals %d times, want %d", changes, got, want)
 		}
 	})
+}
+
+// lengthenRoute offers the bytes of 10,000 ordinary writes a second, which the log takes with ease, and adds a delay after some time.
+func lengthenRoute(delay, after time.Duration) func(*testing.T) {
+	return func(t *testing.T) {
+		simulate(t, func(c *cluster) {
+			n := c.nodeIn("us-east")
+			time.AfterFunc(after, func() {
+				for name := range c.voters {
+					c.network.Delay(name, n.name, netem.RoundTrip(name, "us-east")/2+delay)
+				}
+			})
+			got := c.offer([]*node{n}, "app", 900, after+4*time.Second, time.Minute)
+			if got.refused+got.failed > 0 || got.slowestSave > 3*time.Second {
+				c.Errorf("the writes: %+v", got)
+			}
+		})
+	}
+}
+
+func TestARouteThatLengthensAtOnceRefusesNoWrite(t *testing.T) {
+	for _, each := range []struct{ delay, after time.Duration }{
+		{300 * time.Millisecond, 0}, {300 * time.Millisecond, 2 * time.Second}, {600 * time.Millisecond, 2 * time.Second},
+	} {
+		t.Run(fmt.Sprint("by ", each.delay, " after ", each.after, " of writes"), lengthenRoute(each.delay, each.after))
+	}
+}
+
+func TestAnIdleNodeWhoseRouteLengthensMuchRefusesNoWrite(t *testing.T) {
+	knownbug.Expect(t, "longer-route-taken-for-flood", "the writes:", lengthenRoute(600*time.Millisecond, 0))
 }

@@ -20,24 +20,37 @@ const PackedBytes = message.CatchUpBytes
 // Many may run at once, each at its own pace. The records and their lists of updates last only until deliver
 // returns without an error, but it may keep what those refer to.
 func (c *Client) Follow(ctx context.Context, after tuple.Revision, deliver func([]change.Record) error) error {
+	return c.follow(ctx, after, c.window.Await, deliver)
+}
+
+// FollowBorrowed is Follow without garbage. The names in the records' updates and filters also last only until deliver
+// returns. It may keep the other strings.
+func (c *Client) FollowBorrowed(ctx context.Context, after tuple.Revision, deliver func([]change.Record) error) error {
+	return c.follow(ctx, after, c.window.Borrow, deliver)
+}
+
+// windowRead is relay.Window.Await or Borrow.
+type windowRead func(ctx context.Context, after tuple.Revision, maxBytes int) (relay.Batch, error)
+
+func (c *Client) follow(ctx context.Context, after tuple.Revision, read windowRead, deliver func([]change.Record) error) error {
 	ctx, cancel := c.untilClosed(ctx)
 	defer cancel()
 	decoder := new(change.RecordDecoder)
-	for {
-		b, err := c.batchAfter(ctx, after, message.CatchUpBytes, nil)
-		if c.ctx.Err() != nil {
-			return errStopping()
-		}
-		if err != nil {
+	deliverWithTerms := func(records []change.Record) error {
+		if err := c.learnTermsOf(ctx, records); err != nil {
 			return err
 		}
-		err = b.DeliverAfter(after, decoder, func(records []change.Record) error {
-			if err := c.learnTermsOf(ctx, records); err != nil {
-				return err
-			}
-			return deliver(records)
-		})
-		if err != nil {
+		return deliver(records)
+	}
+	for {
+		b, err := c.batchAfter(ctx, read, after, message.CatchUpBytes, nil)
+		if c.ctx.Err() != nil {
+			err = errStopping()
+		}
+		if err == nil {
+			err = b.DeliverAfter(after, decoder, deliverWithTerms)
+		}
+		if c.window.Return(b); err != nil {
 			return err
 		}
 		after = b.Last
@@ -49,7 +62,7 @@ func (c *Client) Follow(ctx context.Context, after tuple.Revision, deliver func(
 func (c *Client) ReadEncoded(ctx context.Context, after tuple.Revision, mayRead func() error) (sizeBytes int, decode func() ([]change.Record, error), _ error) {
 	reading, cancel := c.untilClosed(ctx)
 	defer cancel()
-	b, err := c.batchAfter(reading, after, readBytes, mayRead)
+	b, err := c.batchAfter(reading, c.window.Await, after, readBytes, mayRead)
 	if c.ctx.Err() != nil {
 		return 0, nil, errStopping()
 	}
@@ -71,11 +84,12 @@ func (c *Client) untilClosed(ctx context.Context) (context.Context, context.Canc
 }
 
 // batchAfter returns a batch that holds the record after a revision, from memory if that is recent.
-func (c *Client) batchAfter(ctx context.Context, after tuple.Revision, maxBytes int, mayRead func() error) (relay.Batch, error) {
-	b, err := c.window.Await(ctx, after, min(maxBytes, message.BatchBytes))
+func (c *Client) batchAfter(ctx context.Context, read windowRead, after tuple.Revision, maxBytes int, mayRead func() error) (relay.Batch, error) {
+	b, err := read(ctx, after, min(maxBytes, message.BatchBytes))
 	if err != nil || b.After <= after {
 		return b, err
 	}
+	c.window.Return(b)
 	if mayRead != nil {
 		if err := mayRead(); err != nil {
 			return relay.Batch{}, err

@@ -127,7 +127,7 @@ func FuzzFrame(f *testing.F) {
 		if b.After < b.Last {
 			var c Client
 			c.window.Add(b)
-			if records, err := must.Get(c.batchAfter(t.Context(), b.Last-1, message.CatchUpBytes, nil)).DecodeAfter(b.Last - 1); err == nil && len(records) != 1 {
+			if records, err := must.Get(c.batchAfter(t.Context(), c.window.Await, b.Last-1, message.CatchUpBytes, nil)).DecodeAfter(b.Last - 1); err == nil && len(records) != 1 {
 				t.Fatalf("got %d records for one revision", len(records))
 			}
 			delivered := 0
@@ -151,7 +151,10 @@ func TestASubscriberThatNamesNoRegionIsFed(t *testing.T) {
 		c.must(stream.Send(relay.AppendFrame(nil, message.ClusterName{}, relay.Batch{})))
 		revision := c.write(n)
 		for b := (relay.Batch{}); b.Last < revision; {
-			_, b, err = relay.ReceiveFrame(stream)
+			var frame []byte
+			if frame, err = stream.Recv(); err == nil {
+				_, b, err = relay.ParseFrame(frame)
+			}
 			c.must(err)
 		}
 	})

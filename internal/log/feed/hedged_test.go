@@ -89,7 +89,7 @@ func TestANodeHedgesOnlyAFewOverdueWritesThatAreStillWanted(t *testing.T) {
 func TestAWriteIsNotRefusedWhileItsHedgeIsOnItsWay(t *testing.T) {
 	t.Parallel()
 	for name, refusal := range map[string]error{
-		"busy": change.ErrBusy, "full": change.ErrNoRoom, "too old": change.ErrTooOld, "keys full": change.ErrKeysFull,
+		"busy": change.ErrBusy, "full": change.ErrNoRoom, "too old": change.ErrTooOld, "keys full": change.ErrKeysFull, "keys lost": change.ErrKeysLost,
 		"key reused": change.ErrKeyReused, "format": fault.New(codes.FailedPrecondition, "", "a voter has not said that it reads the format"),
 	} {
 		t.Run(name, func(t *testing.T) {

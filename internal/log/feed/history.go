@@ -104,6 +104,11 @@ func (c *Client) inquire(ctx context.Context, had *history, addr string) error {
 		if err != nil {
 			return nil, fault.Unavailable("the voter at %s could not confirm the log's history: %v", addr, err)
 		}
+		if asked.name == (message.ClusterName{}) {
+			if err := c.checkNotOutgrown(ctx, addr, r.Checkpoint.Epochs()); err != nil {
+				return nil, err
+			}
+		}
 		c.judge(asked, addr, r)
 		if stayed := c.following.current.Load() == asked; stayed && asked.name != r.Cluster {
 			err = message.Foreign(addr)

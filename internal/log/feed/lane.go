@@ -17,8 +17,8 @@ const (
 	// With gatherProposals lately sent or unanswered, more are sure to follow, so a gap is left between frames.
 	gatherProposals = 12
 	// A frame costs the node and its voter as much as ten writes. The gap is a tripShare of a standing probe's time, within these bounds.
-	tripShare                         = 16
-	shortestFrameGap, longestFrameGap = 4 * time.Millisecond, 8 * time.Millisecond
+	tripShare                         = 10
+	shortestFrameGap, longestFrameGap = 4 * time.Millisecond, 16 * time.Millisecond
 	// If a gap gathers nothing, because every writer is waiting for its answer, frames leave at once for eagerTime.
 	eagerTime = 100 * time.Millisecond
 	// applyPoll is how often a lane whose window is full looks at how far the node has applied the log.
@@ -217,9 +217,12 @@ func (l *lane) tend() {
 	now := time.Now()
 	mustLeave := func(p *proposal) bool { return p.waitedTooLong(now) || l.door.sheds(p, now) }
 	l.sweep(now, func(p *proposal) {
+		if p.sent && now.Sub(p.admittedAt) < leastTripTime && now.Before(p.expiry) {
+			return // Its answer is not late yet. Asking the waiters of thousands like it took milliseconds.
+		}
 		waiting := p.admittedAt.IsZero()
 		refused := waiting && mustLeave(p)
-		if refused || !p.wanted(now) {
+		if refused || (!p.wanted(now) && !p.awaitsVerdict(now)) {
 			l.due.giveUp(p, now)
 		}
 	})

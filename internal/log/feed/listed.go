@@ -16,7 +16,7 @@ const listInterval = time.Second
 
 // followList probes the voters that the operator has listed since the start, while no known one answers. All of those
 // may have been replaced and stopped. An address that was ever known is skipped: its voter has left, and may have an old disk.
-func (c *Client) followList(first []string, listed func() []string) {
+func (c *Client) followList(first []string) {
 	known := map[string]bool{}
 	for pause.For(c.ctx, listInterval) {
 		for _, addr := range slices.Concat(first, c.Voters()) {
@@ -25,9 +25,9 @@ func (c *Client) followList(first []string, listed func() []string) {
 		if !c.searching.Load() {
 			continue
 		}
-		for _, addr := range listed() {
-			if !known[addr] {
-				c.running.Go(func() { c.prove(addr) })
+		for _, v := range c.configured.current() {
+			if !known[v.Addr] {
+				c.running.Go(func() { c.prove(v.Addr) })
 			}
 		}
 	}

@@ -31,7 +31,7 @@ func withList(t *testing.T, test func(c *cluster, n *Client, list func(...string
 		defer endpoint.Close()
 		n := Connect(Config{
 			Endpoint: endpoint, Region: "us-east", Voters: []string{"us-east"},
-			Listed: func() []string { return *listed.Load() }, Logger: slog.New(slog.DiscardHandler),
+			Listed: func() []voter.Member { return membersIn(*listed.Load()...) }, Logger: slog.New(slog.DiscardHandler),
 		})
 		defer n.Close()
 		time.Sleep(5 * time.Second)

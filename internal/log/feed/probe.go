@@ -22,6 +22,9 @@ func (c *Client) Fresh(applied tuple.Revision) bool { return c.proofs.Fresh(appl
 // HasWrites is Fresh for a snapshot in which nothing can expire.
 func (c *Client) HasWrites(applied tuple.Revision) bool { return c.proofs.HasWrites(applied) }
 
+// ReadHardwareClock makes FrozenSince hold for the calls that have arrived so far. It can take hardwareclock.HungTime.
+func (c *Client) ReadHardwareClock() { c.proofs.Hardware.Refresh() }
+
 // FrozenSince reports whether a snapshot that is Fresh needs a new probe all the same, as fresh.Proofs.FrozenSince does.
 func (c *Client) FrozenSince(applied tuple.Revision) bool { return c.proofs.FrozenSince(applied) }
 
@@ -33,6 +36,9 @@ func (c *Client) CheckTime(snapshotTime tuple.Time) error {
 	return nil
 }
 
+// LogTimeAt returns a time that the log's clock will have reached at a moment, as fresh.Proofs.LogTimeAt does.
+func (c *Client) LogTimeAt(moment time.Time) tuple.Time { return c.proofs.LogTimeAt(moment) }
+
 // JustCommitted reports whether the log has acknowledged a proposal of this node within the last second.
 func (c *Client) JustCommitted() bool {
 	at := c.acknowledgedAt.Load()
@@ -43,7 +49,7 @@ func (c *Client) JustCommitted() bool {
 func (c *Client) Probe(ctx context.Context) (tuple.Revision, error) { return c.probes.Ask(ctx, 0) }
 
 func (c *Client) probeNow(ctx context.Context) (tuple.Revision, error) {
-	asked := time.Now()
+	asked := c.proofs.Now()
 	r, err := c.insist(ctx, message.ProbeMethod, message.Request{})
 	if err != nil {
 		return 0, fault.Unavailable("a majority of regions did not confirm the newest revision: %v", err)
@@ -100,15 +106,16 @@ func (c *Client) startCalls(r round, hasTurn bool) {
 func (c *Client) prove(addr string) {
 	ctx, cancel := context.WithTimeout(c.ctx, fresh.ProbeTimeout)
 	defer cancel()
-	asked := time.Now()
+	sent := c.proofs.Now()
+	asked := sent.Time
 	c.voters.measure(func(lags *lag.Judge, _ time.Time) { lags.Asked(asked, addr) })
 	r, err := c.call(ctx, addr, message.ProbeMethod, message.Request{Patient: true, Revision: c.progress(), Number: uint64(c.writeLimit())})
 	if err == nil {
-		c.proofs.Accept(asked, r.Revision, r.Timing())
-		for _, l := range c.lanes {
-			l.noteTrip(time.Since(asked))
-		}
+		c.proofs.Accept(sent, r.Revision, r.Timing())
 		if addr == c.voters.current().addr { // One that is only being compared may be well ahead of this region.
+			for _, l := range c.lanes {
+				l.noteTrip(time.Since(asked))
+			}
 			c.subscriptions.allowance.Store(int64(r.Number()))
 			c.subscriptions.expect(r.Revision)
 		}

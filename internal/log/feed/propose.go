@@ -1,9 +1,11 @@
 package feed
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +13,10 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/hangup"
+	"quillhouse.example/pemba/internal/platform/prefetch"
+	"quillhouse.example/pemba/internal/platform/sized"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // A proposal waits at the door only until its expiry is leastTripTime away, or half of its time is gone if that is later.
@@ -32,9 +38,11 @@ var proposeTimeouts = [voter.Lanes]time.Duration{voter.Small: 15 * time.Second, 
 // The first may come as a change.ConflictError, which says at which revision to try again.
 // After a timeout or UNAVAILABLE it may be. Sending it again meanwhile is safe because of its id.
 func (c *Client) Submit(proposed *change.Proposal, deadline time.Time, waiter change.Waiter) error {
-	p := idleProposals.Get().(*proposal)
+	weightBytes := voter.WeightBytes(proposed)
+	p := idleProposals.Get(weightBytes)
+	prefetch.Slice(p.encoded, 256)
 	*p = proposal{
-		encoded: p.encoded[:0], weightBytes: voter.WeightBytes(proposed), key: proposed.Author, named: proposed.Idempotency,
+		encoded: p.encoded[:0], weightBytes: weightBytes, key: proposed.Author, named: proposed.Idempotency,
 		refusable: proposed.Kind == change.Write, isInquiry: proposed.IsInquiry(), waiter: waiter,
 	}
 	p.encoded, p.idAt = change.AppendProposalWithID(p.encoded, proposed)
@@ -42,8 +50,12 @@ func (c *Client) Submit(proposed *change.Proposal, deadline time.Time, waiter ch
 		return err
 	}
 	if observe := c.observer.Load(); observe != nil {
+		copied, err := new(change.ProposalDecoder).Decode(bytes.Clone(p.encoded))
+		if err != nil {
+			return err
+		}
 		p.watched = true
-		p.waiter = observed{Waiter: waiter, proposed: proposed.Clone(), proposal: p, observe: *observe}
+		p.waiter = observed{Waiter: waiter, proposed: copied, proposal: p, observe: *observe}
 	}
 	kind := voter.LaneOf(p.weightBytes)
 	p.arrivedAt = time.Now()
@@ -51,12 +63,30 @@ func (c *Client) Submit(proposed *change.Proposal, deadline time.Time, waiter ch
 	if !deadline.IsZero() && !deadline.After(p.expiry) {
 		p.expiry, p.expiresAtDeadline = deadline, true
 	}
-	return c.lanes[kind].submit(p)
+	err := c.lanes[kind].submit(p)
+	if err != nil {
+		p.recycle()
+	}
+	return err
 }
 
-// Commit is Submit, for a caller that waits.
+// IsBusy reports whether Submit is likely to refuse a key's write with change.ErrBusy. It is for a write of many
+// updates, which costs much more to prepare than to refuse. It reports false for any other.
+func (c *Client) IsBusy(key string, updates []tuple.Update) bool {
+	weightBytes := voter.WeightBytes(&change.Proposal{Body: change.Body{Updates: updates}})
+	if voter.LaneOf(weightBytes) != voter.Medium || weightBytes > syncWriteBytes {
+		return false
+	}
+	l := c.lanes[voter.Medium]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	q := l.door.queues[key]
+	return q != nil && len(q.waiting) > 0 && l.door.refuses(q, time.Now())
+}
+
+// Commit is Submit, for a caller that waits. It proposes nothing for a client that has hung up.
 func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt, error) {
-	if err := ctx.Err(); err != nil {
+	if err := hangup.Check(ctx); err != nil {
 		return change.Receipt{}, err
 	}
 	deadline, _ := ctx.Deadline()
@@ -146,21 +176,29 @@ type proposal struct {
 	watched bool
 }
 
-// idleProposals holds committed ones for their memory, if that is at most idleProposalBytes.
-var idleProposals = sync.Pool{New: func() any { return new(proposal) }}
+// idleProposals holds committed ones for their memory.
+var idleProposals sized.Pool[proposal]
 
-const idleProposalBytes = 2 << 10
-
-// recycle is told of a proposal that has been committed and has left its lane. A link may still be sending a copy.
+// recycle is told of a proposal that has been refused at the door, or committed, and is not in its lane. A link may still be sending a copy.
 func (p *proposal) recycle() {
-	if !p.copied && !p.watched && cap(p.encoded) <= idleProposalBytes {
-		idleProposals.Put(p)
+	if !p.copied && !p.watched {
+		idleProposals.Put(p, p.weightBytes)
 	}
 }
 
 // wanted reports whether anybody still waits for the outcome.
 func (p *proposal) wanted(now time.Time) bool {
 	return p.waiter != nil && now.Before(p.expiry) && !p.waiter.Abandoned() && p.withdrawal(now) == nil
+}
+
+// awaitsVerdict reports whether a proposal that is no longer wanted is only late. No further copy of it is sent, but the
+// leader judges the same limit, so the answer to one that has left tells its caller for certain what became of it.
+func (p *proposal) awaitsVerdict(now time.Time) bool {
+	if !p.sent || p.waiter == nil || !now.Before(p.expiry) || p.waiter.Abandoned() {
+		return false
+	}
+	withdrawn := p.withdrawal(now)
+	return withdrawn != nil && fault.From(withdrawn).Reason == wire.TooLate
 }
 
 // withdrawal returns why a proposal that has been waiting may no longer be made, or nil.
@@ -256,7 +294,39 @@ func (s *settlements) giveUp(p *proposal, now time.Time) {
 }
 
 func (s settlements) tell() {
-	for _, each := range s {
-		each.waiter.Settle(each.receipt, each.err)
+	const atOnce = 8
+	for some := range slices.Chunk(s, atOnce) {
+		some.prefetch()
+		for _, each := range some {
+			each.waiter.Settle(each.receipt, each.err)
+		}
 	}
+}
+
+var idleBursts = sync.Pool{New: func() any { return new(prefetch.Burst) }}
+
+func (s settlements) prefetch() {
+	burst := idleBursts.Get().(*prefetch.Burst)
+	defer idleBursts.Put(burst)
+	for _, appendTo := range [...]func(change.Prefetcher, []uintptr) []uintptr{change.Prefetcher.AppendOwn, change.Prefetcher.AppendReached} {
+		for _, each := range s {
+			if waiter, ok := each.waiter.(change.Prefetcher); ok {
+				*burst = appendTo(waiter, *burst)
+			}
+		}
+		*burst = burst.Start()
+	}
+}
+
+// commits are the settlements of one frame of answers. They are pooled, since every write has one.
+type commits struct{ settlements }
+
+var idleCommits = sync.Pool{New: func() any { return new(commits) }}
+
+// tellAndFree may be called only once.
+func (c *commits) tellAndFree() {
+	c.tell()
+	clear(c.settlements)
+	c.settlements = c.settlements[:0]
+	idleCommits.Put(c)
 }

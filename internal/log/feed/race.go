@@ -36,7 +36,7 @@ func (l *lane) race(ctx context.Context, addr string, f *flight, p *proposal, en
 		}
 		defer l.settleByCopy(p, receipt)
 		if pause.For(ctx, raceLead) && l.stillRacing(f, p, rival) {
-			c.voters.measure(func(lags *lag.Judge, now time.Time) { lags.Outrun(now, addr) })
+			c.voters.measure(func(lags *lag.Judge, _ time.Time) { lags.Outrun(addr) })
 			c.voters.note(rival, healthy, true)
 			if c.voters.current().addr != addr {
 				endLink() // The proposals behind this one are later still, so they go to the new voter too.

@@ -31,7 +31,7 @@ func (c *Client) heedRelay() {
 	}
 }
 
-// askRelays returns the answer of the first relay that gives one. Earlier releases refuse the call.
+// askRelays returns the answer of the first relay that gives one.
 func (c *Client) askRelays(relays []string) []string {
 	for _, addr := range relays {
 		ctx, cancel := context.WithTimeout(c.ctx, answerTimeout)

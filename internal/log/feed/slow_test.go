@@ -266,7 +266,7 @@ func TestNoWriteIsLeftWithAVoterThatWasFoundSlow(t *testing.T) {
 				c.must(small.settle(f, message.Answers{}))
 			}
 		}()
-		n.voters.measure(func(lags *lag.Judge, now time.Time) { lags.Outrun(now, left.addr) })
+		n.voters.measure(func(lags *lag.Judge, _ time.Time) { lags.Outrun(left.addr) })
 		if n.voters.note(n.voters.next(), healthy, true); left.ctx.Err() == nil {
 			c.Fatal("the node has not recalled its writes")
 		}

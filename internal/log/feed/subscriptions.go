@@ -214,8 +214,12 @@ func (ss *subscriptions) receive(ctx context.Context, addr string, standIn bool,
 	if err := stream.Send([]byte(c.voters.region)); err != nil {
 		return err
 	}
+	var frame []byte
 	for {
-		cluster, b, err := relay.ReceiveFrame(stream)
+		if frame, err = stream.RecvInto(frame); err != nil {
+			return err
+		}
+		cluster, b, err := relay.ParseFrame(frame)
 		if err != nil {
 			return err
 		}
@@ -225,7 +229,9 @@ func (ss *subscriptions) receive(ctx context.Context, addr string, standIn bool,
 		if err := c.admit(ctx, c.voters.current().addr, cluster, b.Last); err != nil {
 			return err
 		}
-		c.window.Add(b)
+		if copied := c.window.AddCopy(b); !copied {
+			frame = nil
+		}
 		c.voters.measure(func(lags *lag.Judge, now time.Time) { lags.Delivered(now, addr, b.Last) })
 		reached(b.Last)
 	}

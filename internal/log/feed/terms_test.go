@@ -31,7 +31,7 @@ func TestANodeKnowsANewTermByItsRecordOrByAReceipt(t *testing.T) {
 		const region = "asia-east"
 		follower, log := c.nodeIn(region), c.voters[region]
 		_, err := follower.Propose(c.Context(), change.Proposal{
-			ReadAt: follower.head(), Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level4)}},
+			ReadAt: follower.head(), Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Oldest)}},
 		})
 		c.must(err)
 		writer := c.connectIdle(region)
@@ -90,9 +90,10 @@ func TestANodeTakesAnEpochOnlyFromALogThatHasItsLastTerm(t *testing.T) {
 				const region = "asia-east"
 				node, log := c.nodeIn(region), c.voters[region]
 				_, err := node.Propose(c.Context(), change.Proposal{
-					ReadAt: node.head(), Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level4)}},
+					ReadAt: node.head(), Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Oldest)}},
 				})
 				c.must(err)
+				time.Sleep(time.Second) // The log rejects a write whose snapshot is from before the new format.
 				name, copied := log.History()
 				c.kill[c.leader()]()
 				_, err = node.Propose(c.Context(), node.proposal(0))

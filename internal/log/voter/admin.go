@@ -13,6 +13,7 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -20,12 +21,14 @@ import (
 const (
 	statusMethod        = "voter.status"
 	changeMembersMethod = "voter.reseat"
-	overrideMethod      = "voter.override"
+	overrideMethod      = "voter.overrideAfterLapse"
 	foundMethod         = "voter.found"
 	rollbackMethod      = "voter.rollback"
 	acceptCopyMethod    = "voter.acceptCopy"
 	clockMethod         = "voter.acceptClock"
 	skipCopyMethod      = "voter.skipCopy"
+	// earlierOverrideMethod is that of version 6, whose command does not wait for watermarks to lapse.
+	earlierOverrideMethod = "voter.override"
 )
 
 const (
@@ -60,8 +63,15 @@ func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 	mesh.Handle(e, foundMethod, func(ctx context.Context, _ struct{}) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.ask(life.Override{NewCluster: true}) })
 	})
-	mesh.Handle(e, overrideMethod, func(ctx context.Context, acceptLoss bool) (struct{}, error) {
+	override := func(ctx context.Context, acceptLoss bool) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.ask(life.Override{AcceptLoss: acceptLoss}) })
+	}
+	mesh.Handle(e, overrideMethod, override)
+	mesh.Handle(e, earlierOverrideMethod, func(ctx context.Context, acceptLoss bool) (struct{}, error) {
+		if v.config.Format.Reads() < format.Level6 {
+			return override(ctx, acceptLoss)
+		}
+		return struct{}{}, fault.New(codes.FailedPrecondition, "", "this voter is of a later version: run the override with that version's program")
 	})
 }
 
@@ -70,7 +80,7 @@ type Admin struct {
 	Endpoint *mesh.Endpoint
 	// Addrs are voters to start from. The rest are learned from any that answers.
 	Addrs []string
-	// Waiting, if set, is told each new reason for which a change of members waits.
+	// Waiting, if set, is told each new reason for which a change of members or an override waits.
 	Waiting func(obstacle string)
 }
 
@@ -107,10 +117,8 @@ func (a Admin) ChangeMembers(ctx context.Context, r MemberChange) error {
 		return errors.New("name the voter to remove")
 	}
 	if r.Add != nil {
-		if s, err := adminCall[Status](ctx, a, r.Add.Addr, statusMethod, struct{}{}); err != nil {
-			return fmt.Errorf("start voter %s first: %w", r.Add.Name, err)
-		} else if s.Name != r.Add.Name {
-			return fmt.Errorf("the voter at %s is %s, not %s", r.Add.Addr, s.Name, r.Add.Name)
+		if err := a.awaitListening(ctx, *r.Add); err != nil {
+			return err
 		}
 	}
 	if err := a.checkOneCluster(ctx); err != nil {
@@ -185,6 +193,20 @@ func (a Admin) SkipCopy(ctx context.Context, name string) (outcome string, _ err
 	return adminCall[string](ctx, a, voters[i].Addr, skipCopyMethod, struct{}{})
 }
 
+// AcceptRepeats has the voters go on without the idempotency keys that none of them has. One is told, and the others copy from it.
+func (a Admin) AcceptRepeats(ctx context.Context) (outcome string, _ error) {
+	voters := a.Survey(ctx)
+	if len(voters) == 0 {
+		return "", a.errNoVoter()
+	}
+	i := slices.IndexFunc(voters, func(s Status) bool { return s.KeysLost })
+	if i < 0 {
+		return "", fault.New(codes.FailedPrecondition, "", "no voter says that idempotency keys are lost, so nothing has changed; see `pemba status`")
+	}
+	_, err := adminCall[string](ctx, a, voters[i].Addr, skipCopyMethod, struct{}{})
+	return "The log takes writes with a key again, once its voters have shared the keys that are left. The retry of an earlier write may be applied twice.", err
+}
+
 // AcceptClock has the log's time follow a step of a lone voter's clock. It says what has happened.
 func (a Admin) AcceptClock(ctx context.Context) (outcome string, _ error) {
 	leader, err := a.awaitLeader(ctx)
@@ -219,6 +241,24 @@ func TwoClusters(voters []Status) (one, other string, found bool) {
 		}
 	}
 	return "", "", false
+}
+
+// awaitListening gives a voter that has only just been started the time to answer.
+func (a Admin) awaitListening(ctx context.Context, m Member) error {
+	for began, told := time.Now(), false; ; time.Sleep(adminPause) {
+		s, err := adminCall[Status](ctx, a, m.Addr, statusMethod, struct{}{})
+		switch {
+		case err == nil && s.Name != m.Name:
+			return fmt.Errorf("the voter at %s is %s, not %s", m.Addr, s.Name, m.Name)
+		case err == nil:
+			return nil
+		case ctx.Err() != nil || time.Since(began) > adminWait:
+			return fmt.Errorf("start voter %s first: %w", m.Name, err)
+		case !told && a.Waiting != nil:
+			told = true
+			a.Waiting(fmt.Sprintf("voter %s does not answer at %s yet", m.Name, m.Addr))
+		}
+	}
 }
 
 func (a Admin) awaitLeader(ctx context.Context) (Status, error) {

@@ -13,6 +13,9 @@ import (
 // anchorFile is in the voter's folder. Once the machine has restarted, it says only whether that has ever had a time service.
 const anchorFile = "clock"
 
+// serviceLookInterval is how often a running voter looks whether its machine has a time service, until it has seen one.
+const serviceLookInterval = time.Second
+
 // Boot is a reading of a clock that nobody can set, and that outlasts a process.
 type Boot struct {
 	// ID names one start of the machine, or is empty if that is unknown.
@@ -27,6 +30,7 @@ type Boot struct {
 type anchor struct {
 	Boot
 	Time, Stepped tuple.Time
+	Stopped       bool `cbor:",omitempty"`
 }
 
 type anchoring struct {
@@ -37,45 +41,50 @@ type anchoring struct {
 	anchors    chan anchor
 	// hadService is set if an earlier run saw the clock Synchronized.
 	hadService bool
+	// clockUnset is set if the machine has booted since then. Its clock shows only what the hardware kept, until the time
+	// service, the other voters or the operator vouch for it. No anchor is saved meanwhile, so this outlasts a restart.
+	clockUnset bool
+	// clockStopped is set from a pause that only the hardware clock showed, until the other voters or the operator vouch for the time.
+	clockStopped bool
 }
 
 // rememberedTime returns the log's time by the inherited anchor, or zero.
-func (c *core) rememberedTime() tuple.Time {
-	if c.inherited == nil {
+func (k *timekeeper) rememberedTime() tuple.Time {
+	if k.inherited == nil {
 		return 0
 	}
-	return c.inherited.Time + micros(c.clockReadAt)
+	return k.inherited.Time + micros(k.clockReadAt)
 }
 
-func (c *core) renewAnchor() {
-	if moved := c.logAtStart - c.anchoredAt; max(moved, -moved) <= micros(jumpTime) {
+func (k *timekeeper) renewAnchor() {
+	if moved := k.logAtStart - k.anchoredAt; max(moved, -moved) <= micros(jumpTime) {
 		return
 	}
-	c.anchoredAt = c.logAtStart
+	k.anchoredAt = k.logAtStart
 	select {
-	case <-c.anchors:
+	case <-k.anchors:
 	default:
 	}
-	if boot := c.config.Boot(); boot.ID != "" {
-		boot.Synchronized = boot.Synchronized || c.hadService
-		c.anchors <- anchor{boot, c.logAtStart + micros(c.uptime()), c.lone.stepped}
+	if boot := k.config.Boot(); boot.ID != "" {
+		boot.Synchronized = boot.Synchronized || k.hadService
+		k.anchors <- anchor{boot, k.logAtStart + micros(k.uptime()), k.lone.stepped, k.clockStopped}
 	}
 }
 
 // recallAnchor takes an anchor that is missing or damaged for one from before the machine restarted.
-func (c *core) recallAnchor() {
-	c.anchors = make(chan anchor, 1)
+func (k *timekeeper) recallAnchor() {
+	k.anchors = make(chan anchor, 1)
 	var a anchor
-	data, err := disk.ReadChecked(c.config.FS, c.config.FS.PathJoin(c.config.Dir, anchorFile))
+	data, err := disk.ReadChecked(k.config.FS, k.config.FS.PathJoin(k.config.Dir, anchorFile))
 	if err != nil || decode(data, &a) != nil {
 		return
 	}
-	if now := c.config.Boot(); a.ID == now.ID && a.Age <= now.Age {
-		elapsed := now.Age - a.Age - c.uptime()
+	if now := k.config.Boot(); a.ID == now.ID && a.Age <= now.Age {
+		elapsed := now.Age - a.Age - k.uptime()
 		a.Time, a.Stepped = a.Time+micros(elapsed), faded(a.Stepped, elapsed)
-		c.inherited = &a
+		k.inherited, k.clockStopped = &a, a.Stopped
 	}
-	c.hadService = a.Synchronized
+	k.hadService, k.clockUnset = a.Synchronized, a.Synchronized && k.inherited == nil
 }
 
 func (v *Voter) saveAnchors(anchors <-chan anchor) {

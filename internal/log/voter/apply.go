@@ -35,6 +35,8 @@ type snapshot struct {
 	Version format.Level
 	State   sequence.State
 	Members membership
+	// Former is as in memberships. Version 6 did not keep it.
+	Former []string `cbor:",omitempty"`
 	// Departed matters only to the voter that wrote it, which was the only one.
 	Departed *departed `cbor:",omitempty"`
 }
@@ -54,14 +56,18 @@ func (c *core) mark() *raftlog.Mark {
 	c.markedIndex = c.appliedIndex
 	return &raftlog.Mark{
 		Index: c.appliedIndex, Term: c.appliedTerm, Revision: uint64(c.machine.Revision),
-		State: encode(snapshot{Version: max(c.machine.Format(), format.Level1), State: c.machine.State, Members: c.members, Departed: c.departed.Load()}),
+		State: encode(snapshot{
+			Version: max(c.machine.Format(), format.Level1), State: c.machine.State, Members: c.members,
+			Former: c.former, Departed: c.departed.Load(),
+		}),
 	}
 }
 
 // restore replaces the state with that of a mark.
 func (c *core) restore(m raftlog.Mark, s *snapshot) {
-	c.machine, c.members = sequence.NewMachine(s.State), s.Members
+	c.machine, c.members, c.former = sequence.NewMachine(s.State), s.Members, s.Former
 	c.machine.Fit(c.config.MemoryBytes/3, c.config.MemoryBytes/6)
+	c.machine.KeepFor(c.config.History)
 	c.machine.FitLog(int(c.diskBytes / archiveShare))
 	c.appliedIndex, c.appliedTerm = m.Index, m.Term
 	c.tail.reset(c.machine.State, m.Index)
@@ -82,7 +88,7 @@ func (c *core) apply(entries []*raftpb.Entry) error {
 		}
 	}
 	if c.raft != nil {
-		c.answerReads()
+		c.reads.answer()
 		c.takeOffice()
 	}
 	return nil
@@ -110,11 +116,12 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 		c.tell(life.Applied{Term: c.batchTerm, Break: batch.Break})
 	}
 	if c.sequencer == nil && len(batch.IDs) > 0 {
-		c.followLogTime(batch.Time)
+		c.clock.followLogTime(batch.Time)
 	}
 	c.inFlightBytes = max(c.inFlightBytes-len(e.GetData()), 0)
 	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes(), sitting)
-	c.settleBatch(batch)
+	c.cadence.add(batch)
+	c.requests.settleBatch(batch)
 	if turned && c.appliedIndex > c.markedIndex {
 		c.write(raftlog.Write{Mark: c.mark()})
 		if cut, ok := c.log.Cut(c.log.MarkAtMost(uint64(min(c.machine.Trimmed, c.machine.RebuiltFrom()))), c.archiveFrom.Load()); ok {
@@ -133,7 +140,7 @@ func (c *core) applyMembers(e *raftpb.Entry) error {
 		return err
 	}
 	c.noteDeparture(next)
-	c.members = next
+	c.members, c.former = next, c.formerAfter(next)
 	if c.raft != nil {
 		c.committed = next
 		c.reconfigure()

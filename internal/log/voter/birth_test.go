@@ -112,6 +112,9 @@ func TestAClusterOfCopiesGoesOnAtTheOperatorsWordAndNeedsItOnce(t *testing.T) {
 					}
 					give(g)
 					g.mustResumeAfterAPowerCut(g.hosts, revision)
+					if forks := new(g.hosts[0].Checkpoint()).Epochs().ForksAfter(0); len(forks) != 1 {
+						g.Errorf("the log has the forks %v, and clients must wait for a promotion just once", forks)
+					}
 				})
 			})
 		}

@@ -3,7 +3,7 @@ package voter
 import (
 	"time"
 
-	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/log/voter/sequence"
 )
 
 // An entry costs every voter a sync, and every process several frames and wake-ups: about as much as 150 writes do.
@@ -11,20 +11,26 @@ import (
 const (
 	shortestCadence, longestCadence = 8 * time.Millisecond, 20 * time.Millisecond
 	// cadencePerRate makes it the longest at 16,000 writes a second.
-	cadencePerRate = 1250 * time.Nanosecond
+	cadencePerRate      = 1250 * time.Nanosecond
+	ordinaryRecordBytes = 256
 	// rateGain is the weight of the last tick in a rate.
 	rateGain = 1.0 / 4
 )
 
 // cadence follows the rate of commits, which every voter sees.
 type cadence struct {
-	revision  tuple.Revision
+	// writes counts those since the last tick. A long record counts as the ordinary ones that it could hold.
+	writes    int
 	perSecond float64
 }
 
-func (c *cadence) tick(revision tuple.Revision) {
-	sample := min(float64(revision-c.revision)/tickInterval.Seconds(), 2*float64(longestCadence/cadencePerRate))
-	c.revision, c.perSecond = revision, c.perSecond+rateGain*(sample-c.perSecond)
+func (c *cadence) add(b *sequence.Batch) {
+	c.writes += max(len(b.IDs), len(b.Records)/ordinaryRecordBytes)
+}
+
+func (c *cadence) tick() {
+	sample := min(float64(c.writes)/tickInterval.Seconds(), 2*float64(longestCadence/cadencePerRate))
+	c.writes, c.perSecond = 0, c.perSecond+rateGain*(sample-c.perSecond)
 }
 
 // get returns the least time between two entries of a group of voters that has no Haste.

@@ -85,11 +85,11 @@ func (c *Caller) Propose(proposals []Submission) {
 		case v.hasKeysAsOf(p.readAt):
 			keyed = append(keyed, p)
 		default: // It needs a trip to other voters, which no other proposal should wait for.
-			go c.admit([]*pending{p})
+			go c.admitKeyed([]*pending{p})
 		}
 	}
 	if len(keyed) > 0 {
-		go c.admit(keyed)
+		go c.admitKeyed(keyed)
 	}
 	c.admit(unkeyed)
 }
@@ -120,35 +120,65 @@ func (p *pending) inspect(d *change.ProposalDecoder, leading bool) error {
 	return nil
 }
 
-// admit hands the core the proposals that repeat no idempotency key, and that the disks have room for.
+// admit hands the core the proposals that the disks have room for.
 func (c *Caller) admit(batch []*pending) {
 	batch = slices.DeleteFunc(batch, func(p *pending) (answered bool) {
-		first, err := c.findKey(p)
-		if err == nil && first.Revision == 0 {
-			err = c.voter.checkRoom(p.need, p.sizeBytes)
+		err := c.voter.checkRoom(p.need, p.sizeBytes)
+		if err != nil {
+			c.deliver(Outcome{Number: p.number, Err: err})
 		}
-		answered = err != nil || first.Revision != 0
-		if answered {
+		return err != nil
+	})
+	if len(batch) > 0 {
+		c.voter.post(c.ctx, func(core *core) { core.requests.submit(batch) })
+	}
+}
+
+// A search for a key that takes over cachedKeyTime has probably waited for the disk, so the rest of its batch are prefetched.
+// Prefetching what the page cache has would add a quarter to the cost of a search.
+const cachedKeyTime = 50 * time.Microsecond
+
+// admitKeyed answers the proposals that repeat an idempotency key, and admits the others. It may wait for the disk.
+func (c *Caller) admitKeyed(batch []*pending) {
+	ctx, cancel := untilLastExpiry(c.ctx, batch)
+	defer cancel()
+	unfetched := batch
+	batch = slices.DeleteFunc(batch, func(p *pending) (answered bool) {
+		began := time.Now()
+		first, err := c.voter.findKey(ctx, p.named, p.readAt)
+		if len(unfetched) > 0 {
+			unfetched = unfetched[1:]
+		}
+		for isCold := time.Since(began) > cachedKeyTime; isCold && len(unfetched) > 0; unfetched = unfetched[1:] {
+			c.voter.keys.Prefetch(unfetched[0].named)
+		}
+		if answered = err != nil || first.Revision != 0; answered {
 			c.deliver(Outcome{p.number, first, err})
 		}
 		return answered
 	})
-	if len(batch) > 0 {
-		c.voter.post(c.ctx, func(core *core) { core.submit(batch) })
-	}
+	now := time.Now()
+	c.admit(slices.DeleteFunc(batch, func(p *pending) bool {
+		cause := p.abandoned(now)
+		if cause != nil {
+			c.deliver(Outcome{Number: p.number, Err: cause})
+		}
+		return cause != nil
+	}))
 }
 
-func (c *Caller) findKey(p *pending) (change.Receipt, error) {
-	if !p.named.Keyed() {
-		return change.Receipt{}, nil
+// untilLastExpiry returns a context that ends once nobody waits for any proposal of a batch.
+func untilLastExpiry(ctx context.Context, batch []*pending) (context.Context, context.CancelFunc) {
+	var last time.Time
+	for _, p := range batch {
+		if p.expiry.IsZero() {
+			return ctx, func() {}
+		}
+		if p.expiry.After(last) {
+			last = p.expiry
+		}
 	}
-	ctx := c.ctx
-	if !p.expiry.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, p.expiry)
-		defer cancel()
-	}
-	return c.voter.findKey(ctx, p.named, p.readAt)
+	return context.WithDeadline(ctx, last)
 }
 
 func (c *Caller) deliver(outcomes ...Outcome) {
@@ -186,18 +216,18 @@ func (c *Caller) onlyOutcome() (change.Receipt, error) {
 }
 
 // answer gives a request's caller its outcome, at the end of the round.
-func (c *core) answer(p *pending, receipt change.Receipt, err error) {
+func (rs *requests) answer(p *pending, receipt change.Receipt, err error) {
 	if len(p.caller.settled) == 0 {
-		c.answered = append(c.answered, p.caller)
+		rs.answered = append(rs.answered, p.caller)
 	}
 	p.caller.settled = append(p.caller.settled, Outcome{p.number, receipt, err})
 }
 
-func (c *core) flushCallers() {
-	for _, caller := range c.answered {
+func (rs *requests) flushCallers() {
+	for _, caller := range rs.answered {
 		caller.deliver(caller.settled...)
 		caller.settled = caller.settled[:0]
 	}
-	clear(c.answered)
-	c.answered = c.answered[:0]
+	clear(rs.answered)
+	rs.answered = rs.answered[:0]
 }

@@ -63,8 +63,8 @@ func TestALeaderThatWakesFromASuspensionUsesNoOldTime(t *testing.T) {
 			leader, _ := g.split()
 			if voters == 1 { // Its system tells it of the suspension, which it would otherwise take for a wrong clock.
 				leader.post(g.Context(), func(c *core) {
-					before := c.suspended
-					c.suspendedTime = func() time.Duration { return before + time.Duration(leader.skew.Load()) }
+					before := c.clock.suspended
+					c.clock.suspendedTime = func() time.Duration { return before + time.Duration(leader.skew.Load()) }
 				})
 			}
 			g.write(leader, "before")
@@ -138,8 +138,8 @@ func TestALoneVoterFollowsALongStepOnlyAfterASuspensionOrARestart(t *testing.T) 
 		g.wantTime(h, "corrected", 0, 0)
 
 		h.post(g.Context(), func(c *core) {
-			total := c.suspended + long
-			c.suspendedTime = func() time.Duration { return total }
+			total := c.clock.suspended + long
+			c.clock.suspendedTime = func() time.Duration { return total }
 			h.skew.Store(int64(long))
 		})
 		g.wantTime(h, "suspended", long, 0)

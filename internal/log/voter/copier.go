@@ -104,9 +104,19 @@ func askInTurn(peers []Peer, ask func(Peer) (has bool, _ error)) (down, failed e
 
 func (v *Voter) keysAreStuck() bool { return v.keysCopy.cause() != "" && v.keys.Incomplete() != 0 }
 
+// keysAreLost reports whether all the voters have answered, some keys are with none, and those have not been given up.
+func (v *Voter) keysAreLost() bool {
+	tries := v.keysCopy.latest.Load()
+	return tries != nil && errors.Is(tries.cause, errKeysLost) && v.keysAreStuck() && uint64(v.keys.Incomplete()) != v.keysCopy.skipped.Load()
+}
+
 // stuckCopy says which copy keeps failing, why, and what to do, or returns "".
 func (v *Voter) stuckCopy() string {
 	name := v.config.Name
+	if v.keysAreLost() {
+		return fmt.Sprintf("%s lacks idempotency keys, and no other voter has them, so writes that have a key fail. "+
+			"Stop the jobs that may retry writes of the last day, and run `pemba accept-repeats`. A retry may then be applied twice", name)
+	}
 	if v.keysAreStuck() {
 		return fmt.Sprintf("%s lacks idempotency keys (%s), so writes that have a key fail there. Start or reconnect what is down. "+
 			"If it is lost, run `pemba voter skip-copy %s`, after which the retry of an earlier write may be applied twice", name, v.keysCopy.cause(), name)
@@ -127,7 +137,7 @@ func (v *Voter) skipCopy() (outcome string, _ error) {
 		return refuse("has not caught up, so it does not know yet what it lacks: run this once `pemba status` says that its copy fails")
 	case v.keysAreStuck():
 		v.keysCopy.skipped.Store(uint64(v.keys.Incomplete()))
-		outcome = "goes on without the idempotency keys that only voters which are down may have"
+		outcome = "goes on without the idempotency keys that no voter within reach has, so the retry of an earlier write may be applied twice"
 	case v.lacksTrail():
 		v.trail.skipped.Store(v.tail.resets.Load())
 		outcome = "no longer waits for the audit trail. It still copies what it can, and the rest is lost when the last voter that has it leaves"

@@ -43,18 +43,6 @@ type core struct {
 	raft *raft.RawNode
 	// term and leader are as of the last round.
 	term, leader uint64
-	// silentTicks counts the ticks since there was reason to believe in a leader.
-	silentTicks int
-	// elections counts the terms that have begun since there was a leader.
-	elections int
-	// electionAt is the tick at which the last of those began.
-	electionAt int
-	candidacy  candidacy
-	// yieldsUntil is the tick until which this voter leaves the field to a rival, or zero if it has not since the leader changed.
-	yieldsUntil int
-	// rivalUntil is the tick by which the last rival to which it would yield asks again.
-	rivalUntil int
-	resigned   bool
 	// neededForKeysAt is the last tick at which new idempotency keys could not be left to the others.
 	neededForKeysAt int
 
@@ -63,11 +51,15 @@ type core struct {
 	peering
 	noting
 	births
-	proposing
 	leading
-	reading
 	writing
-	timing
+	election election
+	requests requests
+	reads    reads
+	clock    timekeeper
+	// limit is the cluster's, and nodeIsStrained is set if any node has one. See limit.go.
+	limit          int
+	nodeIsStrained bool
 	// typicalRoomAt is the last uptime at which this disk had room, or a majority was not known to have.
 	typicalRoomAt time.Duration
 	recentRoom    recentRoom
@@ -75,22 +67,29 @@ type core struct {
 }
 
 func newCore(v *Voter, self Member) *core {
-	return &core{
-		Voter: v, self: self, id: self.ID(), started: time.Now(),
-		applied:   applied{machine: sequence.NewMachine(sequence.State{})},
-		births:    births{newBirths: make(chan struct{}, 1)},
-		peering:   peering{peers: map[uint64]*peer{}},
-		proposing: proposing{pending: map[change.RequestID]*pending{}, limit: NoLimit},
-		writing:   writing{toDisk: make(chan []diskWrite, 1)},
+	c := &core{
+		Voter: v, self: self, id: self.ID(), started: time.Now(), limit: NoLimit,
+		applied: applied{machine: sequence.NewMachine(sequence.State{})},
+		births:  births{newBirths: make(chan struct{}, 1)},
+		peering: peering{peers: map[uint64]*peer{}},
+		writing: writing{toDisk: make(chan []diskWrite, 1)},
 	}
+	c.election, c.reads = election{core: c}, reads{core: c}
+	c.requests = requests{core: c, pending: map[change.RequestID]*pending{}}
+	return c
 }
 
 // start does what need not wait for the loop, so that a lone voter is ready when Open returns.
 func (c *core) start() {
-	c.readClock()
+	c.clock.hardware = c.hardware
+	c.clock.readClock()
 	config := life.Config{Self: c.self, Listed: c.config.Members, Reachable: c.config.Endpoint != nil && !c.config.Private, Private: c.config.Private}
-	config.Seat, config.Copied = c.config.seat(bootName()), c.config.isCopy()
-	c.tell(life.Started{Config: config, Note: c.recall(), Clock: c.config.Clock(), Seed: rand.Uint64()})
+	config.Lockset, config.Copied = c.config.lockset(bootName()), c.config.isCopy()
+	diskIsLatest, err := c.keepWatermark(c.self, config.Lockset)
+	if err != nil {
+		c.stop(err)
+	}
+	c.tell(life.Started{Config: config, Note: c.recall(), DiskIsLatest: diskIsLatest, Clock: c.config.Clock(), Seed: rand.Uint64()})
 	c.tickLife()
 	c.publishStatus()
 }
@@ -142,15 +141,15 @@ func (c *core) tick() {
 	c.tickClock()
 	c.tickPeers()
 	c.tickLimit()
-	c.cadence.tick(c.machine.Revision)
+	c.cadence.tick()
 	c.tickRoom()
 	c.tickKeys()
 	c.tickLife()
 	if c.raft != nil {
 		c.tickFitness()
-		c.tickElection()
-		c.tickRequests()
-		c.tickReads()
+		c.election.tick()
+		c.requests.tick()
+		c.reads.tick()
 		c.tickLeader()
 	}
 	c.publishStatus()
@@ -160,7 +159,7 @@ func (c *core) tick() {
 func (c *core) round() (wait time.Duration) {
 	appended := false
 	for c.raft != nil && c.running.Err() == nil {
-		forwardIn := c.sendRequests()
+		forwardIn := c.requests.send()
 		switch inFlight := c.inFlightBytes; {
 		case c.sequencer == nil:
 			wait = forwardIn
@@ -168,7 +167,7 @@ func (c *core) round() (wait time.Duration) {
 			wait = c.appendRequests()
 			appended = c.inFlightBytes > inFlight
 		}
-		c.sendReads()
+		c.reads.send()
 		if !c.raft.HasReady() {
 			break
 		}
@@ -178,20 +177,20 @@ func (c *core) round() (wait time.Duration) {
 		wait = time.Nanosecond
 	}
 	c.flushDisk()
-	c.flushCallers()
+	c.requests.flushCallers()
 	c.flushPeers()
 	return wait
 }
 
 func (c *core) handle(ready raft.Ready) {
-	c.dropDoubtfulReads(&ready)
+	c.reads.dropDoubtful(&ready)
 	if status := c.raft.BasicStatus(); status.GetTerm() != c.term || status.Lead != c.leader {
 		c.changeLeader(status.GetTerm(), status.Lead)
 	}
 	for _, m := range ready.Messages {
 		c.route(m)
 	}
-	c.confirmReads(ready.ReadStates)
+	c.reads.confirm(ready.ReadStates)
 }
 
 // route hands a message from Raft to the disk, the state machine, a peer, or back to Raft.
@@ -219,7 +218,7 @@ func (c *core) route(m *raftpb.Message) {
 // step gives Raft a message. It refuses only those from voters that it does not know, which is no fault here.
 func (c *core) step(m *raftpb.Message) {
 	if m.GetType() == raftpb.MsgReadIndex && len(m.GetEntries()) == 1 {
-		c.tellTiming(m.GetEntries()[0].GetData())
+		c.reads.tellTiming(m.GetEntries()[0].GetData())
 	}
 	if err := c.raft.Step(m); err != nil {
 		c.config.Logger.Debug("dropped a Raft message", "type", m.GetType(), "cause", err)
@@ -228,18 +227,18 @@ func (c *core) step(m *raftpb.Message) {
 
 func (c *core) changeLeader(term, leader uint64) {
 	c.noteLostLead()
-	c.yieldsUntil = 0
+	c.election.yieldsUntil = 0
 	if term != c.term && leader == raft.None {
-		c.awaitElection(term)
+		c.election.await(term)
 	}
 	if leader != raft.None {
-		c.elections = 0
+		c.election.terms = 0
 		c.config.Logger.Info("the log has a leader", "leader", c.life.NameOf(leader), "term", term)
 	}
 	c.term, c.leader, c.leading = term, leader, leading{}
 	c.tell(life.ViewChanged{})
-	c.redirectRequests()
-	c.resendReads()
+	c.requests.redirect()
+	c.reads.resend()
 	c.publishStatus()
 }
 

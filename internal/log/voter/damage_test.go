@@ -11,6 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/log/voter/keyindex"
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -34,6 +37,20 @@ var harms = map[string]func([]byte) []byte{
 	"with a wrong bit at last": func(b []byte) []byte { b[max(len(b)-10, 0)] ^= 1; return b },
 }
 
+// readAllKeys has a voter read all the files of its index, and fails if it cannot find a key that it has stored.
+func (g *group) readAllKeys(h *host) error {
+	var rows []keyindex.Row
+	_, err := h.keys.Export(g.Context(), nil, func(r keyindex.Row, _ time.Duration) { rows = append(rows, r) })
+	for i := 0; i < len(rows) && err == nil; i++ {
+		var found change.Receipt
+		found, err = h.keys.Find(g.Context(), change.Idempotency{Key: rows[i].Key, Digest: rows[i].Digest})
+		if err == nil && found.Revision != rows[i].Stamp.Revision {
+			g.Fatalf("the key of revision %d has the receipt %+v", rows[i].Stamp.Revision, found)
+		}
+	}
+	return err
+}
+
 // startUntilItLasts starts a voter again if it stops, as it may when it meets damage.
 func (g *group) startUntilItLasts(h *host) {
 	for range 3 {
@@ -41,7 +58,7 @@ func (g *group) startUntilItLasts(h *host) {
 		for end := time.Now().Add(time.Minute); !h.Status().Ready() && time.Now().Before(end) && h.running.Err() == nil; {
 			pause.For(h.running, tickInterval)
 		}
-		if _, _, err := h.keys.Page(g.Context(), nil); err == nil && h.Status().Ready() {
+		if g.readAllKeys(h) == nil && h.Status().Ready() {
 			return
 		}
 		h.endpoint.Close()
@@ -63,7 +80,13 @@ func TestDamageToAnyFileOfAVoterCostsNoKeyAndNoWrite(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		g.kill(h)
 		sound := &host{disk: h.disk}
+		tables := 0
 		for _, path := range filesUnder(sound.disk, "log") {
+			if strings.HasSuffix(path, ".table") && invariants.Enabled { // There are over a hundred. The run without the race detector harms all.
+				if tables++; tables%32 != 1 {
+					continue
+				}
+			}
 			for _, harm := range slices.Sorted(maps.Keys(harms)) {
 				h.disk = sound.copyDisk()
 				content := must.Get(disk.ReadFile(h.disk, path))
@@ -94,7 +117,7 @@ func TestDamageToAnyFileOfAVoterCostsNoKeyAndNoWrite(t *testing.T) {
 func (g *group) damageKeys(h *host) {
 	g.kill(h)
 	for _, path := range filesUnder(h.disk, "log/"+keysFolder) {
-		if strings.Contains(path, "/MANIFEST-") {
+		if strings.HasSuffix(path, "/manifest") {
 			content := must.Get(disk.ReadFile(h.disk, path))
 			content[10] ^= 1
 			file := must.Get(h.disk.Create(path, vfs.WriteCategoryUnspecified))
@@ -122,14 +145,14 @@ func TestAVoterThatRemovalsHaveLeftAloneKeepsItsDamagedKeys(t *testing.T) {
 	})
 }
 
-// sealFirst removes a folder's seal before its other files, and is then killed.
-type sealFirst struct{ vfs.FS }
+// manifestFirst removes a folder's manifest before its other files, and is then killed.
+type manifestFirst struct{ vfs.FS }
 
-func (fs sealFirst) RemoveAll(dir string) error {
+func (fs manifestFirst) RemoveAll(dir string) error {
 	if _, err := fs.Stat(dir); err != nil {
 		return nil //nolint:nilerr // There is nothing to remove.
 	}
-	return errors.Join(errors.New("killed"), fs.Remove(fs.PathJoin(dir, "seal")))
+	return errors.Join(errors.New("killed"), fs.Remove(fs.PathJoin(dir, "manifest")))
 }
 
 func TestAKillWhileKeysAreDiscardedLeavesNoneOfTheirFiles(t *testing.T) {
@@ -137,7 +160,7 @@ func TestAKillWhileKeysAreDiscardedLeavesNoneOfTheirFiles(t *testing.T) {
 		h := g.hosts[0]
 		config := h.config
 		g.damageKeys(h)
-		config.FS = sealFirst{h.disk}
+		config.FS = manifestFirst{h.disk}
 		if v, err := Open(config); err == nil {
 			v.Close()
 			g.Fatal("nothing was discarded")

@@ -32,7 +32,7 @@ func (g *group) demoted(judge *host) []*host {
 func withOutage(t *testing.T, voters int, test func(g *group, alive, dead []*host)) {
 	t.Run(fmt.Sprint(voters), func(t *testing.T) {
 		withGroup(t, voters, func(g *group) {
-			g.raiseFormat(format.Level4)
+			g.raiseFormat(format.Oldest)
 			alive, dead := g.hosts[:voters/2+1], slices.Clone(g.hosts[voters/2+1:])
 			g.kill(dead...)
 			time.Sleep(life.DemotionTime + 5*time.Second)
@@ -114,7 +114,7 @@ func TestAnEmptyDiskEndsTheWaitOfADemotedVoterThatReturnsTooLate(t *testing.T) {
 func TestADemotedVoterThatWasOnlyCutOffStandsInForALostOne(t *testing.T) {
 	knownbug.Expect(t, "demoted-voter-cannot-stand-in", "never happened", func(t *testing.T) {
 		withGroup(t, 3, func(g *group) {
-			g.raiseFormat(format.Level4)
+			g.raiseFormat(format.Oldest)
 			heal := g.cut(g.hosts[:2], g.hosts[2:])
 			time.Sleep(life.DemotionTime + 15*time.Second)
 			g.kill(g.hosts[1])
@@ -151,13 +151,10 @@ func TestAnyVoterCanBeSwappedWhileOneIsDemoted(t *testing.T) {
 }
 
 func TestNobodyIsDemoted(t *testing.T) {
-	for name, c := range map[string]struct {
-		voters int
-		level  format.Level
-	}{"at an old format": {3, format.Level3}, "of an even number": {4, format.Level4}, "with one to spare": {5, format.Level4}} {
+	for name, voters := range map[string]int{"of an even number": 4, "with one to spare": 5} {
 		t.Run(name, func(t *testing.T) {
-			withGroup(t, c.voters, func(g *group) {
-				g.raiseFormat(c.level)
+			withGroup(t, voters, func(g *group) {
+				g.raiseFormat(format.Oldest)
 				g.kill(g.hosts[1])
 				if time.Sleep(2 * life.DemotionTime); g.hosts[0].Status().MembersChanged {
 					g.Errorf("the members have changed to %+v", g.hosts[0].Status().Peers)
@@ -180,7 +177,7 @@ func TestADemotionIsForgottenWhenTheRiseOfFormatIsLostWithIt(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		alive, dead := g.hosts[:3], slices.Clone(g.hosts[3:])
 		g.kill(dead[0])
-		g.raiseFormat(format.Level4)
+		g.raiseFormat(format.Oldest)
 		g.kill(dead[1])
 		time.Sleep(life.DemotionTime + 5*time.Second)
 		loseAllButTheDemoted(g, alive, dead)
@@ -217,7 +214,7 @@ func TestADemotedVoterReturnsWithAnyDiskToATrimmedLog(t *testing.T) {
 			withGroup(t, 3, func(g *group) {
 				first, second, demoted := g.hosts[0], g.hosts[1], g.hosts[2]
 				old := demoted.copyDisk()
-				g.raiseFormat(format.Level4)
+				g.raiseFormat(format.Oldest)
 				switch g.kill(demoted); disk {
 				case "old":
 					demoted.disk = old
@@ -305,7 +302,7 @@ func TestTwoVotersThatStartWithDifferentClocksDoubtTheTime(t *testing.T) {
 // The last answer of a voter that has died waits for the leader through a long pause. That of the one that lives is lost.
 func TestALeaderThatWakesDemotesNoVoterOnOldAnswers(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
-		g.raiseFormat(format.Level4)
+		g.raiseFormat(format.Oldest)
 		time.Sleep(time.Minute)
 		leader, others := g.split()
 		living, dying := others[0], others[1]

@@ -3,7 +3,6 @@ package voter
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,29 +42,46 @@ const (
 	unreachableCost = time.Second
 )
 
-func (c *core) tickElection() {
-	if c.leader == c.id {
-		c.silentTicks = 0
-		c.raft.Tick()
+// election decides when this voter stands, and whom it heeds.
+type election struct {
+	core *core
+	// silentTicks counts the ticks since there was reason to believe in a leader.
+	silentTicks int
+	// terms counts the terms that have begun since there was a leader.
+	terms int
+	// beganAt is the tick at which the last of those began.
+	beganAt   int
+	candidacy candidacy
+	// yieldsUntil is the tick until which this voter leaves the field to a rival, or zero if it has not since the leader changed.
+	yieldsUntil int
+	// rivalUntil is the tick by which the last rival to which it would yield asks again.
+	rivalUntil int
+	resigned   bool
+}
+
+func (e *election) tick() {
+	if e.core.leader == e.core.id {
+		e.silentTicks = 0
+		e.core.raft.Tick()
 		return
 	}
-	if !c.excusesSilence() || c.ticks%2 == 0 {
-		c.silentTicks++
+	if !e.core.excusesSilence() || e.core.ticks%2 == 0 {
+		e.silentTicks++
 	}
-	if c.electionIsLost() {
-		c.silentTicks = max(c.silentTicks, vacantTicks)
+	if e.isLost() {
+		e.silentTicks = max(e.silentTicks, vacantTicks)
 	}
-	if c.leaderIsLate() { // The line must be settled by the time that it is needed.
-		c.pingVoters()
+	if e.leaderIsLate() { // The line must be settled by the time that it is needed.
+		e.core.pingVoters()
 	}
-	if c.silentTicks >= forgetTicks && c.leader != raft.None {
-		_ = c.raft.ForgetLeader() // It cannot fail.
+	if e.silentTicks >= forgetTicks && e.core.leader != raft.None {
+		_ = e.core.raft.ForgetLeader() // It cannot fail.
 	}
-	if overdue := c.silentTicks - campaignTicks; overdue >= 0 && overdue%staggerTicks == 0 && overdue/staggerTicks >= c.placeInLine() && !c.awaitsSlowVote() {
-		if overdue/staggerTicks == c.placeInLine() {
-			c.config.Logger.Info("no leader has been heard, so this voter asks for votes")
+	if overdue := e.silentTicks - campaignTicks; overdue >= 0 && overdue%staggerTicks == 0 && overdue/staggerTicks >= e.placeInLine() && !e.core.awaitsSlowVote() {
+		if overdue/staggerTicks == e.placeInLine() {
+			e.core.config.Logger.Info("no leader has been heard, so this voter asks for votes")
 		}
-		c.campaign()
+		e.campaign()
 	}
 }
 
@@ -85,14 +101,14 @@ func (c *core) pingVoters() {
 	}
 }
 
-// awaitElection sets the time until this voter stands, as a term begins that has no leader yet.
-func (c *core) awaitElection(term uint64) {
-	if term == c.vacantTerm {
-		c.silentTicks = vacantTicks
+// await sets the time until this voter stands, as a term begins that has no leader yet.
+func (e *election) await(term uint64) {
+	if term == e.core.vacantTerm {
+		e.silentTicks = vacantTicks
 		return
 	}
-	c.elections, c.electionAt = c.elections+1, c.ticks
-	c.silentTicks = -c.electionTicks()
+	e.terms, e.beganAt = e.terms+1, e.core.ticks
+	e.silentTicks = -e.allowedTicks()
 }
 
 // candidacy is the longest log for which votes have been asked in a term.
@@ -102,12 +118,12 @@ type candidacy struct {
 }
 
 // noteCandidacy is shown each message that is sent or received.
-func (c *core) noteCandidacy(m *raftpb.Message) {
-	if m.GetType() != raftpb.MsgVote || m.GetTerm() < c.candidacy.term {
+func (e *election) noteCandidacy(m *raftpb.Message) {
+	if m.GetType() != raftpb.MsgVote || m.GetTerm() < e.candidacy.term {
 		return
 	}
-	if last := positionIn(m); m.GetTerm() > c.candidacy.term || c.candidacy.last.Before(last) {
-		c.candidacy = candidacy{m.GetTerm(), last}
+	if last := positionIn(m); m.GetTerm() > e.candidacy.term || e.candidacy.last.Before(last) {
+		e.candidacy = candidacy{m.GetTerm(), last}
 	}
 }
 
@@ -115,64 +131,68 @@ func positionIn(request *raftpb.Message) recovery.Position {
 	return recovery.Position{Term: request.GetLogTerm(), Index: request.GetIndex()}
 }
 
-// electionIsLost reports whether this term's election is not worth waiting for. That happens when a stalled leader's
+// isLost reports whether this term's election is not worth waiting for. That happens when a stalled leader's
 // entries reach the others between their pre-votes and their votes.
-func (c *core) electionIsLost() bool {
-	return c.candidacy.term == c.term && c.sentInTerm != c.term && c.unelectable(c.candidacy.last)
+func (e *election) isLost() bool {
+	return e.candidacy.term == e.core.term && e.core.requests.sentInTerm != e.core.term && e.core.unelectable(e.candidacy.last)
 }
 
 // doubt shortens the wait for a leader whose stream has ended, as it does at once when its process is killed.
 // If the leader lives, the next heartbeat undoes this, and one doubter cannot depose it.
-func (c *core) doubt(p *peer) {
-	if p.doubted = true; p.id == c.leader {
-		c.silentTicks = max(c.silentTicks, vacantTicks)
+func (e *election) doubt(p *peer) {
+	if p.doubted = true; p.id == e.core.leader {
+		e.silentTicks = max(e.silentTicks, vacantTicks)
 	}
 }
 
-// electionTicks is the extra time that an election which has just begun is given. A vote counts only once it is synced,
+// allowedTicks is the extra time that an election which has just begun is given. A vote counts only once it is synced,
 // and only in its term, so a voter that stood again too soon would spoil every election. The first may fail by chance.
-func (c *core) electionTicks() int {
-	syncTime, _ := c.majoritysSyncTime()
-	return leastElectionTicks<<min(max(c.elections-2, 0), maxDoublings) + int(min(2*syncTime, maxVoteTime)/tickInterval)
+func (e *election) allowedTicks() int {
+	syncTime, _ := e.core.majoritysSyncTime()
+	return leastElectionTicks<<min(max(e.terms-2, 0), maxDoublings) + int(min(2*syncTime, maxVoteTime)/tickInterval)
 }
 
-func (c *core) campaign() {
-	if c.life.MayStand() && !c.stalled() && c.ticks >= c.yieldsUntil {
-		_ = c.raft.Campaign() // It cannot fail.
+func (e *election) campaign() {
+	if e.core.life.MayStand() && !e.core.stalled() && e.core.ticks >= e.yieldsUntil {
+		_ = e.core.raft.Campaign() // It cannot fail.
 	}
 }
 
 // heeds is shown each message before Raft is, and reports whether Raft should have it. A failed election costs over
 // a second, so it heads off the two ways in which one fails when the old leader or the line is in doubt.
-func (c *core) heeds(from *peer, m *raftpb.Message) bool {
-	if c.raft == nil || !c.life.Membership().Votes(m.GetFrom()) || m.GetTerm() <= c.term {
+func (e *election) heeds(from *peer, m *raftpb.Message) bool {
+	if e.core.raft == nil || !e.core.life.Membership().Votes(m.GetFrom()) || m.GetTerm() <= e.core.term {
 		return true
 	}
 	switch m.GetType() {
+	case raftpb.MsgAppResp: // A voter that starts cold ends the leader's term, and has no candidate for the next.
+		if e.core.leads() && m.GetTerm() == e.core.term+1 && from.report != nil && from.report.Cold {
+			e.core.vacantTerm = m.GetTerm()
+		}
 	case raftpb.MsgVote: // A majority has given up on the leader, so it does not matter that this voter has just heard it.
-		_ = c.raft.ForgetLeader() // It cannot fail.
+		_ = e.core.raft.ForgetLeader() // It cannot fail.
 	case raftpb.MsgPreVote: // It yields only once, in case the rival can never win.
-		if c.leader == raft.None && c.yieldsTo(m) {
-			c.rivalUntil = c.ticks + staggerTicks
-			c.yieldsUntil = cmp.Or(c.yieldsUntil, c.rivalUntil)
+		if e.core.leader == raft.None && e.yieldsTo(m) {
+			e.rivalUntil = e.core.ticks + staggerTicks
+			e.yieldsUntil = cmp.Or(e.yieldsUntil, e.rivalUntil)
 		}
 	case raftpb.MsgPreVoteResp:
-		if from.restarted && c.ticks <= c.rivalUntil { // The rival may have lacked only this voter, so it gets another turn.
-			c.yieldsUntil = c.ticks + staggerTicks
+		if from.restarted && e.core.ticks <= e.rivalUntil { // The rival may have lacked only this voter, so it gets another turn.
+			e.yieldsUntil = e.core.ticks + staggerTicks
 		}
 		from.restarted = false
-		return m.GetReject() || c.ticks >= c.yieldsUntil
+		return m.GetReject() || e.core.ticks >= e.yieldsUntil
 	}
 	return true
 }
 
 // yieldsTo reports whether a rival's request for pre-votes comes before this voter's own, so that they do not split the vote.
-func (c *core) yieldsTo(request *raftpb.Message) bool {
-	own, rivals := c.lastPosition(), positionIn(request)
+func (e *election) yieldsTo(request *raftpb.Message) bool {
+	own, rivals := e.core.lastPosition(), positionIn(request)
 	if own != rivals {
 		return own.Before(rivals)
 	}
-	return c.raft.BasicStatus().RaftState != raft.StatePreCandidate || request.GetFrom() < c.id
+	return e.core.raft.BasicStatus().RaftState != raft.StatePreCandidate || request.GetFrom() < e.core.id
 }
 
 // Resign prepares a stop that costs no election: this voter hands over if it leads, and is not chosen again.
@@ -182,7 +202,7 @@ func (v *Voter) Resign(ctx context.Context) {
 	defer cancel()
 	var successor atomic.Pointer[peer]
 	_, err := v.await(ctx, func(c *core, w waiter) {
-		c.resigned = true
+		c.election.resigned = true
 		if best := c.successor(); best != nil {
 			successor.Store(best)
 			c.transferee = best.id
@@ -196,50 +216,30 @@ func (v *Voter) Resign(ctx context.Context) {
 }
 
 // placeInLine counts the live voters that would make a better leader.
-func (c *core) placeInLine() (place int) {
-	own := c.cost()
-	for _, p := range c.soundVoters() {
-		better := cmp.Or(cmp.Compare(c.costOf(p), own), cmp.Compare(p.id, c.id)) < 0
-		if better && c.inTouch(p) && !c.fitness.PassesOver(p.id, c.uptime()) {
+func (e *election) placeInLine() (place int) {
+	own := e.core.cost()
+	for _, p := range e.core.soundVoters() {
+		better := cmp.Or(cmp.Compare(e.core.costOf(p), own), cmp.Compare(p.id, e.core.id)) < 0
+		if better && e.core.inTouch(p) && !e.core.fitness.PassesOver(p.id, e.core.uptime()) {
 			place++
 		}
 	}
 	return place
 }
 
-// cost is what a write from the farthest region would take if this voter led: the trip to it, and its trip
-// to a majority. It is rounded so that noise does not reorder voters.
-func (c *core) cost() time.Duration {
-	trips := []time.Duration{0}
-	for _, p := range c.healthyVoters() {
-		trips = append(trips, p.distance.get())
-	}
-	slices.Sort(trips)
-	missing := max(c.life.Membership().Voters()-len(trips), 0)
-	if c.unfitToLead() {
-		missing = c.life.Membership().Voters()
-	}
-	cost := trips[len(trips)-1] + trips[min(c.life.Membership().Quorum(), len(trips))-1] + time.Duration(missing)*unreachableCost
-	return cost.Round(yieldMargin / 2)
-}
-
-func (c *core) unfitToLead() bool {
-	return c.resigned || c.outrun() || c.syncTime() > slowDiskTime || c.fitness.OnProbation()
-}
-
 // leaderIsLate reports whether heartbeats have been missed, so that the voters' logs have stopped growing.
-func (c *core) leaderIsLate() bool { return c.silentTicks >= pingTicks }
+func (e *election) leaderIsLate() bool { return e.silentTicks >= pingTicks }
 
 // outrun reports whether the leader is late, and so many of the others have longer logs that they would not elect this voter.
-func (c *core) outrun() bool { return c.leaderIsLate() && c.unelectable(c.lastPosition()) }
+func (c *core) outrun() bool { return c.election.leaderIsLate() && c.unelectable(c.lastPosition()) }
 
 // unelectable reports whether so many logs go beyond a position that no majority would vote for one that ends there.
 // If any follower's does, so does the last leader's.
 func (c *core) unelectable(last recovery.Position) bool {
 	followers := 0
 	count := func(id uint64, theirs recovery.Position) {
-		fromWinner := theirs.Term >= c.term && theirs.Term > c.sentInTerm // This voter has yet to hear of that leader.
-		if id != c.sentTo && last.Before(theirs) && !fromWinner {
+		fromWinner := theirs.Term >= c.term && theirs.Term > c.requests.sentInTerm // This voter has yet to hear of that leader.
+		if id != c.requests.sentTo && last.Before(theirs) && !fromWinner {
 			followers++
 		}
 	}
@@ -265,66 +265,6 @@ func (c *core) hearsMajority() bool {
 	})
 	return 1+len(heard) >= c.life.Membership().Quorum()
 }
-
-// successor returns the best voter that this one could hand over to, or nil if there is none or it does not lead.
-func (c *core) successor() *peer { return c.successorAmong(c.soundVoters()) }
-
-func (c *core) successorAmong(sound []*peer) (best *peer) {
-	if !c.leads() {
-		return nil
-	}
-	for _, p := range sound {
-		better := best == nil || c.costOf(p) < c.costOf(best)
-		if best != nil && p.report.ShortHanded != best.report.ShortHanded {
-			better = best.report.ShortHanded
-		}
-		if c.keepsUp(p.id) && c.isUp(p.id) && !c.members.Replacing(p.id) && better {
-			best = p
-		}
-	}
-	return best
-}
-
-// yieldLeadership hands over to a clearly better voter, or to any if this one is about to be replaced.
-func (c *core) yieldLeadership() {
-	best := c.successor()
-	leaving := c.members.Replacing(c.id)
-	margin := yieldMargin
-	if syncTime, _ := c.majoritysSyncTime(); syncTime > slowElectionSync {
-		margin = unreachableCost / 2
-	}
-	deserves := func(p *peer) bool { return leaving || c.outshoneBy(p, margin) }
-	if best == nil || !deserves(best) {
-		c.outshoneTicks = 0
-	} else if c.outshoneTicks++; c.outshoneTicks >= yieldTicks || (leaving && !c.handedOver && c.transferee == raft.None) {
-		c.config.Logger.Info("handing over the lead", "to", best.Name, "its write", best.report.Cost, "this voter's", c.cost())
-		c.outshoneTicks, c.transferee = 0, best.id
-	}
-}
-
-// outshoneBy goes by costs, which hold the distances of the last minutes. So a sound leader also looks at the present trip.
-func (c *core) outshoneBy(p *peer, margin time.Duration) bool {
-	// A load that makes commits late also delays reports to whoever leads. Only the followers' trials can show that another would do better.
-	if (c.fitness.Late() && !c.unfitToLead()) || p.report.ShortHanded {
-		return false
-	}
-	if sound := c.cost() < unreachableCost; sound && p.roundTrip() > p.distance.get()+slowedTrip {
-		return false
-	}
-	return c.costOf(p)+margin <= c.cost()
-}
-
-// handOver passes the lead to the transferee once every batch is committed and the followers have been told. News
-// of a commit that reached them in the next term would be ignored, and its tokens unusable until the election ended.
-func (c *core) handOver() {
-	if c.transferee != raft.None && c.inFlightBytes == 0 {
-		c.raft.TransferLeader(c.transferee)
-		c.transferee, c.handedOver = raft.None, true
-	}
-}
-
-// transferring reports whether Raft is passing on the lead, and so takes no entries.
-func (c *core) transferring() bool { return c.raft.BasicStatus().LeadTransferee != raft.None }
 
 // momentTicks is how far a follower that keeps up may trail.
 const momentTicks = int(time.Second / 2 / tickInterval)

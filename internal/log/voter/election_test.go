@@ -12,7 +12,7 @@ import (
 // The two that are left both ask for pre-votes while the third is down, and it may come back at any point of their rounds.
 func TestTheReturnOfABareMajoritysThirdVoterSplitsNoVote(t *testing.T) {
 	withGroup(t, 5, func(g *group) {
-		g.raiseFormat(format.Level4)
+		g.raiseFormat(format.Oldest)
 		third, others := g.hosts[0], []*host{g.hosts[2], g.hosts[4]}
 		g.kill(g.hosts[1], g.hosts[3])
 		time.Sleep(life.DemotionTime + 5*time.Second)

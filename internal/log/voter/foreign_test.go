@@ -200,7 +200,7 @@ func TestAVoterThatWasReplacedWhileItWasCutOffStops(t *testing.T) {
 // rollBackPastASwap puts every disk back from before the last voter was swapped, and then starts its successor.
 func (g *group) rollBackPastASwap(beforeTheSwap func(), afterTheRollback ...func()) (successor *host) {
 	members, hosts := slices.Clone(g.members), slices.Clone(g.hosts)
-	_, err := hosts[0].Propose(g.within(time.Second), change.Proposal{ReadAt: 1, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level3)}}})
+	_, err := hosts[0].Propose(g.within(time.Second), change.Proposal{ReadAt: 1, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Oldest)}}})
 	g.must(err)
 	time.Sleep(2 * time.Second)
 	var copies []*vfs.MemFS

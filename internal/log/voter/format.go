@@ -10,7 +10,7 @@ import (
 // checkFormat refuses to raise the cluster's format to a level that some voter has not said it reads. A new cluster
 // does not wait to hear from all, since it may have been started without some.
 func (c *core) checkFormat(level format.Level) error {
-	if level <= max(c.machine.Format(), format.Level1) {
+	if level <= max(c.machine.Format(), c.config.Format.Oldest()) {
 		return nil
 	}
 	if name := c.olderThan(level, c.machine.PlacementRevision != 0); name != "" {

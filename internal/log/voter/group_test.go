@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/log/voter/watermark"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -40,6 +41,7 @@ type host struct {
 	private  bool
 	boot     func() Boot
 	hardware func() int64
+	shared   watermark.Memory
 	history  time.Duration
 	memory   int
 	endpoint *mesh.Endpoint
@@ -107,7 +109,7 @@ func (g *group) start(hosts ...*host) {
 		config := Config{
 			Name: h.member.Name, Members: members, FS: h.disk, Dir: "log", Endpoint: h.endpoint, History: h.history, MemoryBytes: h.memory, Private: h.private,
 			Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) }, Boot: h.boot, HardwareClock: h.hardware,
-			Birth: func(string) uint64 { return h.born.Load() },
+			Birth: func(string) uint64 { return h.born.Load() }, Watermark: h.shared,
 		}
 		if h.wrap != nil {
 			config.FS = h.wrap(h.disk)

@@ -150,7 +150,7 @@ func TestAWholeMembershipThatIsPutBackAndCutOffLeadsUntilItReachesTheLog(t *test
 
 func TestADistantLearnerGetsItsVoteBesideAFastWriter(t *testing.T) {
 	withGroup(t, 1, func(g *group) {
-		g.raiseFormat(format.Level4)
+		g.raiseFormat(format.Oldest)
 		first, distant := g.hosts[0], g.startNewcomer()
 		g.network.Delay(first.machine(), distant.machine(), 100*time.Millisecond)
 		ctx, stop := context.WithCancel(g.within(5 * time.Second))

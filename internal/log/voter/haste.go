@@ -2,8 +2,6 @@ package voter
 
 import (
 	"time"
-
-	"quillhouse.example/pemba/internal/model/format"
 )
 
 // On its way a write waits several times for others to join it, and its acknowledgement allows for those waits. They
@@ -33,12 +31,10 @@ func (o *overlaps) tick() { o.perSecond *= 1 - rateGain }
 
 func (o *overlaps) haste() Haste { return Haste(max(1-o.perSecond/busyOverlaps, 0)) }
 
-func (c *core) mayHasten() bool { return !c.nodeIsStrained && c.machine.Format() >= format.Level4 }
-
 // haste is the leader's, as last heard.
 func (c *core) haste() Haste {
 	switch leader := c.peers[c.leader]; {
-	case !c.mayHasten():
+	case c.nodeIsStrained:
 		return 0
 	case c.leader == c.id:
 		return c.overlaps.haste()
@@ -57,7 +53,7 @@ const (
 
 // deliveryHaste applies to a commit's way to the nodes.
 func (c *core) deliveryHaste() Haste {
-	if !c.mayHasten() {
+	if c.nodeIsStrained {
 		return 0
 	}
 	return max(c.haste(), 1-leastAllowed-Haste(c.reach())/Haste(farReach))

@@ -16,22 +16,22 @@ const (
 	maxHedgeBytes = 256 << 10
 )
 
-func (c *core) hedgeRequests() {
-	leader := c.peers[c.leader]
-	busy := c.outboxes[Small].sentBytes > min(maxHedgeBytes, c.bytesIn(shortQueueTime))
-	if leader == nil || busy || c.excusesSilence() {
+func (rs *requests) hedge() {
+	leader := rs.core.peers[rs.core.leader]
+	busy := rs.outboxes[Small].sentBytes > min(maxHedgeBytes, rs.core.bytesIn(shortQueueTime))
+	if leader == nil || busy || rs.core.excusesSilence() {
 		return
 	}
 	var overdue []*pending
-	for _, p := range c.pending {
-		if sentAt := p.resendAt - lostTicks[Small]; p.mayHedge() && c.ticks-sentAt >= hedgeTicks {
+	for _, p := range rs.pending {
+		if sentAt := p.resendAt - lostTicks[Small]; p.mayHedge() && rs.core.ticks-sentAt >= hedgeTicks {
 			overdue = append(overdue, p)
 		}
 	}
 	slices.SortFunc(overdue, func(a, b *pending) int { return cmp.Compare(a.place, b.place) })
 	for _, p := range overdue {
 		p.hedged, p.repeated = true, true
-		c.sendRequest(leader, leader.heavy, p.request)
+		rs.core.sendRequest(leader, leader.heavy, p.request)
 	}
 }
 

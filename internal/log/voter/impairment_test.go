@@ -55,7 +55,7 @@ func withFrailGroup(t *testing.T, voters int, test func(frailGroup)) {
 		}
 		g.start(g.hosts...)
 		g.awaitServing(g.hosts...)
-		g.raiseFormat(format.Level4)
+		g.raiseFormat(format.Oldest)
 		test(f)
 	})
 }
@@ -212,7 +212,7 @@ func TestASuccessorGetsNoVoteWhileTheOldVoterMustStay(t *testing.T) {
 
 // halfSwap gives the leader's successor its vote, and keeps the leader from handing over, and so from leaving.
 func (g *group) halfSwap() (old, fresh *host, others []*host) {
-	g.raiseFormat(format.Level4)
+	g.raiseFormat(format.Oldest)
 	old, others = g.split()
 	g.inCore(old, func(c *core) { c.handedOver = true })
 	fresh = g.startSuccessor(old)

@@ -1,9 +1,11 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,7 +24,8 @@ import (
 // snapshot, and between them they miss no key. That is done outside the core, and spread over the voters.
 //
 // A voter that is refilled from a snapshot copies the index of another, and has the others look meanwhile. So does one
-// that has left new keys to the others while its disk was short of space.
+// that has left new keys to the others while its disk was short of space. If no voter has some of the keys, as after most
+// disks were lost, any request might be a retry. Those with a key are then refused until the operator accepts repeats.
 
 const (
 	keysFolder      = "keys"
@@ -37,7 +40,10 @@ const (
 	leaveKeysTicks = int(5 * time.Second / tickInterval)
 )
 
-var errKeysLost = errors.New("the voter that had every key has lost some meanwhile")
+var (
+	errSourceLostKeys = errors.New("the voter that they are copied from has lost some meanwhile")
+	errKeysLost       = errors.New("no voter has them all")
+)
 
 // keyQuestion is put to another voter's index, which must have reached a revision of the same history.
 type keyQuestion struct {
@@ -56,9 +62,19 @@ func (pageQuestion) ExpectsBulk() {}
 
 type keyAnswer struct {
 	Incomplete bool
-	Receipt    change.Receipt
-	Rows       []keyindex.Row
-	Next       []byte
+	// Gap says what an index that is Incomplete lacks.
+	Gap     keyindex.Gap
+	Receipt change.Receipt
+	Rows    []keyindex.Row
+	Next    []byte
+}
+
+// lacking returns the part of a gap that the answering voter cannot fill. One of version 6 does not say which that is.
+func (a *keyAnswer) lacking(of keyindex.Gap) keyindex.Gap {
+	if a.Incomplete && a.Gap.Empty() {
+		return of
+	}
+	return of.Overlap(a.Gap)
 }
 
 func (v *Voter) keysDir() string { return v.config.FS.PathJoin(v.config.Dir, keysFolder) }
@@ -77,18 +93,20 @@ func (v *Voter) openKeys() (err error) {
 			v.keys, err = keyindex.Open(config)
 		}
 	}
-	return v.adviseOnKeys(err)
+	return v.adviseOnKeys(err, v.mayDiscardKeys(err))
 }
 
-func (v *Voter) adviseOnKeys(err error) error {
-	if disk.IsCorrupt(err) && !v.mayDiscardKeys(err) {
+// adviseOnKeys tells the operator what to do about damage, unless the voter will copy another's keys by itself.
+func (v *Voter) adviseOnKeys(err error, willCopy bool) error {
+	if disk.IsCorrupt(err) && !willCopy {
 		// Not wrapped: the log itself is sound.
-		return fmt.Errorf("%s; to go on without the older idempotency keys, remove %s", err.Error(), v.keysDir())
+		return fmt.Errorf("%s; to go on without the older idempotency keys, remove %s, and then see `pemba status`", err.Error(), v.keysDir())
 	}
 	return err
 }
 
 // mayDiscardKeys goes by the log as well as the config file, which may still list voters that have been removed.
+// The core must not be running.
 func (v *Voter) mayDiscardKeys(cause error) bool {
 	if !v.refillable(cause) {
 		return false
@@ -123,7 +141,8 @@ func (v *Voter) closeKeys() {
 func (v *Voter) startKeys() {
 	v.workers.Go(func() {
 		if err := v.keys.Run(v.running); err != nil {
-			v.stop(v.adviseOnKeys(err))
+			hasOthers := slices.ContainsFunc(v.Status().Peers, func(p Peer) bool { return p.Name != v.config.Name && p.Votes() })
+			v.stop(v.adviseOnKeys(err, v.refillable(err) && hasOthers))
 		}
 	})
 	v.workers.Go(v.completeKeys)
@@ -131,29 +150,30 @@ func (v *Voter) startKeys() {
 		return
 	}
 	mesh.Handle(v.config.Endpoint, findKeyMethod, func(ctx context.Context, q keyQuestion) (a keyAnswer, err error) {
-		a.Incomplete, err = v.keysAsOf(ctx, q)
+		a, err = v.keysAsOf(ctx, q)
 		if err == nil && !a.Incomplete && q.Key.Keyed() {
 			a.Receipt, err = v.keys.Find(ctx, q.Key)
 		}
 		return a, err
 	})
 	mesh.Handle(v.config.Endpoint, keyPageMethod, func(ctx context.Context, q keyQuestion) (a keyAnswer, err error) {
-		if a.Incomplete, err = v.keysAsOf(ctx, q); err == nil {
+		if a, err = v.keysAsOf(ctx, q); err == nil {
 			a.Rows, a.Next, err = v.keys.Page(ctx, q.From)
 		}
 		return a, err
 	})
 }
 
-// keysAsOf waits until the index can answer another voter.
-func (v *Voter) keysAsOf(ctx context.Context, q keyQuestion) (incomplete bool, _ error) {
+// keysAsOf waits until the index can answer another voter, and says what it lacks.
+func (v *Voter) keysAsOf(ctx context.Context, q keyQuestion) (keyAnswer, error) {
 	if err := v.reachKeys(ctx, q.AsOf); err != nil {
-		return false, err
+		return keyAnswer{}, err
 	}
 	if v.Lineage() != q.Lineage {
-		return false, fault.Unavailable("voter %s has another history than the one that asks it for keys", v.config.Name)
+		return keyAnswer{}, fault.Unavailable("voter %s has another history than the one that asks it for keys", v.config.Name)
 	}
-	return v.keys.Incomplete() != 0, nil
+	gap := v.keys.Gap()
+	return keyAnswer{Incomplete: !gap.Empty(), Gap: gap}, nil
 }
 
 // reachKeys waits until the index has been given a revision, or all that is committed.
@@ -185,6 +205,9 @@ func (v *Voter) findKey(ctx context.Context, named change.Idempotency, readAt tu
 	for v.keys.Incomplete() != 0 {
 		if receipt, known, err := v.findKeyElsewhere(ctx, keyQuestion{AsOf: readAt, Key: named}); known {
 			return receipt, err
+		}
+		if v.keysAreLost() {
+			return change.Receipt{}, change.ErrKeysLost
 		}
 		if !pause.For(ctx, keyPause) {
 			return change.Receipt{}, ctx.Err()
@@ -233,15 +256,15 @@ func (c *core) tickKeys() {
 func (v *Voter) completeKeys() {
 	due := func(time.Duration) bool { return v.keys.AwaitIncomplete(v.running) }
 	v.keysCopy.run(v.running, keyPause, due, func() error {
-		missed := v.keys.Incomplete()
-		down, failed := v.copyKeys(missed)
-		if err := errors.Join(down, failed); err != nil {
+		missed := v.keys.Gap()
+		stuck, failed := v.copyKeys(missed)
+		if err := errors.Join(stuck, failed); err != nil {
 			v.config.Logger.Debug("the idempotency keys were not copied", "cause", err)
 		} else {
 			v.keys.Complete(missed)
 			v.departed.Store(nil)
 		}
-		return down
+		return stuck
 	})
 }
 
@@ -251,44 +274,43 @@ func (c *core) lacksKeys() bool {
 	return c.machine.Format() >= format.Level3 && hasGap
 }
 
-// copyKeys copies from the nearest voter that has them all. If there is none, as after most disks have been lost,
-// it takes what each has. One that is down may have them all, so it is waited for until the operator says otherwise.
-func (v *Voter) copyKeys(through tuple.Revision) (down, failed error) {
+// copyKeys fills a gap from the nearest voter that has all of it, or else from all that have a part. It is stuck if
+// some part is left, which a voter that is down may have or which is lost, until the operator gives that up.
+func (v *Voter) copyKeys(gap keyindex.Gap) (stuck, failed error) {
 	votes := slices.ContainsFunc(v.Status().Peers, func(p Peer) bool { return p.Name == v.config.Name && !p.Learner })
-	var (
-		whole   string
-		partial []string
-	)
-	down, failed = askInTurn(v.keepers(), func(p Peer) (bool, error) {
-		a, err := v.askForKey(v.running, p.Addr, keyQuestion{AsOf: through})
-		if err == nil && a.Incomplete {
-			partial = append(partial, p.Addr)
-		} else if err == nil {
-			whole = p.Addr
+	// sources holds what each voter lacks of the gap, and left what they all do.
+	sources, left := map[string]keyindex.Gap{}, gap
+	down, failed := askInTurn(v.keepers(), func(p Peer) (bool, error) {
+		a, err := v.askForKey(v.running, p.Addr, keyQuestion{AsOf: gap.Through})
+		if err != nil {
+			return false, err
 		}
-		return whole != "", err
+		lacking := a.lacking(gap)
+		if lacking.Empty() {
+			clear(sources)
+		}
+		sources[p.Addr], left = lacking, left.Overlap(lacking)
+		return lacking.Empty(), nil
 	})
 	switch {
-	case whole != "":
-		v.keysCopy.note(nil)
-		return nil, v.copyKeysFrom(whole, through, true)
+	case left.Empty():
 	case failed != nil || !votes:
 		return nil, errors.New("no voter that has them all answers")
-	case down != nil && uint64(through) != v.keysCopy.skipped.Load():
-		return down, nil
+	case uint64(gap.Through) != v.keysCopy.skipped.Load():
+		return cmp.Or(down, errKeysLost), nil
 	}
 	v.keysCopy.note(nil)
-	for _, addr := range partial {
-		if err := v.copyKeysFrom(addr, through, false); err != nil {
+	for _, addr := range slices.Sorted(maps.Keys(sources)) {
+		if err := v.copyKeysFrom(addr, gap, sources[addr]); err != nil {
 			return nil, err
 		}
 	}
-	v.config.Logger.Warn("no voter within reach has every idempotency key of the last day, so some may be forgotten")
 	return nil, nil
 }
 
-func (v *Voter) copyKeysFrom(addr string, through tuple.Revision, whole bool) error {
-	for q := (pageQuestion{AsOf: through}); ; {
+// copyKeysFrom merges the keys of a voter that has said what it lacks of a gap.
+func (v *Voter) copyKeysFrom(addr string, gap, lacking keyindex.Gap) error {
+	for q := (pageQuestion{AsOf: gap.Through}); ; {
 		if v.shortOfRoom() {
 			return errShortOfRoom
 		}
@@ -297,8 +319,8 @@ func (v *Voter) copyKeysFrom(addr string, through tuple.Revision, whole bool) er
 		if err != nil {
 			return err
 		}
-		if whole && a.Incomplete {
-			return errKeysLost
+		if !a.lacking(gap).Within(lacking) {
+			return errSourceLostKeys
 		}
 		if err := v.keys.Merge(v.running, a.Rows); err != nil || len(a.Next) == 0 {
 			return err

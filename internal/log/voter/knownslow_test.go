@@ -13,7 +13,7 @@ import (
 func TestALeaderThatCannotCarryTheLoadGivesWayToOneThatCan(t *testing.T) {
 	knownbug.Expect(t, "slow-leader-is-kept", "still leads", func(t *testing.T) {
 		withGroup(t, 3, func(g *group) {
-			g.raiseFormat(format.Level4)
+			g.raiseFormat(format.Oldest)
 			time.Sleep(10 * time.Second)
 			slow, others := g.split()
 			g.slowUplink(slow, netem.Slowness{BytesPerSecond: 160_000})
@@ -33,7 +33,7 @@ func TestALeaderThatCannotCarryTheLoadGivesWayToOneThatCan(t *testing.T) {
 func TestASuccessorWithLittleToSpareWorksOffItsBacklog(t *testing.T) {
 	knownbug.Expect(t, "slow-leader-is-kept", "still trails", func(t *testing.T) {
 		withGroup(t, 3, func(g *group) {
-			g.raiseFormat(format.Level4)
+			g.raiseFormat(format.Oldest)
 			time.Sleep(10 * time.Second)
 			slow, others := g.split()
 			for _, h := range g.hosts {

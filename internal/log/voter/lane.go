@@ -21,7 +21,7 @@ const (
 
 var lanes = [Lanes]struct{ mostBytes, windowBytes int }{
 	Small:  {8 << 10, 64 << 20}, // At the log's peak rate that is nearly a lease, so a slow node holds back no ordinary write.
-	Medium: {1 << 20, 16 << 20},
+	Medium: {1 << 20, 48 << 20}, // The leader may hear only after a second that a record is applied. This is 200,000 updates.
 	Large:  {math.MaxInt, 16 << 20},
 }
 

@@ -33,11 +33,3 @@ func TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt(t *testing.T) {
 		}
 	})
 }
-
-func TestNoRecordBearsASpanThatAnEarlierReleaseCouldNotRead(t *testing.T) {
-	withDispute(t, 0, func(g *group, alive []*host) {
-		if r := g.records(alive[0], g.write(alive[0], "disputed")-1)[0]; r.Latest != 0 {
-			g.Error("a record has a span at format 4")
-		}
-	})
-}

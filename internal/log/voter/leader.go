@@ -18,6 +18,8 @@ const (
 	// A lone voter whose nodes need their cores leaves loneGap after a batch for each request in it. That delays
 	// nothing below 10,000 writes a second, and above it the batches grow until each sync is shared by dozens.
 	loneGap = 100 * time.Microsecond
+	// From loneRate writes a second it leaves the longest gap for any several nodes, each of whose frames would otherwise be a batch for all.
+	loneRate = 12_000
 	// idleInterval is how long the log's time may stand still.
 	idleInterval = 500 * time.Millisecond
 	// maxInFlightBytes bounds the entries that are appended but not yet applied.
@@ -104,7 +106,7 @@ func (c *core) enqueue(r request) {
 // appendRequests appends a batch if one is needed, or returns how soon it will.
 func (c *core) appendRequests() time.Duration {
 	c.grantCredit()
-	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval || c.recordedAt.Before(c.jumpedAt), c.readyBytes()
+	idle, readyBytes := time.Since(c.recordedAt) >= idleInterval || c.recordedAt.Before(c.clock.jumpedAt), c.readyBytes()
 	needless := readyBytes == 0 && !idle
 	paused := c.transferee != raft.None || c.deaf || c.members.PausesWritesFor(c.proposed)
 	awaitsOnlyDisk := len(c.members.List) == 1 && c.diskBusy
@@ -137,6 +139,8 @@ func (c *core) batchGap() time.Duration {
 	switch {
 	case len(c.members.List) > 1:
 		return c.haste().Shorten(c.cadence.get())
+	case len(c.nodesLimits()) > 1 && c.cadence.perSecond >= loneRate:
+		return shortestCadence / 2
 	case c.limit == NoLimit:
 		return 0
 	}
@@ -158,10 +162,11 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, off Offset, needsRecor
 	if c.life.OwesBreak() && c.recordedAt.IsZero() {
 		s.Break()
 	}
-	// Below Level3 nothing records that an epoch is owed, so any leader may have inherited that debt.
-	mayOweEpoch := c.machine.Format() < format.Level3 || c.life.OwesEpoch()
-	if first && before != 0 && mayOweEpoch {
-		s.BeginEpoch(newEpochID(), c.life.DoubtedRecords())
+	// An old log is raised at once, since every process that can reach this one reads the oldest format that is served.
+	// Such a log may owe an epoch that it had no way to record, and so may one that has no placement yet.
+	oldest := c.config.Format.Oldest()
+	if first && before != 0 && (c.life.OwesEpoch() || s.Format() < max(oldest, format.Level3)) {
+		s.BeginEpoch(newEpochID(), c.life.Forks(), c.life.DoubtedRecords(), oldest)
 	}
 	if first {
 		s.BeginTerm(c.nextTermNumber())
@@ -215,7 +220,7 @@ func (c *core) newCluster() (cluster ident.Cluster) {
 	for _, field := range [][]byte{cluster.Name[:], cluster.HashKey[:], cluster.TokenKey[:]} {
 		rand.Read(field)
 	}
-	if c.olderThan(format.Level5, false) == "" {
+	if c.config.Format.Reads() >= format.Level5 { // A test may found a cluster as an early release did.
 		rand.Read(cluster.SlotKey[:])
 	}
 	return cluster

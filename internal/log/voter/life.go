@@ -33,6 +33,7 @@ func (c *core) ask(e life.Event) (refusal error) {
 		AnswerIsDue: c.answerIsDue(), OthersListen: c.othersListen(),
 		Term: max(c.term, c.log.HardState().GetTerm()), Leader: c.leader, Last: c.lastPosition(),
 		History: historyOf(&c.machine.Checkpoint), AppliedIndex: c.appliedIndex, Members: c.members, Unapplied: c.unapplied,
+		EarlyFormat: c.machine.Format() < format.Level6,
 	}
 	for _, action := range c.life.Step(view, e) {
 		switch a := action.(type) {
@@ -52,7 +53,7 @@ func (c *core) ask(e life.Event) (refusal error) {
 		case life.Discount:
 			c.discount(a.Voter)
 		case life.DoubtReads:
-			c.doubtReads(a.Run)
+			c.reads.doubt(a.Run)
 		case life.StartRaft:
 			c.rejoin(a.Term, a.Founding)
 		case life.StopRaft:
@@ -90,7 +91,7 @@ func (c *core) tickLife() {
 		c.calledUntil = c.ticks + 2
 	}
 	tick := life.Tick{DiskBusy: c.diskBusy, Idle: c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()}
-	tick.MayDemote = c.sequencer != nil && c.leads() && !c.changingMembers() && !c.justWoke() && c.machine.Format() >= format.Level4
+	tick.MayDemote = c.sequencer != nil && c.leads() && !c.changingMembers() && !c.justWoke()
 	for _, s := range c.members.List {
 		switch id := s.ID(); {
 		case !tick.MayDemote:
@@ -113,7 +114,7 @@ func (c *core) tickLife() {
 func (c *core) serve() {
 	c.config.Logger.Info("the voter has recovered", "term", c.term, "revision", c.machine.Revision)
 	if c.life.Membership().Voters() == 1 {
-		c.campaign()
+		c.election.campaign()
 	}
 	c.publishStatus()
 }
@@ -153,7 +154,7 @@ func (c *core) rejoin(term uint64, founding bool) {
 		return
 	}
 	// The first campaign waits a moment, for the voters to agree on their order.
-	c.term, c.silentTicks = w.HardState.GetTerm(), campaignTicks-staggerTicks
+	c.term, c.election.silentTicks = w.HardState.GetTerm(), campaignTicks-staggerTicks
 	c.committed, c.counted = c.members, c.members
 	c.reconfigure()
 	c.tell(life.RaftStarted{})
@@ -216,7 +217,7 @@ func (c *core) admit(from *peer, m *raftpb.Message) error {
 	}
 	fromLeader := m.GetType() == raftpb.MsgHeartbeat || m.GetType() == raftpb.MsgApp
 	if fromLeader && m.GetTerm() >= c.term {
-		c.silentTicks = 0
+		c.election.silentTicks = 0
 	}
 	c.step(m)
 	return nil

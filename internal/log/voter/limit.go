@@ -16,8 +16,9 @@ const NoLimit = math.MaxInt32
 const (
 	// burstTime is how much of its limit a lane may save up.
 	burstTime = 250 * time.Millisecond
-	// Each lane but the small one has 1/heavyShare of the limit, whose floor is set so that ordinary writes are never cut.
-	heavyShare = 3
+	// Each lane but the small one leaves it ordinaryBytes of the limit, which is 30,000 ordinary writes a second. Of a lower
+	// limit it has 1/heavyShare. The limit's floor is set so that ordinary writes are never cut.
+	ordinaryBytes, heavyShare = 21 << 20, 3
 	// A voter refuses a small write that would wait for longer than maxQueueTime. A larger one may wait heavyShare times as long.
 	maxQueueTime = 2 * time.Second
 )
@@ -56,12 +57,12 @@ func (c *core) bytesIn(d time.Duration) int { return int(math.Ceil(float64(c.lim
 func (c *core) grantCredit() {
 	now := c.uptime()
 	for lane := range c.queues {
-		q, share := &c.queues[lane], 1
+		q, limit := &c.queues[lane], float64(c.limit)
 		if Lane(lane) != Small {
-			share = heavyShare
+			limit = max(limit/heavyShare, limit-ordinaryBytes)
 		}
-		q.creditBytes += (c.bytesIn(now-c.creditedAt) + share - 1) / share
-		if burst := max(c.bytesIn(burstTime)/share, 1); q.creditBytes > burst || c.limit == NoLimit {
+		q.creditBytes += int(math.Ceil(limit * (now - c.creditedAt).Seconds()))
+		if burst := max(int(limit*burstTime.Seconds()), 1); q.creditBytes > burst || c.limit == NoLimit {
 			q.creditBytes = burst
 		}
 	}
@@ -70,6 +71,6 @@ func (c *core) grantCredit() {
 
 // overLimit reports whether a write would wait too long behind this voter's others of the same key.
 // It is not asked about a stream, whose node's door has done that.
-func (c *core) overLimit(r request) bool {
-	return c.outboxes[r.lane()].authorsBytes[r.author] > c.bytesIn(maxQueueTime)
+func (rs *requests) overLimit(r request) bool {
+	return rs.outboxes[r.lane()].authorsBytes[r.author] > rs.core.bytesIn(maxQueueTime)
 }

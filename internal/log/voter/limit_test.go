@@ -113,3 +113,24 @@ func TestLargerWritesGetAPartOfTheLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestLargerWritesGetAllOfAHighLimitButWhatOrdinaryOnesNeed(t *testing.T) {
+	withGroup(t, 1, func(g *group) {
+		time.Sleep(5 * time.Second)
+		leader, _ := g.split()
+		const limit = 2 * ordinaryBytes
+		leader.SetLimits([]int{limit})
+		time.Sleep(time.Second)
+		began, committed := time.Now(), 0
+		for n := range 150 {
+			p := touch(leader, fmt.Sprint(n))
+			p.Metadata = make([]byte, 900_000)
+			_, err := leader.Propose(g.within(time.Minute), p)
+			g.must(err)
+			committed += WeightBytes(&p)
+		}
+		if rate := float64(committed) / time.Since(began).Seconds(); rate < 0.8*ordinaryBytes || rate > 1.2*ordinaryBytes {
+			g.Errorf("%.0f bytes were committed a second", rate)
+		}
+	})
+}

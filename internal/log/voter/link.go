@@ -156,7 +156,7 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 		}
 		frame, err = stream.RecvInto(frame) // Decoding copies all that it keeps.
 		if err != nil {
-			v.post(v.running, func(c *core) { c.doubt(in.peer) })
+			v.post(v.running, func(c *core) { c.election.doubt(in.peer) })
 			return
 		}
 		e, err := decodeEnvelope(frame)

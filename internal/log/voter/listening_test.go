@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -229,5 +230,34 @@ func TestAVoterThatKeepsRestartingHoldsUpNoOthersStart(t *testing.T) {
 		if s := others[0].Status(); s.Recovering {
 			g.Error(s.Problem)
 		}
+	})
+}
+
+// Three of four are enough for a cold start, and the only voter that could tell them better is one of their own members.
+func TestOldDisksOfAShrunkLogWaitForEveryVoterInACurrentConfig(t *testing.T) {
+	withGroup(t, 4, func(g *group) {
+		putBack, stayer := []*host{g.hosts[0], g.hosts[2], g.hosts[3]}, g.hosts[1]
+		var old []*vfs.MemFS
+		for _, h := range putBack {
+			old = append(old, h.copyDisk())
+		}
+		for _, h := range putBack[1:] {
+			g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Remove: h.member.Name}))
+		}
+		kept := g.write(stayer, "kept")
+		g.kill(putBack...)
+		heal := g.cut(putBack, []*host{stayer})
+		for i, h := range putBack {
+			h.disk = old[i]
+		}
+		g.start(putBack[1:]...)
+		g.members = g.members[:2]
+		g.start(putBack[0])
+		g.mustStayDown(putBack...)
+		if problem := putBack[0].Status().Problem; !strings.Contains(problem, "must hear from "+stayer.member.Name) {
+			g.Errorf("the status does not say whom it waits for: %s", problem)
+		}
+		heal()
+		g.mustHold(putBack[0], kept, "kept")
 	})
 }

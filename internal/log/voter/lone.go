@@ -32,41 +32,52 @@ func faded(stepped tuple.Time, elapsed time.Duration) tuple.Time {
 	return stepped - min(max(stepped, -drift), drift)
 }
 
-// loneTime is logTime for such a voter. It gives the time of a clock that it believes, so a right clock gives the right
+// loneTime is core.logTime for such a voter. It gives the time of a clock that it believes, so a right clock gives the right
 // time. The clock may also have been right before its recent steps, so the offset admits those that went back.
-func (c *core) loneTime(clock tuple.Time) (now tuple.Time, off Offset) {
-	l := &c.lone
-	if c.life.Warm() {
-		c.inherited = nil
-	} else if a := c.inherited; a != nil { // Each time, since the records that are being replayed move steadyTime.
-		c.logAtStart, *l = a.Time, loneClock{stepped: a.Stepped, isAnchored: true}
+func (k *timekeeper) loneTime(log appliedLog) (now tuple.Time, off Offset) {
+	if k.clockUnset {
+		if !k.config.Boot().Synchronized { // The log's time runs on from where it stopped, which cannot be too late.
+			k.logAtStart = max(k.logAtStart, log.time-micros(k.uptime()))
+			return k.steadyTime(), Unset
+		}
+		k.readClock() // The last reading may be from before it was set.
+		k.followClock()
 	}
-	elapsed := (c.clockReadAt - l.reckonedAt).Truncate(driftTime)
+	l, clock := &k.lone, k.wallAtStart+micros(k.clockReadAt)
+	if log.warm {
+		k.inherited = nil
+	} else if a := k.inherited; a != nil { // Each time, since the records that are being replayed move steadyTime.
+		k.logAtStart, *l = a.Time, loneClock{stepped: a.Stepped, isAnchored: true}
+	}
+	elapsed := (k.clockReadAt - l.reckonedAt).Truncate(driftTime)
 	l.stepped, l.reckonedAt = faded(l.stepped, elapsed), l.reckonedAt+elapsed
 
-	unstepped := c.steadyTime() - l.stepped
+	unstepped := k.steadyTime() - l.stepped
 	stepped := clock - unstepped
-	if c.machine.Time-unstepped > micros(maxStep) { // The machine booted far behind the log, and may catch up with that.
-		stepped = min(stepped, max(clock-c.machine.Time, 0))
+	if log.time-unstepped > micros(maxStep) { // The machine booted far behind the log, and may catch up with that.
+		stepped = min(stepped, max(clock-log.time, 0))
 	}
-	now, off = clock, Offset(max(c.machine.Time-clock, 0))
+	now, off = clock, Offset(max(log.time-clock, 0))
 	switch {
-	case !c.life.Warm() && !l.isAnchored: // Nothing tells a step from the time for which the voter was down.
-		c.setTime(clock)
+	case !log.warm && !l.isAnchored: // Nothing tells a step from the time for which the voter was down.
+		k.setTime(log, clock)
 	case stepped > micros(maxStep):
-		now, off = c.steadyTime(), Offset(-stepped)
+		now, off = k.steadyTime(), Offset(-stepped)
 	case stepped < -micros(maxStepBack): // The time is kept as it was, so that to undo the step is none ahead.
 		if !off.TooLarge() {
 			off = SetBack
 		}
 	default:
 		l.stepped = stepped
-		c.setTime(clock)
+		k.setTime(log, clock)
 		if behind := -Offset(stepped) - off; behind > Offset(micros(driftTime)) { // Less is noise between two clocks' readings.
 			off = -behind
 		}
 	}
-	c.reckoning = reckoning{settled: c.life.Warm() && !off.TooLarge()}
-	c.renewAnchor()
+	if k.clockStopped && !off.TooLarge() {
+		off = Stopped
+	}
+	k.reckoning = reckoning{settled: log.warm && !off.TooLarge()}
+	k.renewAnchor()
 	return now, off
 }

@@ -85,20 +85,16 @@ func (c *core) addLearner(m Member, replaces string, replacesMember bool) error 
 		}
 		return nil
 	}
-	if replaces != "" && !replacesMember {
-		return refuse("there is no voter named %s to replace", replaces)
+	next, err := c.members.WithLearner(m, replaces)
+	if err != nil {
+		return refuse("%v", err)
 	}
-	for _, s := range c.members.List {
-		if s.Region == m.Region && s.Name != replaces {
-			return refuse("region %s has voter %s already, and a majority of voters must be a majority of regions; replace it instead", m.Region, s.Name)
-		}
-	}
-	learner := memberState{Member: m, Learner: true, Replaces: replaces}
+	learner, _ := next.Find(m.ID())
 	if down := c.votersFailing(func(p *peer) bool { return c.isUp(p.id) }); c.members.GrowsWith(learner) && down != "" {
 		return refuse("the log grows only while all of its voters are up, and it does not hear from %s, or a disk hangs there: "+
 			"start, replace or remove each voter that is down, and run this again", down)
 	}
-	c.proposeMembers(append(slices.Clone(c.members.List), learner))
+	c.proposeMembers(next.List)
 	return nil
 }
 
@@ -117,11 +113,9 @@ func (c *core) completeSwap() {
 	if c.ticks%pingTicks != 0 {
 		return
 	}
-	for i, s := range c.members.List {
+	for _, s := range c.members.List {
 		if s.Learner && c.followersImpairment(s.ID()) == Able && !c.peers[s.ID()].report.LacksKeys && c.promotionObstacle(s) == "" {
-			members := slices.Clone(c.members.List)
-			members[i].Learner = false
-			c.proposeMembers(members)
+			c.proposeMembers(c.members.WithVoter(s).List)
 			return
 		}
 	}
@@ -143,10 +137,12 @@ func (c *core) promotionObstacle(learner memberState) string {
 		return fmt.Sprintf("voter %s gets no vote until it has copied the audit trail", learner.Name)
 	case impairment == Full || impairment == Hung:
 		return fmt.Sprintf("voter %s gets no vote while it %s", learner.Name, impairment)
-	case learner.Replaces != "":
+	}
+	obstacle := c.clockObstacle(c.members.WithVoter(learner).Without(learner.Replaces), learner.Name)
+	if obstacle == "" && learner.Replaces != "" {
 		return c.copyObstacle(learner.Replaces, learner.ID())
 	}
-	return ""
+	return obstacle
 }
 
 // isUp reports whether a member runs, and has a disk that answers.
@@ -154,9 +150,15 @@ func (c *core) isUp(id uint64) bool { return c.impairment(id) < Hung }
 
 // removalObstacle says what a member must wait for before it leaves, or returns "".
 func (c *core) removalObstacle(name string) string {
+	leaver, successor, swapping := c.members.Swap()
 	if !c.members.MayLeave(name) {
-		leaver, successor, _ := c.members.Swap()
 		return fmt.Sprintf("voter %s stays until %s, which %s has replaced, has left", name, leaver.Name, successor.Name)
+	}
+	// A swap's clocks were judged as its vote was given. It must end even if both of its voters are lost, with their clocks.
+	if !swapping && c.members.Restored().Votes(Member{Name: name}.ID()) {
+		if obstacle := c.clockObstacle(c.members.Without(name), ""); obstacle != "" {
+			return obstacle
+		}
 	}
 	return c.copyObstacle(name, raft.None)
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -226,4 +227,28 @@ func TestAnAddAndARemovalThatRunInStepBothEnd(t *testing.T) {
 			g.Errorf("the removal gave %v, and the add %v", err, addErr)
 		}
 	})
+}
+
+func TestOnlyOneOfTwoSwapsForOneVoterSucceeds(t *testing.T) {
+	for _, isDead := range []bool{true, false} {
+		withGroup(t, 3, func(g *group) {
+			time.Sleep(10 * time.Second)
+			leader, others := g.split()
+			if isDead {
+				g.kill(others[0])
+			}
+			done := make(chan error, 2)
+			for _, fresh := range []*host{g.startNewcomer(), g.startNewcomer()} {
+				admin, ctx := g.admin(), g.within(time.Minute)
+				go func() {
+					done <- admin.ChangeMembers(ctx, MemberChange{Add: &fresh.member, Remove: others[0].member.Name})
+				}()
+			}
+			first, second := <-done, <-done
+			time.Sleep(10 * time.Second)
+			if err := cmp.Or(first, second); !refused(err) || (first != nil && second != nil) || len(leader.Status().Peers) != 3 {
+				g.Errorf("the swaps gave %v and %v, and left %d members", first, second, len(leader.Status().Peers))
+			}
+		})
+	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
-	"quillhouse.example/pemba/internal/model/format"
 )
 
 // Member names a voter and says where it is.
@@ -28,8 +27,30 @@ type memberships struct {
 	proposed membership
 	// counted is the one that Raft has.
 	counted membership
+	// former names the voters that have left by the last change that was applied. It is never modified.
+	former []string
 	// standsIn and byBystanders say how deciding came to it.
 	standsIn, byBystanders bool
+}
+
+// formerAfter returns the voters that have left, once a change of members has been applied.
+func (c *core) formerAfter(next membership) []string {
+	names := slices.Clone(c.former)
+	for _, s := range c.members.List {
+		names = append(names, s.Name)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return next.Has(Member{Name: name}.ID()) })
+}
+
+// joining returns Status.Joining.
+func (c *core) joining() (names []string) {
+	for id, p := range c.peers {
+		waits := p.report != nil && p.report.Membership.Index <= c.members.Index && !p.report.Diverged
+		if waits && !c.members.Has(id) {
+			names = append(names, p.Name)
+		}
+	}
+	return names
 }
 
 func decodeMembership(e *raftpb.Entry) (membership, error) {
@@ -135,8 +156,7 @@ func (c *core) deciding() (_ membership, byBystanders bool) {
 		return c.committed.Restored(), false
 	}
 	r := c.committed.Deciding(c.proposed, c.id)
-	// A survey by an earlier release would miss what the bystanders alone have committed.
-	if bystanders, found := r.Bystanders(); found && bystanders.Votes(c.id) && c.machine.Format() >= format.Level5 {
+	if bystanders, found := r.Bystanders(); found && bystanders.Votes(c.id) {
 		if leaver, successor, _ := r.Swap(); c.impairment(leaver.ID()) > Slow && c.impairment(successor.ID()) > Slow {
 			return bystanders, true
 		}

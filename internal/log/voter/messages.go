@@ -50,8 +50,8 @@ func (c *core) open(in *inbound, e *envelope) {
 		e.messages = nil
 	}
 	for _, m := range e.messages {
-		c.noteCandidacy(m)
-		if c.noteDismissal(m); !c.heeds(p, m) {
+		c.election.noteCandidacy(m)
+		if c.noteDismissal(m); !c.election.heeds(p, m) {
 			continue
 		}
 		if err := c.admit(p, m); err != nil {
@@ -74,7 +74,7 @@ func (c *core) sendRaft(m *raftpb.Message) {
 	if p == nil {
 		return
 	}
-	c.noteCandidacy(m)
+	c.election.noteCandidacy(m)
 	l := p.control
 	if m.GetType() == raftpb.MsgApp || m.GetType() == raftpb.MsgSnap {
 		l = p.bulk
@@ -143,7 +143,7 @@ func (c *core) lostEntries(p *peer) {
 }
 
 func (c *core) lostRequests(p *peer, broken *link) {
-	if p.id == c.sentTo {
-		c.resendRequests(func(sent *pending) bool { return p.linkFor(sent.request) == broken })
+	if p.id == c.requests.sentTo {
+		c.requests.resend(func(sent *pending) bool { return p.linkFor(sent.request) == broken })
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // copyHosts lists new machines in the place of some, with copies of their disks. It starts and stops nothing.
@@ -342,4 +343,32 @@ func TestARestartStraightAfterOneOfTwoHasMovedNeedsNoOverride(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAPowerCutIsNoForkThoughAVoterIsAtAnAddressThatAMoveLeft(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.raiseFormat(format.Newest)
+		originals := slices.Clone(g.hosts)
+		g.kill(originals...)
+		moved := g.copyHosts(originals...)
+		g.start(moved...)
+		g.mustAwaitTheCommand(moved...)
+		g.mustMove(3)
+		g.awaitServing(moved...)
+		time.Sleep(5 * time.Second)
+
+		g.kill(moved[2])
+		originals[2].disk, g.members[2] = moved[2].copyDisk(), originals[2].member
+		present := []*host{moved[0], moved[1], originals[2]}
+		g.start(originals[2])
+		g.awaitServing(present...)
+		time.Sleep(5 * time.Second)
+		g.kill(present...)
+		g.start(present...)
+		g.awaitServing(present...)
+		g.write(moved[0], "resumed")
+		if forks := new(moved[0].Checkpoint()).Epochs().ForksAfter(0); len(forks) != 1 {
+			g.Errorf("the log has the forks %v, and clients must wait for a promotion just once", forks)
+		}
+	})
 }

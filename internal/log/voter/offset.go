@@ -22,6 +22,15 @@ const Disputed Offset = -1 << 62
 // SetBack is the offset once a lone voter's clock has gone back, and has reached the log's time again.
 const SetBack Offset = 1 << 62
 
+// Unset is the offset after a lone voter's machine has booted, until its time service has set the clock.
+const Unset = SetBack + 1
+
+// Stopped is the offset once a lone voter's hardware clock has shown that its machine was paused with its other clocks.
+const Stopped = SetBack + 2
+
+// isFarBehind reports whether the log's time may be behind by any amount, and is not ahead.
+func (o Offset) isFarBehind() bool { return o == Unset || o == Stopped }
+
 func (o Offset) size() int64 { return max(int64(o), -int64(o)) }
 
 // TooLarge reports whether expiry cannot be judged.
@@ -32,8 +41,10 @@ func (o Offset) latest(now tuple.Time) tuple.Time {
 	switch {
 	case !o.TooLarge():
 		return 0
-	case o > 0, o == Disputed:
-		return change.Forever
+	case o == Disputed, o.isFarBehind():
+		return change.Unbounded
+	case o > 0:
+		return change.Ahead
 	}
 	return now - tuple.Time(o) + micros(maxStepBack) // The offset is a sum of steps, of which some may have gone back.
 }
@@ -73,6 +84,14 @@ func (o Offset) Problem() string {
 	}
 	if o == Disputed {
 		return "the voters' clocks disagree, and too few voters answer to show which is right. Correct the one that is wrong, or start another voter"
+	}
+	if o == Unset {
+		return "the voter's machine has booted, and its time service has not yet set the clock. " +
+			"Mend that service, or check the clock yourself and run `pemba accept-clock`"
+	}
+	if o == Stopped {
+		return "the voter's hardware clock shows that its machine was paused, and that its system clock stood still. " +
+			"Set that clock right, and run `pemba accept-clock`"
 	}
 	if o == SetBack {
 		return "the voter's clock has been set back by over 3.5 s. If it is wrong, correct it before the machine next restarts. If it is right, run `pemba accept-clock`"

@@ -40,7 +40,7 @@ func withForgottenKey(t *testing.T, voters int, test func(g *group, wantKept fun
 		time.Sleep(time.Second)
 		h := g.hosts[0]
 		placed, err := h.Propose(g.within(time.Minute), change.Proposal{
-			ReadAt: h.Checkpoint().Revision, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level3)}},
+			ReadAt: h.Checkpoint().Revision, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Oldest)}},
 		})
 		g.must(err)
 		first, err := g.keyed(h, 1, 0)
@@ -108,7 +108,7 @@ func TestARefilledVoterCopiesTheKeysThatTheLogNoLongerHas(t *testing.T) {
 // slowKeys makes each write to a voter's index take seconds, as the copy of a large one does.
 func slowKeys(fs vfs.FS) vfs.FS {
 	return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncData && strings.Contains(op.Path, keysFolder) && strings.HasSuffix(op.Path, ".log") {
+		if op.Kind == errorfs.OpFileSync && strings.HasSuffix(op.Path, keysFolder+"/manifest.new") {
 			time.Sleep(4 * time.Second)
 		}
 		return nil
@@ -415,5 +415,83 @@ func TestALearnerThatLacksKeysSkipsNoCopyInVain(t *testing.T) {
 		heal()
 		g.eventually("its vote", func() bool { return fresh.Status().Ready() })
 		wantKept(fresh)
+	})
+}
+
+// loseKeys restarts every voter without its index.
+func (g *group) loseKeys() {
+	g.kill(g.hosts...)
+	for _, h := range g.hosts {
+		g.must(h.disk.RemoveAll(h.disk.PathJoin("log", keysFolder)))
+	}
+	g.start(g.hosts...)
+	g.awaitServing(g.hosts...)
+	time.Sleep(30 * time.Second)
+}
+
+func TestKeysThatNoVoterHasAreGivenUpOnlyByTheOperator(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		withForgottenKey(t, voters, func(g *group, _ func(...*host)) {
+			if outcome, err := g.admin().AcceptRepeats(g.within(time.Minute)); err == nil {
+				g.Fatalf("with no key lost, the command said: %s", outcome)
+			}
+			wantRefused := func() {
+				for _, h := range g.hosts {
+					if again, err := g.keyed(h, 1, 0); !errors.Is(err, change.ErrKeysLost) {
+						g.Fatalf("the retry at %s gave revision %d (%v)", h.member.Name, again.Revision, err)
+					}
+					if s := h.Status(); s.Ready() || !strings.Contains(s.StuckCopy, "`pemba accept-repeats`") {
+						g.Errorf("%s is ready (%v), and says %q", h.member.Name, s.Ready(), s.StuckCopy)
+					}
+				}
+				g.write(g.hosts[0], "without-a-key")
+			}
+			g.loseKeys()
+			wantRefused()
+			time.Sleep(10 * time.Minute)
+			g.kill(g.hosts...)
+			g.start(g.hosts...)
+			g.awaitServing(g.hosts...)
+			time.Sleep(30 * time.Second)
+			wantRefused()
+
+			_, err := g.admin().AcceptRepeats(g.within(time.Minute))
+			g.must(err)
+			for i, h := range g.hosts {
+				g.eventually("it is ready", func() bool { return h.Status().Ready() && h.Status().StuckCopy == "" })
+				_, err := g.keyed(h, 2*crowd+i, 0)
+				g.must(err)
+			}
+		})
+	}
+}
+
+// One voter lacks only the newest keys, and the other only the older ones.
+func TestVotersWithDifferentGapsCompleteEachOthersKeys(t *testing.T) {
+	withForgottenKey(t, 3, func(g *group, wantKept func(...*host)) {
+		short, emptied, whole := g.hosts[0], g.hosts[1], g.hosts[2]
+		shortIsFull := g.refit(short)
+		shortIsFull.Store(true)
+		time.Sleep(10 * time.Second)
+		p := keyedRevocation(whole, 1)
+		first, err := whole.Propose(g.within(time.Minute), p)
+		g.must(err)
+		g.eventually("it lacks the newest key", func() bool { return short.keys.Incomplete() != 0 })
+		time.Sleep(30 * time.Second)
+
+		g.kill(emptied, whole)
+		for _, h := range []*host{emptied, whole} {
+			g.must(h.disk.RemoveAll(h.disk.PathJoin("log", keysFolder)))
+		}
+		g.start(emptied, whole)
+		g.awaitServing(g.hosts...)
+		shortIsFull.Store(false)
+		for _, h := range g.hosts {
+			g.eventually("the keys to be copied", func() bool { return h.Status().Ready() })
+			if found, err := h.keys.Find(g.Context(), p.Idempotency); err != nil || found != first {
+				g.Errorf("%s has %+v (%v) for the newest key, want %+v", h.member.Name, found, err, first)
+			}
+		}
+		wantKept(g.hosts...)
 	})
 }

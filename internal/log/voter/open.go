@@ -18,7 +18,7 @@ import (
 )
 
 // FullMemoryBytes is all that a voter has use for: a third to find conflicts, a sixth for idempotency keys, a sixth for
-// recent proposals' ids, and five buffers of the log. The keys on disk have half a buffer beside.
+// recent proposals' ids, and five buffers of the log. The index of keys has half a buffer beside.
 const FullMemoryBytes = 480 << 20
 
 func (c Config) bufferBytes() int { return c.MemoryBytes / 15 }
@@ -96,14 +96,12 @@ func (v *Voter) load(self Member) (c *core, err error) {
 		return nil, err
 	}
 	c = newCore(v, self)
-	c.timing = newTiming()
-	c.recallAnchor()
+	c.clock = newTimekeeper(&v.config, c.started)
 	if err := c.replay(); err != nil {
 		v.closeKeys()
 		v.log.Close()
 		return nil, err
 	}
-	c.awaitTimeService()
 	return c, nil
 }
 

@@ -11,24 +11,39 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/log/voter/watermark"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
+// OverrideDelay is how long any watermark lasts at most, even if its machine's clock runs 6% slow.
+const OverrideDelay = watermark.Life + time.Second
+
 // Override lets the voters that answer start without those that do not, and waits until the log commits.
+//
+// Those that do not answer may never hear that a voter was replaced, and would go on with its old process if that resumed.
+// So the override first waits until every process that is stopped has lost its watermark.
 func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, err error) {
-	voters := a.Survey(ctx)
-	if len(voters) == 0 {
-		return leader, a.errNoVoter()
+	if _, err := a.surveyForOverride(ctx, acceptLoss); err != nil {
+		return leader, err
 	}
-	if !slices.ContainsFunc(voters, func(s Status) bool { return !s.Unfounded }) {
-		return leader, fault.New(codes.FailedPrecondition, "", "%s", life.NewClusterAdvice)
+	if a.Waiting != nil {
+		a.Waiting(fmt.Sprintf("for %.0f s, a voter that has just stopped could still resume", OverrideDelay.Seconds()))
 	}
-	if voters, err = toOverride(voters, acceptLoss); err != nil {
+	if !pause.For(ctx, OverrideDelay) {
+		return leader, context.Cause(ctx)
+	}
+	voters, err := a.surveyForOverride(ctx, acceptLoss)
+	if err != nil {
 		return leader, err
 	}
 	for _, s := range voters {
-		if _, err := adminCall[struct{}](ctx, a, s.Addr, overrideMethod, acceptLoss); err != nil {
+		method := overrideMethod
+		if s.Format < format.Level6 {
+			method = earlierOverrideMethod
+		}
+		if _, err := adminCall[struct{}](ctx, a, s.Addr, method, acceptLoss); err != nil {
 			return leader, err
 		}
 	}
@@ -36,6 +51,17 @@ func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, er
 		a.awaitTerm(ctx, leader)
 	}
 	return leader, err
+}
+
+func (a Admin) surveyForOverride(ctx context.Context, acceptLoss bool) ([]Status, error) {
+	voters := a.Survey(ctx)
+	if len(voters) == 0 {
+		return nil, a.errNoVoter()
+	}
+	if !slices.ContainsFunc(voters, func(s Status) bool { return !s.Unfounded }) {
+		return nil, fault.New(codes.FailedPrecondition, "", "%s", life.NewClusterAdvice)
+	}
+	return toOverride(voters, acceptLoss)
 }
 
 // Found is Override for a cluster's first start.

@@ -1,17 +1,14 @@
 package voter
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
 func TestAnOverrideFoundsNoClusterUnasked(t *testing.T) {
@@ -127,7 +124,7 @@ func TestRemovedVotersThatRunOnKeepNoEmptyVoterOut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			withGroup(t, 3, func(g *group) {
-				g.raiseFormat(format.Level4)
+				g.raiseFormat(format.Oldest)
 				members := prepare(g)
 				time.Sleep(2 * time.Second)
 				g.restartAndDeclareRollback(members...)
@@ -154,29 +151,5 @@ func TestOnlyTheRepeatOfASwapSucceedsWithoutAVoterToReplace(t *testing.T) {
 		if err := g.admin().ChangeMembers(g.within(time.Minute), swap); !refused(err) || !strings.Contains(err.Error(), "no voter named misspelt") {
 			g.Errorf("a swap with a misspelt name gave %v", err)
 		}
-	})
-}
-
-func TestASwapCanBeRepeatedUnderALeaderOfTheFifthRelease(t *testing.T) {
-	knownbug.Expect(t, "repeated-swap-under-fifth-leader", "is not known to have replaced one", func(t *testing.T) {
-		withGroup(t, 3, func(g *group) {
-			old, admin := g.hosts[1], g.admin()
-			swap := MemberChange{Add: &g.startSuccessor(old).member, Remove: old.member.Name}
-			if admin.ChangeMembers(g.within(time.Minute), swap) != nil {
-				g.Fatal("the first swap failed") // Its error could pass for the symptom.
-			}
-			status, err := admin.awaitLeader(g.within(time.Minute))
-			g.must(err)
-			for i := range status.Peers {
-				status.Peers[i].Replaced = "" // The fifth release does not send it.
-			}
-			status.Format = format.Level4
-			admin.Addrs = []string{"fifth:1"} // The first answer in the leader's name is the one that counts.
-			standIn, err := mesh.Listen(g.network.Host("fifth"), admin.Addrs[0], nil)
-			g.must(err)
-			defer standIn.Close()
-			mesh.Handle(standIn, statusMethod, func(context.Context, struct{}) (Status, error) { return status, nil })
-			g.must(admin.ChangeMembers(g.within(time.Minute), swap))
-		})
 	})
 }

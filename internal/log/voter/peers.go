@@ -182,8 +182,8 @@ func (c *core) answerPing(p *peer, asked ping) {
 	_, roomBytes := c.room.RoomBytes()
 	c.envelopeFor(p, p.control, 0).Report = &report{
 		Ping: asked, Testimony: c.life.Testify(p.id, asked.Applied, c.config.Format.Reads()),
-		Clock: c.readClock(), SettledTime: c.settledTime(), RememberedTime: c.rememberedTime(),
-		TimeSlack: c.reckoning.slack, TimeContested: c.reckoning.contested, Cost: c.cost(), SyncTime: c.syncTime(),
+		Clock: c.clock.readClock(), SettledTime: c.clock.settledTime(), RememberedTime: c.clock.rememberedTime(),
+		TimeSlack: c.clock.reckoning.slack, TimeContested: c.clock.reckoning.contested, Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), SendingLarge: c.sendingLarge(),
 		Limits: c.nodesLimits(), LacksKeys: c.lacksKeys() || !c.life.Warm(), LacksTrail: c.lacksTrail(), Least: c.room.Least(), RoomBytes: roomBytes,
 		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(), ShortHanded: c.shortHanded(),

@@ -53,7 +53,7 @@ type Confirmed struct {
 // Confirm returns the log's head, which this voter can serve. It waits through elections, but for no commit.
 func (v *Voter) Confirm(ctx context.Context) (Confirmed, error) {
 	var timing Timing
-	head, err := v.await(ctx, func(c *core, w waiter) { c.read(reader{w, &timing}) })
+	head, err := v.await(ctx, func(c *core, w waiter) { c.reads.add(reader{w, &timing}) })
 	if err != nil {
 		return Confirmed{}, err
 	}
@@ -86,15 +86,16 @@ type reader struct {
 	timing *Timing
 }
 
-// reading holds the calls of Confirm. A call joins only a probe that has not been sent, because the
+// reads holds the calls of Confirm. A call joins only a probe that has not been sent, because the
 // answer to an earlier one may predate a write that the caller has seen acknowledged.
-type reading struct {
-	unsentReads []reader
-	probes      []*probe
-	probeCount  uint64
+type reads struct {
+	core       *core
+	unsent     []reader
+	probes     []*probe
+	probeCount uint64
 	// probedAt is the tick of the last probe.
 	probedAt int
-	// barrier names a probe of the leader's own, until which it answers no other. See doubtReads.
+	// barrier names a probe of the leader's own, until which it answers no other. See doubt.
 	barrier []byte
 }
 
@@ -110,48 +111,48 @@ type probe struct {
 	timing Timing
 }
 
-func (c *core) read(w reader) {
-	switch err := c.refusal(); {
+func (rs *reads) add(w reader) {
+	switch err := rs.core.refusal(); {
 	case err != nil:
 		w.answer(0, err)
-	case len(c.unsentReads) >= maxUnsentReads:
+	case len(rs.unsent) >= maxUnsentReads:
 		w.answer(0, fault.Unavailable("the log has too many reads waiting"))
 	default:
-		c.unsentReads = append(c.unsentReads, w)
+		rs.unsent = append(rs.unsent, w)
 	}
 }
 
-// sendReads waits for the term's first batch. Until then the log's time may be old, and a lone voter's Raft
+// send waits for the term's first batch. Until then the log's time may be old, and a lone voter's Raft
 // would answer with whatever commit index happened to reach its disk.
-func (c *core) sendReads() {
-	if !c.needsProbe() || c.leader == raft.None || c.batchTerm != c.term {
+func (rs *reads) send() {
+	if !rs.needsProbe() || rs.core.leader == raft.None || rs.core.batchTerm != rs.core.term {
 		return
 	}
-	c.probeCount++
-	c.probedAt = c.ticks
-	p := &probe{waiters: c.unsentReads, sentAt: c.ticks, askedAt: c.uptime()}
-	p.name = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, c.life.Claim().Run), c.probeCount)
-	c.probes, c.unsentReads = append(c.probes, p), nil
+	rs.probeCount++
+	rs.probedAt = rs.core.ticks
+	p := &probe{waiters: rs.unsent, sentAt: rs.core.ticks, askedAt: rs.core.uptime()}
+	p.name = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rs.core.life.Claim().Run), rs.probeCount)
+	rs.probes, rs.unsent = append(rs.probes, p), nil
 	question := slices.Concat(p.name, make([]byte, timingBytes))
-	c.tellTiming(question)
-	c.raft.ReadIndex(question)
+	rs.tellTiming(question)
+	rs.core.raft.ReadIndex(question)
 }
 
-func (c *core) needsProbe() bool {
-	if len(c.peers) > 0 && c.ticks-c.probedAt >= probeTicks {
-		return len(c.probes) < maxProbes+resendTicks/probeTicks // All of the others may have been lost.
+func (rs *reads) needsProbe() bool {
+	if len(rs.core.peers) > 0 && rs.core.ticks-rs.probedAt >= probeTicks {
+		return len(rs.probes) < maxProbes+resendTicks/probeTicks // All of the others may have been lost.
 	}
-	return len(c.unsentReads) > 0 && len(c.probes) < maxProbes
+	return len(rs.unsent) > 0 && len(rs.probes) < maxProbes
 }
 
 // tellTiming fills in the timing of a probe that Raft is about to give this voter's commit index.
-func (c *core) tellTiming(question []byte) {
-	if len(question) == nameBytes+timingBytes && c.raft.BasicStatus().RaftState == raft.StateLeader {
-		_, _ = binary.Encode(question[nameBytes:], binary.BigEndian, c.timingNow()) // There is room.
+func (rs *reads) tellTiming(question []byte) {
+	if len(question) == nameBytes+timingBytes && rs.core.raft.BasicStatus().RaftState == raft.StateLeader {
+		_, _ = binary.Encode(question[nameBytes:], binary.BigEndian, rs.core.timingNow()) // There is room.
 	}
 }
 
-func (c *core) confirmReads(states []raft.ReadState) {
+func (rs *reads) confirm(states []raft.ReadState) {
 	for _, state := range states {
 		if len(state.RequestCtx) != nameBytes+timingBytes {
 			continue
@@ -159,67 +160,67 @@ func (c *core) confirmReads(states []raft.ReadState) {
 		name, timing := state.RequestCtx[:nameBytes], Timing{}
 		_, _ = binary.Decode(state.RequestCtx[nameBytes:], binary.BigEndian, &timing) // It is long enough.
 		// An answer serves the probes sent before its own as well, in case theirs were lost.
-		i := slices.IndexFunc(c.probes, func(p *probe) bool { return slices.Equal(p.name, name) })
-		for _, p := range c.probes[:i+1] {
+		i := slices.IndexFunc(rs.probes, func(p *probe) bool { return slices.Equal(p.name, name) })
+		for _, p := range rs.probes[:i+1] {
 			if p.index == 0 {
 				p.index, p.timing = state.Index, timing
 			}
 		}
 	}
-	c.answerReads()
+	rs.answer()
 }
 
-func (c *core) answerReads() {
-	c.probes = slices.DeleteFunc(c.probes, func(p *probe) bool {
-		if p.index == 0 || p.index > c.appliedIndex {
+func (rs *reads) answer() {
+	rs.probes = slices.DeleteFunc(rs.probes, func(p *probe) bool {
+		if p.index == 0 || p.index > rs.core.appliedIndex {
 			return false
 		}
-		c.fitness.Proved(p.askedAt - max(p.timing.Lag-idleInterval, 0))
+		rs.core.fitness.Proved(p.askedAt - max(p.timing.Lag-idleInterval, 0))
 		for _, w := range p.waiters {
 			*w.timing = p.timing
-			w.answer(c.machine.Revision, nil)
+			w.answer(rs.core.machine.Revision, nil)
 		}
 		return true
 	})
 }
 
-// doubtReads makes a leader distrust the probes that are out, which a voter may have confirmed after it was replaced.
+// doubt makes a leader distrust the probes that are out, which a voter may have confirmed after it was replaced.
 // Raft cannot drop one confirmation, but it confirms in order, so a later probe proves them all.
-func (c *core) doubtReads(replacement uint64) {
-	if c.raft != nil && c.leads() {
-		c.barrier = binary.BigEndian.AppendUint64(nil, replacement)
-		c.raft.ReadIndex(c.barrier)
+func (rs *reads) doubt(replacement uint64) {
+	if rs.core.raft != nil && rs.core.leads() {
+		rs.barrier = binary.BigEndian.AppendUint64(nil, replacement)
+		rs.core.raft.ReadIndex(rs.barrier)
 	}
 }
 
-// dropDoubtfulReads discards the answers that come before the barrier's. The answers to later probes serve their callers.
-func (c *core) dropDoubtfulReads(ready *raft.Ready) {
-	if slices.ContainsFunc(ready.ReadStates, func(s raft.ReadState) bool { return slices.Equal(s.RequestCtx, c.barrier) }) {
-		c.barrier = nil
+// dropDoubtful discards the answers that come before the barrier's. The answers to later probes serve their callers.
+func (rs *reads) dropDoubtful(ready *raft.Ready) {
+	if slices.ContainsFunc(ready.ReadStates, func(s raft.ReadState) bool { return slices.Equal(s.RequestCtx, rs.barrier) }) {
+		rs.barrier = nil
 	}
-	if c.barrier != nil {
+	if rs.barrier != nil {
 		ready.ReadStates = nil
 		ready.Messages = slices.DeleteFunc(ready.Messages, func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgReadIndexResp })
 	}
 }
 
-func (c *core) resendReads() {
-	c.barrier = nil
-	c.recallProbes(c.ticks)
+func (rs *reads) resend() {
+	rs.barrier = nil
+	rs.recallProbes(rs.core.ticks)
 }
 
 // recallProbes gives up on the unconfirmed probes sent by a tick. Their callers wait for the next.
-func (c *core) recallProbes(sentBy int) {
-	c.probes = slices.DeleteFunc(c.probes, func(p *probe) bool {
+func (rs *reads) recallProbes(sentBy int) {
+	rs.probes = slices.DeleteFunc(rs.probes, func(p *probe) bool {
 		if p.index != 0 || p.sentAt > sentBy {
 			return false
 		}
-		c.unsentReads = append(c.unsentReads, p.waiters...)
+		rs.unsent = append(rs.unsent, p.waiters...)
 		return true
 	})
 }
 
-func (c *core) tickReads() {
-	c.recallProbes(c.ticks - resendTicks)
-	c.unsentReads = slices.DeleteFunc(c.unsentReads, reader.abandoned)
+func (rs *reads) tick() {
+	rs.recallProbes(rs.core.ticks - resendTicks)
+	rs.unsent = slices.DeleteFunc(rs.unsent, reader.abandoned)
 }

@@ -114,7 +114,7 @@ func TestTwoVotersDoubtTheTimeOnceTheClocksOfOneHaveStoodStill(t *testing.T) {
 		withOutage(t, 3, func(g *group, alive, _ []*host) {
 			alive[frozen].post(g.Context(), func(c *core) {
 				alive[frozen].skew.Store(int64(-time.Minute))
-				c.logAtStart -= micros(time.Minute)
+				c.clock.logAtStart -= micros(time.Minute)
 			})
 			time.Sleep(time.Second)
 			g.wantDispute(alive[0])
@@ -143,7 +143,7 @@ func freezeDuringRestart(t *testing.T, reboots bool) {
 			time.Sleep(2 * healthyTime)
 			woken.post(g.Context(), func(c *core) {
 				woken.skew.Store(int64(-time.Minute))
-				c.logAtStart -= micros(time.Minute)
+				c.clock.logAtStart -= micros(time.Minute)
 			})
 			if time.Sleep(2 * time.Minute); reboots {
 				reboot()

@@ -17,7 +17,7 @@ func withEvenVotes(t *testing.T, test func(g *group, voters []*host)) {
 	for _, members := range []int{2, 4} {
 		t.Run(fmt.Sprint(members), func(t *testing.T) {
 			withGroup(t, members, func(g *group) {
-				g.raiseFormat(format.Level4)
+				g.raiseFormat(format.Oldest)
 				test(g, slices.Clone(g.hosts))
 			})
 		})
@@ -113,7 +113,7 @@ func TestAReplacementAmongAnEvenNumberSaysWhatItWaitsFor(t *testing.T) {
 // The first voter has the history that runs, and the third a discarded one. The second is too old to tell by itself.
 func TestADiscardedDiskVouchesForNoOldOne(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
-		g.raiseFormat(format.Level4)
+		g.raiseFormat(format.Oldest)
 		a, b, c := g.hosts[0], g.hosts[1], g.hosts[2]
 		time.Sleep(time.Second)
 		copies, old := []*vfs.MemFS{a.copyDisk(), b.copyDisk(), c.copyDisk()}, b.copyDisk()

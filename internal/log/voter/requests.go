@@ -19,8 +19,6 @@ import (
 const (
 	// maxPendingBytes bounds the requests that a voter holds for its callers in one lane.
 	maxPendingBytes = 128 << 20
-	// forwardInterval is the least time between two frames of requests, so that a busy voter batches them.
-	forwardInterval = 4 * time.Millisecond
 )
 
 // lostTicks is how long a request goes unanswered before it is taken for lost. A new leader or a broken link says so
@@ -68,9 +66,10 @@ func (r request) footprint() int { return max(r.weightBytes, 256) }
 
 func (r request) lane() Lane { return LaneOf(r.weightBytes) }
 
-// proposing holds the requests of this voter's callers until their outcome is committed.
+// requests holds the requests of this voter's callers until their outcome is committed.
 // They are resent whenever they may have been lost, which their ids make safe.
-type proposing struct {
+type requests struct {
+	core        *core
 	pending     map[change.RequestID]*pending
 	outboxes    [Lanes]outbox
 	forwardedAt time.Duration
@@ -79,9 +78,6 @@ type proposing struct {
 	answered []*Caller
 	// sentTo is the last leader that was known, and sentInTerm its term.
 	sentTo, sentInTerm uint64
-	// limit is the cluster's, and nodeIsStrained is set if any node has one. See limit.go.
-	limit          int
-	nodeIsStrained bool
 }
 
 // outbox is one lane of a voter's pending requests.
@@ -141,71 +137,71 @@ func (p *pending) abandoned(now time.Time) (cause error) {
 	return cause
 }
 
-func (c *core) submit(batch []*pending) {
-	refusal := c.refusal()
+func (rs *requests) submit(batch []*pending) {
+	refusal := rs.core.refusal()
 	for _, p := range batch {
-		first, o := c.pending[p.id], &c.outboxes[p.lane()]
-		switch err := cmp.Or(c.checkFormat(p.level), refusal); {
+		first, o := rs.pending[p.id], &rs.outboxes[p.lane()]
+		switch err := cmp.Or(rs.core.checkFormat(p.level), refusal); {
 		case err != nil:
-			c.answer(p, change.Receipt{}, err)
+			rs.answer(p, change.Receipt{}, err)
 		case first != nil:
 			p.request, p.copy, first.copy = request{}, first.copy, p
-		case o.pendingBytes+p.footprint() > maxPendingBytes, p.isWrite && p.caller.unwindowed && c.overLimit(p.request):
-			c.answer(p, change.Receipt{}, change.ErrBusy)
+		case o.pendingBytes+p.footprint() > maxPendingBytes, p.isWrite && p.caller.unwindowed && rs.overLimit(p.request):
+			rs.answer(p, change.Receipt{}, change.ErrBusy)
 		default:
-			p.place, c.submitted = c.submitted, c.submitted+1
-			c.pending[p.id], o.unsent = p, append(o.unsent, p)
+			p.place, rs.submitted = rs.submitted, rs.submitted+1
+			rs.pending[p.id], o.unsent = p, append(o.unsent, p)
 			o.count(p.request, 1)
 		}
 	}
 }
 
 // settleBatch ends those of this voter's requests that a batch which has just been applied decides.
-func (c *core) settleBatch(batch *sequence.Batch) {
+func (rs *requests) settleBatch(batch *sequence.Batch) {
 	for i, id := range batch.IDs {
-		if p := c.pending[id]; p != nil {
-			c.settle(p, batch.Receipt(i), nil)
+		if p := rs.pending[id]; p != nil {
+			rs.settle(p, batch.Receipt(i), nil)
 		}
 	}
 	for _, verdict := range batch.Verdicts {
-		p, err := c.pending[verdict.ID], verdict.Err()
+		p, err := rs.pending[verdict.ID], verdict.Err()
 		if p == nil {
 			continue
 		}
 		switch {
 		case errors.Is(err, change.ErrConflict):
-			err = change.ConflictError{Revision: c.machine.Revision}
+			err = change.ConflictError{Revision: rs.core.machine.Revision}
 		case errors.Is(err, change.ErrKeysFull) && p.repeated: // Every other verdict holds for a later copy too.
 			err = fault.Unavailable("the log had no room for the write's idempotency key, but may yet commit a second copy of the write")
 		}
-		c.settle(p, verdict.Receipt, err)
+		rs.settle(p, verdict.Receipt, err)
 	}
 }
 
 // settle ends a request, which may still be in unsent.
-func (c *core) settle(p *pending, receipt change.Receipt, err error) {
+func (rs *requests) settle(p *pending, receipt change.Receipt, err error) {
 	for each := p; each != nil; each = each.copy {
-		c.answer(each, receipt, err)
+		rs.answer(each, receipt, err)
 	}
-	o := &c.outboxes[p.lane()]
+	o := &rs.outboxes[p.lane()]
 	o.count(p.request, -1)
 	if p.resendAt != 0 {
 		o.sentBytes -= p.footprint()
 	}
 	p.request, p.settled = request{}, true
-	delete(c.pending, p.id)
+	delete(rs.pending, p.id)
 }
 
-// sendRequests hands the leader as many unsent requests as the lanes admit, or returns how soon it will.
-func (c *core) sendRequests() time.Duration {
+// send hands the leader as many unsent requests as the lanes admit, or returns how soon it will.
+func (rs *requests) send() time.Duration {
 	for lane := Large; lane >= Small; lane-- {
-		if !c.outboxes[lane].ready(lane) || c.leader == raft.None {
+		if !rs.outboxes[lane].ready(lane) || rs.core.leader == raft.None {
 			continue
 		}
-		if wait := c.forwardedAt + c.haste().Shorten(forwardInterval) - c.uptime(); wait > 0 && c.leader != c.id && lane == Small {
+		if wait := rs.forwardedAt + rs.core.haste().Shorten(rs.core.cadence.get()/2) - rs.core.uptime(); wait > 0 && rs.core.leader != rs.core.id && lane == Small {
 			return wait
 		}
-		c.sendLane(lane)
+		rs.sendLane(lane)
 	}
 	return 0
 }
@@ -218,48 +214,48 @@ func (o *outbox) ready(lane Lane) bool {
 	return len(o.unsent) > 0 && lane.admits(o.sentBytes, o.unsent[0].footprint())
 }
 
-func (c *core) sendLane(lane Lane) {
-	for o := &c.outboxes[lane]; o.ready(lane); o.unsent = o.unsent[1:] {
+func (rs *requests) sendLane(lane Lane) {
+	for o := &rs.outboxes[lane]; o.ready(lane); o.unsent = o.unsent[1:] {
 		p := o.unsent[0]
-		p.resendAt, o.sentBytes = c.ticks+lostTicks[lane], o.sentBytes+p.footprint()
+		p.resendAt, o.sentBytes = rs.core.ticks+lostTicks[lane], o.sentBytes+p.footprint()
 		p.hedged = false
-		if c.leader == c.id {
-			c.enqueue(p.request)
-		} else if leader := c.peers[c.leader]; leader != nil {
-			c.sendRequest(leader, leader.linkFor(p.request), p.request)
+		if rs.core.leader == rs.core.id {
+			rs.core.enqueue(p.request)
+		} else if leader := rs.core.peers[rs.core.leader]; leader != nil {
+			rs.core.sendRequest(leader, leader.linkFor(p.request), p.request)
 		}
 	}
-	c.forwardedAt = c.uptime()
+	rs.forwardedAt = rs.core.uptime()
 }
 
-// redirectRequests sends every request again to a new leader. One that was only late to be heard still has them.
-func (c *core) redirectRequests() {
-	if c.leader != raft.None && c.term != c.sentInTerm {
-		c.sentTo, c.sentInTerm = c.leader, c.term
-		c.resendRequests(func(*pending) bool { return true })
+// redirect sends every request again to a new leader. One that was only late to be heard still has them.
+func (rs *requests) redirect() {
+	if rs.core.leader != raft.None && rs.core.term != rs.sentInTerm {
+		rs.sentTo, rs.sentInTerm = rs.core.leader, rs.core.term
+		rs.resend(func(*pending) bool { return true })
 	}
 }
 
-// resendRequests sends again the requests that may have been lost, oldest first, unless nobody waits for them.
-func (c *core) resendRequests(lost func(*pending) bool) {
+// resend sends again the requests that may have been lost, oldest first, unless nobody waits for them.
+func (rs *requests) resend(lost func(*pending) bool) {
 	now, resent := time.Now(), false
-	for _, p := range c.pending {
+	for _, p := range rs.pending {
 		if p.resendAt != 0 && !lost(p) {
 			continue // Even if nobody waits for it, the leader holds it, so it keeps its room.
 		}
 		if cause := p.abandoned(now); cause != nil {
-			c.settle(p, change.Receipt{}, cause)
-		} else if o := &c.outboxes[p.lane()]; p.resendAt != 0 {
+			rs.settle(p, change.Receipt{}, cause)
+		} else if o := &rs.outboxes[p.lane()]; p.resendAt != 0 {
 			p.resendAt, o.unsent, o.sentBytes = 0, append(o.unsent, p), o.sentBytes-p.footprint()
 			p.repeated, resent = true, true
 		}
 	}
 	for lane := Small; resent && lane < Lanes; lane++ {
-		slices.SortFunc(c.outboxes[lane].unsent, func(a, b *pending) int { return cmp.Compare(a.place, b.place) })
+		slices.SortFunc(rs.outboxes[lane].unsent, func(a, b *pending) int { return cmp.Compare(a.place, b.place) })
 	}
 }
 
-func (c *core) tickRequests() {
-	c.resendRequests(func(p *pending) bool { return p.resendAt <= c.ticks })
-	c.hedgeRequests()
+func (rs *requests) tick() {
+	rs.resend(func(p *pending) bool { return p.resendAt <= rs.core.ticks })
+	rs.hedge()
 }

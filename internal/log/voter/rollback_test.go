@@ -26,7 +26,7 @@ func TestAnotherClustersRollbackKeepsNoEmptyVoterOut(t *testing.T) {
 	withGroup(t, 5, func(g *group) {
 		time.Sleep(20 * time.Second) // This log is then the longer.
 		_, emptied, revision := g.refillBesideAStray(func() {
-			g.raiseFormat(format.Level4)
+			g.raiseFormat(format.Oldest)
 			g.declareRollback()
 		})
 		g.mustHold(emptied, revision, "kept")
@@ -43,7 +43,7 @@ func TestADiscardedRollbackKeepsNoEmptyVoterOut(t *testing.T) {
 	for name, declaredAgain := range map[string]bool{"declared once": false, "declared twice": true} {
 		t.Run(name, func(t *testing.T) {
 			withGroup(t, 5, func(g *group) {
-				g.raiseFormat(format.Level4)
+				g.raiseFormat(format.Oldest)
 				g.kill(g.hosts...)
 				var copies []*vfs.MemFS
 				for _, h := range g.hosts {
@@ -81,7 +81,7 @@ func TestADiscardedRollbackKeepsNoEmptyVoterOut(t *testing.T) {
 
 func TestARollbackIsNotDeclaredUntilEveryVoterHasNotedIt(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
-		g.raiseFormat(format.Level4)
+		g.raiseFormat(format.Oldest)
 		g.kill(g.hosts...)
 		g.start(g.hosts...)
 		g.awaitServing(g.hosts...)
@@ -142,7 +142,7 @@ func TestAVoterThatForgotARollbackRejoinsAndStopsNoOther(t *testing.T) {
 
 func TestAVoterThatIsRefusedForForgettingARollbackSaysSo(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
-		g.raiseFormat(format.Level4)
+		g.raiseFormat(format.Oldest)
 		up, absent, forgetful := g.hosts[0], g.hosts[1], g.hosts[2]
 		time.Sleep(2 * time.Second)
 		undeclared := forgetful.copyDisk()

@@ -19,7 +19,7 @@ var dismissalContext = []byte("dismissal")
 // judging is the voter's part in replacing a slow leader.
 type judging struct {
 	fitness fitness.Judge
-	// vacantTerm is the last that a dismissal began. It has no candidate, so nobody waits for its election.
+	// vacantTerm is the last that a dismissal or a cold start began. It has no candidate, so nobody waits for its election.
 	vacantTerm uint64
 }
 

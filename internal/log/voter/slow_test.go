@@ -152,7 +152,7 @@ func TestLargeWritesOnEqualLinksCauseNoElection(t *testing.T) {
 
 func TestALeaderThatMissesAVoterHandsOverOnlyOnceCommitsAreOnTime(t *testing.T) {
 	withGroup(t, 5, func(g *group) {
-		g.raiseFormat(format.Level4)
+		g.raiseFormat(format.Oldest)
 		time.Sleep(10 * time.Second)
 		leader, others := g.split()
 		var mends []func()

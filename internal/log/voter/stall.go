@@ -50,12 +50,12 @@ func (c *core) majoritysSyncTime() (time.Duration, bool) {
 // awaitsSlowVote reports whether an election needs more than maxVoteTime. A disk that hangs reports ever longer syncs,
 // so this is judged anew each time, and ends as soon as a quicker majority is heard.
 func (c *core) awaitsSlowVote() bool {
-	if c.elections <= 2 {
+	if c.election.terms <= 2 {
 		return false
 	}
 	syncTime, _ := c.majoritysSyncTime()
-	needed := min(2*syncTime, maxVoteTime<<min(c.elections-2, maxVoteDoublings))
-	return needed > maxVoteTime && time.Duration(c.ticks-c.electionAt)*tickInterval < needed
+	needed := min(2*syncTime, maxVoteTime<<min(c.election.terms-2, maxVoteDoublings))
+	return needed > maxVoteTime && time.Duration(c.ticks-c.election.beganAt)*tickInterval < needed
 }
 
 // outpaced reports whether this voter's disk has stalled, and a majority would do much better without it.

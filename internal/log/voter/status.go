@@ -35,6 +35,8 @@ type Status struct {
 	CopyingTrail bool
 	// StuckCopy says which of those copies keeps failing, why, and what to do.
 	StuckCopy string `cbor:",omitempty"`
+	// KeysLost is set while it lacks idempotency keys that no other voter has either.
+	KeysLost bool `cbor:",omitempty"`
 	// Impairment is its own judgement of itself.
 	Impairment Impairment `cbor:",omitempty"`
 	// Outnumbered is set while it hears from no majority.
@@ -64,6 +66,8 @@ type Status struct {
 	Testimony recovery.Report
 	// Revision is the last one committed, and Trimmed the last that can no longer be read.
 	Revision, Trimmed tuple.Revision
+	// Purged is a revision up to which no file on its disk has any record.
+	Purged tuple.Revision `cbor:",omitempty"`
 	// LogIsSmall is set while the log has never been trimmed, and is within the audit trail's share of a disk that has room.
 	LogIsSmall bool `cbor:",omitempty"`
 	// BatchTerm is the term of the last batch that it has applied.
@@ -92,6 +96,9 @@ type Status struct {
 	Declared life.Declaration `cbor:",omitzero"`
 	// Peers holds the log's current members, this one included. It is shared, and must not be changed.
 	Peers []Peer
+	// Joining names any other voter that answers and knows of no later members, as one does that is to be added.
+	// Former names the voters that have left.
+	Joining, Former []string `cbor:",omitempty"`
 }
 
 // Peer is one member as a voter sees it.
@@ -104,9 +111,10 @@ type Peer struct {
 	// Healthy is set if the member answers and has recovered.
 	Healthy   bool
 	RoundTrip time.Duration
+	// Silence is for how long nothing has come from it.
+	Silence time.Duration `cbor:",omitempty"`
 	// Sluggish is set if it has lately answered much more slowly than voters usually do.
-	Sluggish bool
-	// Impairment is zero from a release before format.Level5.
+	Sluggish   bool
 	Impairment Impairment `cbor:",omitempty"`
 	// Replaced names the member whose place it took, if that is known.
 	Replaced string `cbor:",omitempty"`
@@ -125,6 +133,9 @@ func (s Status) Ready() bool {
 func (v *Voter) Status() Status {
 	s := *v.status.Load()
 	s.LogIsSmall = s.Trimmed == 0 && !v.logIsLarge.Load()
+	if !v.lacksTrail() {
+		s.Purged = tuple.Revision(v.purged.Load())
+	}
 	if v.running.Err() != nil {
 		s.Serving, s.Leader, s.Problem = false, "", errStopped.Message
 	}
@@ -150,8 +161,10 @@ func (c *core) publishStatus() {
 	if c.stalled() {
 		s.Problem = stallProblem(c.self.Name)
 	}
+	s.Joining, s.Former = c.joining(), c.former
 	s.Serving, s.StillFor = s.Problem == "", c.uptime()-c.batchAppliedAt
-	s.StuckCopy, s.Declared, s.ClockError = c.stuckCopy(), c.syncedDeclaration(), c.clockError
+	s.KeysLost = c.keysAreLost()
+	s.StuckCopy, s.Declared, s.ClockError = c.stuckCopy(), c.syncedDeclaration(), c.clock.clockError
 	if c.leader == c.id {
 		_, s.Offset, _ = c.logTime()
 		s.ChangeObstacle = c.changeObstacle()
@@ -161,7 +174,8 @@ func (c *core) publishStatus() {
 		if p := c.peers[memberState.ID()]; p != nil {
 			peer.Member, peer.RoundTrip = p.Member, p.roundTrip()
 			peer.Sluggish = c.fitness.Sluggish(p.id)
-			peer.Healthy = c.sound(p)
+			activeAt, _ := c.life.Heard(p.id)
+			peer.Healthy, peer.Silence = c.sound(p), c.uptime()-activeAt
 		}
 		peer.Impairment, peer.Replaced = c.impairment(memberState.ID()), memberState.Replaced
 		s.Peers = append(s.Peers, peer)
@@ -172,5 +186,5 @@ func (c *core) publishStatus() {
 
 func stallProblem(name string) string { return "voter " + name + " has a disk that does not answer" }
 
-// Stalled reports whether the voter is waiting for its disk. The fifth release says so only in those words.
+// Stalled reports whether the voter is waiting for its disk.
 func (s Status) Stalled() bool { return s.Problem == stallProblem(s.Name) }

@@ -24,7 +24,9 @@ func isSynchronized() bool {
 
 // hasBeenSet sees through the many versions of ntpd that call the clock synchronized as they start, before they have asked
 // any server. They then give its error as 16, which they mean as seconds, and the kernel takes for microseconds.
+// Nor has a clock been set whose service admits an error that is too large for expiry.
 func hasBeenSet(state int, clock unix.Timex) bool {
 	const ntpdsFirstError = 16
-	return state != unix.TIME_ERROR && (clock.Esterror != ntpdsFirstError || clock.Offset != 0 || clock.Status&unix.STA_PLL == 0)
+	ntpdIsStarting := clock.Esterror == ntpdsFirstError && clock.Offset == 0 && clock.Status&unix.STA_PLL != 0
+	return state != unix.TIME_ERROR && !ntpdIsStarting && !Offset(clock.Maxerror).TooLarge()
 }

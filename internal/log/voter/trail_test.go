@@ -41,7 +41,7 @@ func withOldTrail(t *testing.T, n int, test func(*oldTrail)) {
 		o, h := &oldTrail{group: g}, g.hosts[0]
 		time.Sleep(time.Second)
 		placed, err := h.Propose(g.within(time.Minute), change.Proposal{
-			ReadAt: h.Checkpoint().Revision, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level3)}},
+			ReadAt: h.Checkpoint().Revision, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Oldest)}},
 		})
 		g.must(err)
 		o.placed = placed.Revision

@@ -23,6 +23,7 @@ import (
 	"quillhouse.example/pemba/internal/log/voter/keyindex"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
+	"quillhouse.example/pemba/internal/log/voter/watermark"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/format"
@@ -53,8 +54,10 @@ type Config struct {
 	// HardwareClock reads the seconds of the machine's battery clock, or returns zero. Only tests set it.
 	HardwareClock func() int64
 	// Birth says when a file was made, or returns zero. Only tests set it.
-	Birth  func(path string) uint64
-	Format format.Limit
+	Birth func(path string) uint64
+	// Watermark takes the place of the machine's shared memory. Only tests set it.
+	Watermark watermark.Memory
+	Format    format.Limit
 	// MemoryBytes is about what the voter holds under heavy writes. The default is FullMemoryBytes.
 	MemoryBytes int
 	// Version is the program's, for Status.
@@ -80,6 +83,8 @@ type Voter struct {
 	limitsHere atomic.Pointer[[]int]
 	// archiveFrom is the first entry that the archive wants.
 	archiveFrom atomic.Uint64
+	// purged is as in Status.
+	purged atomic.Uint64
 	// ungreeted counts the streams from voters that have yet to say who they are.
 	ungreeted  atomic.Int64
 	trail      trail
@@ -90,14 +95,16 @@ type Voter struct {
 	isShortAlone  atomic.Bool
 	// hasRefused says that a proposal has found no room since the last warning.
 	hasRefused atomic.Bool
-	// keysCopy fails only for silent voters that may alone have keys which this one lacks.
+	// keysCopy fails only for keys that no voter within reach has.
 	keysCopy copier
 	// departed is nil unless a voter that has left may alone have keys.
 	departed atomic.Pointer[departed]
 	// leavesKeys is set while new idempotency keys are not stored. See tickKeys.
 	leavesKeys atomic.Bool
-	// hardwareSeconds is the last reading of the HardwareClock.
-	hardwareSeconds atomic.Int64
+	// hardware follows the HardwareClock.
+	hardware *hardwareclock.Clock
+	// sharedMemory is nil unless it holds the log's watermark.
+	sharedMemory *watermark.Shared
 	// diskBytes is the size of the disk at the start, or zero if it cannot be measured.
 	diskBytes int64
 
@@ -128,10 +135,11 @@ func Open(config Config) (*Voter, error) {
 	if err != nil {
 		return nil, err
 	}
+	v.hardware = hardwareclock.Start(v.running, config.HardwareClock, config.Logger)
 	c.start()
 	v.workers.Go(func() { v.stop(c.run()) })
 	v.workers.Go(func() { v.writeDisk(c.toDisk) })
-	v.workers.Go(func() { v.saveAnchors(c.anchors) })
+	v.workers.Go(func() { v.saveAnchors(c.clock.anchors) })
 	v.workers.Go(func() { v.saveBirths(c.newBirths) })
 	v.startKeys()
 	v.startTrail()
@@ -139,11 +147,9 @@ func Open(config Config) (*Voter, error) {
 		v.workers.Go(v.watchRoom)
 		v.workers.Go(v.reclaimRoom)
 	}
-	if config.HardwareClock != nil {
-		hardwareclock.Watch(v.running, config.HardwareClock, func(r hardwareclock.Reading) { v.hardwareSeconds.Store(r.Seconds) })
-	}
 	if config.History != 0 {
 		v.workers.Go(v.ageArchive)
+		v.workers.Go(v.keepPurging)
 	}
 	if config.Endpoint != nil {
 		config.Endpoint.HandleStream(raftService, v.receive)
@@ -159,6 +165,9 @@ func (v *Voter) Close() {
 		v.workers.Wait()
 		v.closeKeys()
 		v.log.Close()
+		if v.sharedMemory != nil {
+			_ = v.sharedMemory.Close() // Every store has been made.
+		}
 		// Damage that was met while running might not be met by the next start, until it stopped the voter again.
 		if cause := v.log.Err(); v.refillable(cause) {
 			if err := v.setAside(cause); err != nil {
@@ -203,7 +212,7 @@ func (v *Voter) Trim(ctx context.Context, through, placementRevision tuple.Revis
 	t := &trim{Through: through, Placement: placementRevision}
 	rand.Read(t.ID[:])
 	caller := v.NewCaller(ctx)
-	v.post(ctx, func(c *core) { c.submit([]*pending{{request: request{Trim: t}, id: t.ID, caller: caller}}) })
+	v.post(ctx, func(c *core) { c.requests.submit([]*pending{{request: request{Trim: t}, id: t.ID, caller: caller}}) })
 	_, err := caller.onlyOutcome()
 	return err
 }

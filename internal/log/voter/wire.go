@@ -92,7 +92,7 @@ type report struct {
 	LacksTrail bool
 	// Least is the lowest need that its disk has room for. See room.go.
 	Least change.Need
-	// RoomBytes is how far that disk is above the floor of additions. The fifth release does not say.
+	// RoomBytes is how far that disk is above the floor of additions.
 	RoomBytes int64 `cbor:",omitempty"`
 }
 

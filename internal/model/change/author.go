@@ -3,7 +3,6 @@ package change
 import (
 	"context"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -40,16 +39,3 @@ func AuthorIn(ctx context.Context) Author {
 
 // Permitted asks the context's author.
 func Permitted(ctx context.Context) error { return AuthorIn(ctx).Permitted() }
-
-// AuthorOf is NameIn for the context's author.
-func AuthorOf(ctx context.Context, inForce format.Level) string {
-	return NameIn(AuthorIn(ctx), inForce)
-}
-
-// NameIn returns the Body.Author for what an author proposes while a format is in force.
-func NameIn(a Author, inForce format.Level) string {
-	if inForce < format.Level2 {
-		return ""
-	}
-	return a.KeyName()
-}

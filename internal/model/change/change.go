@@ -62,7 +62,7 @@ type Record struct {
 	Revision tuple.Revision
 	Time     tuple.Time
 	// Latest is zero unless the voters' clocks were in doubt. The record may then have been made at any time from Time
-	// until Latest, which may be Forever. It needs format.Level5.
+	// until Latest, which may be Unbounded. Or Latest is Ahead. It needs format.Level5.
 	Latest tuple.Time
 	// Terms is set in the Tick that begins a leader's term, and is for token.Terms.Then. At format.Level4 it lists them all.
 	Terms token.Terms
@@ -111,6 +111,13 @@ type Proposal struct {
 
 // Forever is an Until that is never reached.
 const Forever tuple.Time = math.MaxInt64
+
+// CommitBefore has the proposal rejected once the log has reached a time. Zero is none.
+func (p *Proposal) CommitBefore(limit tuple.Time) {
+	if limit != 0 && (p.Until == 0 || limit < p.Until) {
+		p.Until = limit
+	}
+}
 
 // DependsOnExpiry reports whether the proposal also conflicts with a log whose time is in doubt. An import's Until only
 // says for how long its rows are kept, which goes by the log's time, right or wrong.

@@ -3,19 +3,18 @@ package change
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
+	"strings"
 	"unsafe"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // The first byte of every encoded record and proposal is version, or keyedVersion for a proposal with a key.
-// A proposal of a placement above format.Level1 has gatedVersion, so that no voter which would not check it takes it.
-// A record with an Author has authoredVersion, and a proposal with any field of format.Level2 has fullVersion.
+// Earlier releases send a placement with gatedVersion, which is read as version is.
+// A record with an Author has authoredVersion, and a proposal with an Author, a Ticket or an OldKey has fullVersion.
 // One that sends Expiries has expiringVersion. A record with Terms, which has no Author, has termsVersion.
 // A Genesis with a slot key has slotKeyVersion and that key before its other version.
 // Any other record that has a Latest has doubtedVersion and that time there.
@@ -83,76 +82,114 @@ func DecodePacked(b []byte) ([]Record, error) {
 }
 
 func decodeAll(b []byte, d decoder) ([]Record, error) {
-	count, _, err := countRecords(b, math.MaxInt)
-	if err != nil {
-		return nil, err
-	}
-	return d.records(make([]Record, count))
-}
-
-// RecordDecoder reads a run of records a few at a time, into its own memory. The zero value is ready.
-type RecordDecoder struct {
-	records [128]Record
-	updates [512]tuple.Update
-}
-
-// Next returns the first few records of b, and the rest of it. Their strings are parts of b, which must never change.
-// The records and their lists of updates last until the next call.
-func (into *RecordDecoder) Next(b []byte) (_ []Record, rest []byte, _ error) {
-	count, rest, err := countRecords(b, len(into.records))
-	if err != nil {
-		return nil, nil, err
-	}
-	clear(into.records[:count])
-	d := inPlace(b[:len(b)-len(rest)], into.updates[:])
-	records, err := d.records(into.records[:count])
-	return records, rest, err
-}
-
-func countRecords(b []byte, most int) (count int, rest []byte, _ error) {
-	for rest = b; len(rest) > 0 && count < most; rest = SkipRecords(rest, 1) {
+	count := 0
+	for rest := b; len(rest) > 0; rest = SkipRecords(rest, 1) {
 		if len(rest) <= lengthBytes || uint64(binary.BigEndian.Uint32(rest)) > uint64(len(rest)-lengthBytes) {
-			return 0, nil, fmt.Errorf("decode a record: %w", tuple.ErrCorrupt)
+			return nil, fmt.Errorf("decode a record: %w", tuple.ErrCorrupt)
 		}
 		count++
 	}
-	return count, rest, nil
-}
-
-// records fills in records that are zero.
-func (d *decoder) records(records []Record) ([]Record, error) {
+	records := make([]Record, count)
 	for i := range records {
-		d.Fixed(lengthBytes)
-		r := &records[i]
-		v, err := d.version(doubtedVersion)
-		var slotKey string
-		switch v {
-		case slotKeyVersion:
-			slotKey = d.Fixed(uint64(len(ident.Cluster{}.SlotKey)))
-			v, err = d.version(termsVersion)
-		case doubtedVersion:
-			r.Latest = tuple.Time(d.Uint64())
-			v, err = d.version(termsVersion)
-		}
-		if err != nil {
+		if err := d.record(&records[i]); err != nil {
 			return nil, err
-		}
-		switch v {
-		case termsVersion:
-			r.Terms = token.ReadTerms(&d.Decoder)
-		case authoredVersion:
-			d.author(&r.Body)
-		}
-		r.Revision, r.Time = tuple.Revision(d.Uvarint()), tuple.Time(d.Uint64())
-		if err := d.body(&r.Body); err != nil {
-			return nil, fmt.Errorf("decode revision %d: %w", r.Revision, err)
-		}
-		r.Packed, d.packed = d.packed, ""
-		if r.Kind == Genesis {
-			copy(r.Cluster.SlotKey[:], slotKey)
 		}
 	}
 	return records, d.Finish()
+}
+
+// A step of a RecordDecoder has up to StepRecords, and ends with the one that takes it to stepUpdates.
+// A step with up to ReusedUpdates soon needs no new memory. That allows for the largest write that a client can send.
+const (
+	StepRecords   = 128
+	stepUpdates   = 256
+	ReusedUpdates = 2048
+)
+
+// RecordDecoder reads a run of records a few at a time, into its own memory. The zero value is ready.
+type RecordDecoder struct {
+	records [StepRecords]Record
+	updates []tuple.Update
+	authors interned
+}
+
+// Next returns the first few records of b, and the rest of it. The records and their lists of updates last until the
+// next call. The names in their updates and filters are parts of b, and all their other strings are their own.
+func (into *RecordDecoder) Next(b []byte) (_ []Record, rest []byte, _ error) {
+	d, count, updates := inPlace(b, into.updates), 0, 0
+	for d.copiesPayloads = true; d.Len() > 0 && count < StepRecords && updates < stepUpdates; count++ {
+		r := &into.records[count]
+		*r = Record{}
+		if err := d.record(r); err != nil {
+			return nil, nil, err
+		}
+		r.Author, r.Text = into.authors.of(r.Author), strings.Clone(r.Text)
+		updates += len(r.Updates)
+	}
+	if updates > len(into.updates) && updates <= ReusedUpdates {
+		into.updates = make([]tuple.Update, min(2*updates, ReusedUpdates))
+	}
+	return into.records[:count], b[len(b)-d.Len():], nil
+}
+
+// interned copies each of a few strings once.
+type interned struct {
+	last string
+	all  map[string]string
+}
+
+func (in *interned) of(s string) string {
+	const most = 1024
+	if s != in.last {
+		own, found := in.all[s]
+		if !found {
+			if in.all == nil || len(in.all) == most {
+				in.all = map[string]string{}
+			}
+			own = strings.Clone(s)
+			in.all[own] = own
+		}
+		in.last = own
+	}
+	return in.last
+}
+
+// record fills in a record that is zero.
+func (d *decoder) record(r *Record) error {
+	var length [lengthBytes]byte
+	copy(length[:], d.Fixed(lengthBytes))
+	end := d.Len() - int(binary.BigEndian.Uint32(length[:]))
+	v, err := d.version(doubtedVersion)
+	var slotKey string
+	switch v {
+	case slotKeyVersion:
+		slotKey = d.Fixed(uint64(len(ident.Cluster{}.SlotKey)))
+		v, err = d.version(termsVersion)
+	case doubtedVersion:
+		r.Latest = tuple.Time(d.Uint64())
+		v, err = d.version(termsVersion)
+	}
+	if err != nil {
+		return err
+	}
+	switch v {
+	case termsVersion:
+		r.Terms = token.ReadTerms(&d.Decoder)
+	case authoredVersion:
+		d.author(&r.Body)
+	}
+	r.Revision, r.Time = tuple.Revision(d.Uvarint()), tuple.Time(d.Uint64())
+	if err = d.body(&r.Body); err == nil && d.Len() != end {
+		err = tuple.ErrCorrupt
+	}
+	if err != nil {
+		return fmt.Errorf("decode revision %d: %w", r.Revision, err)
+	}
+	r.Packed, d.packed = d.packed, ""
+	if r.Kind == Genesis {
+		copy(r.Cluster.SlotKey[:], slotKey)
+	}
+	return nil
 }
 
 // SizeBytes returns about what the proposal takes once it is encoded, and seldom less.
@@ -186,8 +223,6 @@ func AppendProposalWithID(b []byte, p *Proposal) (_ []byte, idAt int) {
 	case p.Keyed():
 		b = append(append(append(b, keyedVersion), p.Key[:]...), p.Digest[:]...)
 		b = binary.AppendUvarint(b, uint64(p.Result))
-	case p.Format() > format.Level1:
-		b = append(b, gatedVersion)
 	default:
 		b = append(b, version)
 	}
@@ -358,6 +393,8 @@ type decoder struct {
 	// If leavesPacked is set, updates are only checked, and packed holds those of the last body.
 	leavesPacked bool
 	packed       string
+	// copiesPayloads gives each caveat and context memory of its own.
+	copiesPayloads bool
 }
 
 // inPlace returns a decoder whose strings are parts of b, and whose first updates go in the given room.
@@ -434,7 +471,10 @@ func (d *decoder) updates() []tuple.Update {
 	updates := d.spare[:count:count]
 	d.spare = d.spare[count:]
 	for i := range updates {
-		updates[i] = d.Update()
+		u := &updates[i]
+		if d.UpdateInto(u); d.copiesPayloads && u.Caveat != "" {
+			u.Payload = u.ClonePayload()
+		}
 	}
 	return updates
 }

@@ -32,6 +32,9 @@ const (
 	ErrBusy
 	// ErrNoRoom turns a proposal away because the voters' disks are too full for its Need. An earlier copy may be committed.
 	ErrNoRoom
+	// ErrKeysLost turns away a proposal that the log cannot tell from a retry, because no voter has some of the
+	// idempotency keys. An earlier copy may be committed.
+	ErrKeysLost
 )
 
 // KeyReusedReason is the reason that clients see for ErrKeyReused. SpiceDB has none like it.
@@ -41,7 +44,6 @@ const KeyReusedReason = "IDEMPOTENCY_KEY_REUSED"
 const refusalKey, revisionKey = "log_refusal", "log_revision"
 
 // ConflictError is ErrConflict with a committed revision that includes whatever spoilt the proposal.
-// An earlier release neither sends the revision nor reads it.
 type ConflictError struct{ Revision tuple.Revision }
 
 func (ConflictError) Error() string { return ErrConflict.Error() }
@@ -73,6 +75,9 @@ func (r Refusal) describe() *fault.Error {
 	case ErrNoRoom:
 		return fault.New(codes.ResourceExhausted, "", "the voters' disks are short of space until the log has been trimmed; "+
 			"meanwhile they take deletions, and at last only a few, of relationships that exist")
+	case ErrKeysLost:
+		return fault.New(codes.Unavailable, "IDEMPOTENCY_KEYS_LOST", "this try was not saved: the log has lost idempotency keys, so it cannot tell "+
+			"whether the request is a retry, and refuses every write that has a key until an operator runs `pemba accept-repeats`")
 	default:
 		return fault.Unavailable("the log gave refusal %d, which this program does not know: upgrade it", r)
 	}

@@ -20,6 +20,14 @@ func (b *Body) Format() format.Level {
 // Format returns the level in force.
 func (c *Checkpoint) Format() format.Level { return formatOf(c.Placement) }
 
+// PlacementAtLeast returns the placement, raised to a level if its own is lower. It is empty if there is none.
+func (c *Checkpoint) PlacementAtLeast(level format.Level) []byte {
+	if len(c.Placement) == 0 || c.Format() >= level {
+		return c.Placement
+	}
+	return append([]byte{byte(level)}, c.Placement[1:]...)
+}
+
 // formatOf reads the first byte of a placement.
 func formatOf(placement []byte) format.Level {
 	if len(placement) == 0 {

@@ -3,13 +3,12 @@ package change
 import (
 	"time"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 const (
 	// KeyWindow is how long after a request was first sent a repeat of it is recognised by the log's leader, from memory.
-	// From format.Level3 on, the voters' disks make that a day.
+	// The voters' disks make that a day.
 	KeyWindow = 5 * time.Minute
 	// KeyGrace is how long a node may go on choosing snapshots for a request with a key, unless it asks the log again.
 	// The log remembers a key for longer than the two together.
@@ -22,17 +21,9 @@ type Idempotency struct {
 	Key IdempotencyKey
 	// Digest is a hash of the request.
 	Digest [8]byte
-	// OldKey, if set, is what Key is below format.Level2, where a key's quotes count as part of it.
+	// OldKey, if set, is what Key was below format.Level2, where a key's quotes counted as part of it.
 	// The log looks for it too, in case the first try came before the format was raised.
 	OldKey IdempotencyKey
-}
-
-// In returns the name that the request has while a format is in force.
-func (i Idempotency) In(level format.Level) Idempotency {
-	if level < format.Level2 && i.OldKey != (IdempotencyKey{}) {
-		return Idempotency{Key: i.OldKey, Digest: i.Digest}
-	}
-	return i
 }
 
 // Unwritten begins the message of a failure after which no copy of a proposal can be committed, but whose key was not looked up.
@@ -72,6 +63,14 @@ type Waiter interface {
 	Permitted() error
 	// Settle is called once, and nothing is called after it.
 	Settle(Receipt, error)
+}
+
+// Prefetcher is a Waiter whose memory can be loaded together with that of others. Each has waited for a trip between
+// regions, and so has left the processor's cache.
+type Prefetcher interface {
+	// AppendOwn adds addresses to a prefetch.Burst without reading any memory, and AppendReached those that its own memory holds.
+	AppendOwn(burst []uintptr) []uintptr
+	AppendReached(burst []uintptr) []uintptr
 }
 
 // Inquiry returns a proposal that commits nothing. It gets the receipt of its key, or else a rejection.

@@ -13,7 +13,7 @@ func Grows() Absent { return Absent{Filter: sentinel("grows")} }
 // NoDeletion returns a read that the filter of any deletion overrules, whatever that matches or finds.
 func NoDeletion() tuple.Filter { return sentinel("deletes") }
 
-// sentinel returns the filter of a relationship that nobody can write. A leader of the fifth release sees no more in it.
+// sentinel returns the filter of a relationship that nobody can write. It stands for a claim that has no field of its own.
 func sentinel(name string) tuple.Filter {
 	nothing := tuple.Object{Type: "no such type", ID: "none"}
 	return tuple.Key{Resource: nothing, Relation: name, Subject: tuple.Subject{Object: nothing}}.Filter()
@@ -23,7 +23,7 @@ func sentinel(name string) tuple.Filter {
 const crowding = "\x00crowds"
 
 // Crowds returns the claim of a write that adds so much to an object that a few like it would fill that. Among writes,
-// only another with this claim falsifies it, so it holds up no small ones. It needs format.Level5.
+// only another with this claim falsifies it, so it holds up no small ones.
 func Crowds(object tuple.Object) Absent {
 	return Absent{Filter: tuple.Filter{ResourceType: object.Type, ResourceID: object.ID}, Variant: &Variant{Caveat: crowding}}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/debug"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 )
@@ -29,10 +30,15 @@ type Compiled struct {
 // program is a condition as CEL runs it.
 type program struct {
 	cel.Program
-	unknowns []ref.Val // what stands for each parameter when it is missing
-	indexes  []index
-	work     workTable
-	reach    map[string]*reach
+	serial     uint64
+	parameters []Parameter
+	// These are in step with the parameters. An unknown stands for one that is missing.
+	unknowns    []ref.Val
+	reach       []*reach
+	noArguments []argument
+
+	indexes []index
+	work    workTable
 }
 
 // SyntaxError is a mistake in an expression, at a line and column counted from 1.
@@ -143,8 +149,13 @@ func (c *Compiled) prepare() (*program, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &program{work: newWorkTable(tree.NativeRep(), c.parameters), indexes: indexesOf(tree.NativeRep(), c.parameters), reach: reachOf(tree.NativeRep())}
+	p := &program{
+		serial: programSerials.Add(1), parameters: c.parameters, noArguments: make([]argument, len(c.parameters)),
+		work: newWorkTable(tree.NativeRep(), c.parameters), indexes: indexesOf(tree.NativeRep(), c.parameters),
+	}
+	reached := reachOf(tree.NativeRep())
 	for i, parameter := range c.parameters {
+		p.reach = append(p.reach, reached[parameter.Name])
 		p.unknowns = append(p.unknowns, types.NewUnknown(int64(i), types.NewAttributeTrail(parameter.Name)))
 	}
 	options := []cel.ProgramOption{cel.CustomDecoratorV2(pinZones)}
@@ -172,6 +183,19 @@ func (c *Compiled) layOut() string {
 
 // String returns the expression in a standard layout, without comments.
 func (c *Compiled) String() string { return c.expression() }
+
+// SameExpression reports whether two expressions differ at most in their layout. Their Strings cannot tell that alone,
+// since both -(a.b) and (-a).b are laid out as -a.b.
+func (c *Compiled) SameExpression(other *Compiled) bool {
+	return c.source == other.source || (c.String() == other.String() && c.structure() == other.structure())
+}
+
+func (c *Compiled) structure() string {
+	if _, tree, err := c.parse(); err == nil {
+		return debug.ToDebugString(tree.NativeRep().Expr())
+	}
+	return c.source
+}
 
 // Unused returns the parameters that Compile found the expression never to mention.
 func (c *Compiled) Unused() []string { return c.unused }

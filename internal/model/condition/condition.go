@@ -8,6 +8,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync"
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/checker"
@@ -89,33 +90,33 @@ func (c *Compiled) eval(budget *Work, pause func() error, stored string, request
 	if !spend(budget, program.work.of(0)+len(stored)/storedBytesPerWork) {
 		return Outcome{}, ErrCostly
 	}
-	fields, err := decode(stored)
+	fromStore, err := program.storedArguments(stored)
 	if err != nil {
 		return Outcome{}, err
 	}
-	args, size := &arguments{parameters: c.parameters, values: slices.Clone(program.unknowns), pause: pause}, 0
-	for i, p := range c.parameters {
-		value, given := request[p.Name]
-		field, isStored := fields[p.Name]
-		if isStored {
-			value, given = field.AsInterface(), true
-		}
-		if !given {
-			continue
+	args, size := spareArguments.Get().(*arguments), 0
+	defer args.release()
+	args.parameters, args.values, args.pause = c.parameters, append(args.values, program.unknowns...), pause
+	for i, a := range fromStore {
+		var requested any
+		isStored := a.value != nil || a.err != nil
+		if !isStored {
+			var given bool
+			if requested, given = request[c.parameters[i].Name]; !given {
+				continue
+			}
+			a.size = SizeOf(requested, itemSize)
 		}
 		paid := program.work.of(size)
-		if size += SizeOf(value, itemSize); !spend(budget, program.work.of(size)-paid) {
+		if size += a.size; !spend(budget, program.work.of(size)-paid) {
 			*budget -= min(*budget, size/sizePerWork) // Measuring was work too.
 			return Outcome{}, ErrCostly
 		}
-		if args.values[i], err = p.Type.convert(value); err == nil {
-			err = program.reach[p.Name].checkExact(p.Type, value)
+		if !isStored {
+			a.value, a.err = program.convert(i, requested)
 		}
-		if err != nil && isStored { // The caller's key may not read the relationship, so its value is not quoted.
-			err = errors.New("a relationship's stored value is not exactly of this type; write it again, with a large integer as a string")
-		}
-		if err != nil {
-			return Outcome{}, c.parameterError(p, err)
+		if args.values[i] = a.value; a.err != nil {
+			return Outcome{}, c.parameterError(c.parameters[i], a.err)
 		}
 	}
 	value, _, err := program.Eval(args)
@@ -173,6 +174,15 @@ type arguments struct {
 	allocated, containers int
 	// measured counts the values that it has looked at for those.
 	measured int
+}
+
+var spareArguments = sync.Pool{New: func() any { return new(arguments) }}
+
+// release ends an evaluation, whose outcome and error keep nothing of its arguments.
+func (a *arguments) release() {
+	clear(a.values)
+	*a = arguments{values: a.values[:0]}
+	spareArguments.Put(a)
 }
 
 func (a *arguments) ResolveName(name string) (any, bool) {

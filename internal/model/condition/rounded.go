@@ -106,14 +106,14 @@ func (c *Compiled) CheckExact(stored string) error {
 		return err
 	}
 	everything := reach{whole: true}
-	for _, p := range c.parameters {
+	for i, p := range c.parameters {
 		value := fields[p.Name].AsInterface()
 		if everything.rounded(p.Type, value) == 0 { // So hardly any write waits for the program.
 			continue
 		}
 		program, err := c.program()
 		if err == nil {
-			err = program.reach[p.Name].checkExact(p.Type, value)
+			err = program.reach[i].checkExact(p.Type, value)
 		}
 		if err != nil {
 			return c.parameterError(p, err)

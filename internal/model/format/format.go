@@ -4,8 +4,9 @@
 // changes at one revision for everybody, only upwards, and only once every voter and node has said that it reads
 // the new one. So whatever belongs to a level may be written or sent as soon as that level is in force, and not before.
 //
-// No program older than the fifth release can be a member beside this one, so all read Level4. The lower levels remain for
-// old data, which keeps its level until every member is back after the upgrade.
+// No program older than the sixth release can be a peer of this one, so every member reads Oldest, and what belongs
+// to that level or a lower one needs no gate. The lower levels remain only in old data. The first leader that finds such a log
+// raises it to Oldest, and no node serves until then.
 //
 // What a process keeps on its own disk has versions of its own, and needs no level until it is sent to a peer.
 package format
@@ -67,11 +68,22 @@ const (
 	//   - the order of a lookup that is nearest first throughout, in its cursors.
 	//   - the records in which a restore inherits the names of imports.
 	//   - the name of a keyed deletion's round, in its cursor, and so in the next round's digest.
-	//   - a key for slots, in the first record of a log whose founder knows of no older voter. That is before any level is in force.
+	//   - a key for slots, in the first record of a log. That is before any level is in force.
 	Level5
+	// Level6 is that of the seventh. It adds:
+	//   - a version of the log's entries at which a voter of the sixth release stops.
+	//   - the proof that a voter's watermark gives, which a run of the sixth release would not end.
+	//   - the latest promotion, in placements.
+	//   - the call by which a node asks another whether it still accepts a client key.
+	//   - the call by which nodes merge the names of imports.
+	//   - the order of a lookup that may hurry, in its cursors.
+	//   - the stream on which a node copies another's saved skeleton, and the call by which cells take turns to read one.
+	Level6
 
+	// Oldest is the lowest level at which this program serves.
+	Oldest = Level5
 	// Newest is the highest level that this program reads.
-	Newest = Level5
+	Newest = Level6
 )
 
 // Limit gives the highest level that a process says it reads. Only tests, to hold a cluster at an old level, set one.
@@ -84,3 +96,6 @@ func (l Limit) Reads() Level {
 	}
 	return l()
 }
+
+// Oldest returns the lowest level at which the process serves. A limit below Oldest lets a test make old data.
+func (l Limit) Oldest() Level { return min(Oldest, l.Reads()) }

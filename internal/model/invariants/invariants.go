@@ -27,3 +27,10 @@ func Recovered(cause any) {
 		panic(cause)
 	}
 }
+
+// Poison overwrites memory that is about to be reused, so that a test notices whoever still reads it. It needs no guard.
+func Poison[T ~uint8 | ~uint32 | ~uint64](memory []T) {
+	for i := 0; Enabled && i < len(memory); i++ {
+		memory[i] = ^T(0) / 0xff * 0xdb
+	}
+}

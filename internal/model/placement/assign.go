@@ -38,3 +38,12 @@ func AssignCells(members []Member, cells int) {
 		}
 	}
 }
+
+// CellFor returns the cell that Join would choose for a node, among members whose cells have been assigned.
+func CellFor(node Member, members []Member) int {
+	p, err := New(members)
+	if err != nil { // There are none, or founding the cluster will fail too.
+		return 0
+	}
+	return cmp.Or(p.Region(node.Region), new(Region)).chooseCell(node)
+}

@@ -12,8 +12,6 @@ import (
 const (
 	// MaxCellWidth is the most members that a cell may have. Each then owns one slot.
 	MaxCellWidth = ident.Slots
-	// earlierCellWidth is the most that a program reads which does not read format.Level4.
-	earlierCellWidth = 256
 )
 
 // Cell is a group of nodes in one region that together hold every slot once.

@@ -5,10 +5,17 @@ import (
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/succession"
 )
 
-// AnyCell asks Join to choose the cell.
-const AnyCell = -1
+// These ask Join to choose the cell. A node always joins the cell of another on its machine.
+const (
+	// AnyCell starts the region's second cell, or else widens the narrowest.
+	AnyCell = -1
+	// OwnCell makes the node a replica, which is a cell of one node. If the region has a wide cell, one node
+	// may be too small for the data, and it is the same as AnyCell.
+	OwnCell = -2
+)
 
 // edit returns a placement in which change has been applied to a copy of each member. Those for which it
 // returns false are removed.
@@ -19,7 +26,18 @@ func (p *Placement) edit(change func(*Member) (keep bool), added ...Member) (*Pl
 			members = append(members, m)
 		}
 	}
-	return build(p.format, members)
+	next, err := build(p.format, members)
+	if err != nil {
+		return nil, err
+	}
+	return next.WithPromotion(p.promotion), nil
+}
+
+// WithPromotion returns the placement with another promotion, which needs format.Level6.
+func (p *Placement) WithPromotion(promotion succession.Promotion) *Placement {
+	next := *p
+	next.promotion = promotion
+	return &next
 }
 
 // WithFormat returns the placement with another format in force. The log takes none that lowers it.
@@ -39,21 +57,14 @@ func (p *Placement) Join(node Member) (*Placement, error) {
 	if region == nil {
 		region = &Region{}
 	}
-	if node.Cell == AnyCell {
-		node.Cell = region.neediestCell()
-		if neighbour := region.neighbour(node); neighbour != nil {
-			node.Cell = neighbour.Cell
-		}
+	if node.Cell == AnyCell || node.Cell == OwnCell {
+		node.Cell = region.chooseCell(node)
 	}
 	if err := region.checkMachine(node); err != nil {
 		return nil, err
 	}
 	node.State = Joining
-	next, err := p.edit(func(*Member) bool { return true }, node)
-	if err != nil {
-		return nil, err
-	}
-	return next, next.CheckFormat()
+	return p.edit(func(*Member) bool { return true }, node)
 }
 
 func (p *Placement) rejoin(old *Member, node Member) (*Placement, error) {
@@ -112,13 +123,17 @@ func (r *Region) checkMachine(node Member) error {
 	return nil
 }
 
-// neediestCell returns a new cell until the region has two, and then the narrowest.
-func (r *Region) neediestCell() int {
-	switch len(r.Cells) {
-	case 0:
+// chooseCell returns the cell for a node that asks for AnyCell or OwnCell.
+func (r *Region) chooseCell(node Member) int {
+	if neighbour := r.neighbour(node); neighbour != nil {
+		return neighbour.Cell
+	}
+	if len(r.Cells) == 0 {
 		return 0
-	case 1:
-		return r.Cells[0].Number + 1
+	}
+	hasWideCell := len(r.Members) > len(r.Cells)
+	if len(r.Cells) == 1 || (node.Cell == OwnCell && !hasWideCell) {
+		return r.Cells[len(r.Cells)-1].Number + 1
 	}
 	return slices.MinFunc(r.Cells, func(a, b *Cell) int { return len(a.Target().members) - len(b.Target().members) }).Number
 }

@@ -16,6 +16,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/succession"
 )
 
 // State says whether a member is in its cell's current table, its target table, or both.
@@ -59,13 +60,14 @@ type Member struct {
 	State State  `cbor:"7,keyasint,omitempty"`
 }
 
-// Placement is the membership of a cluster, and the format that all its members read. Neither it nor anything that it
-// returns may be modified.
+// Placement is the membership of a cluster, the format that all its members read, and its latest promotion. Neither it
+// nor anything that it returns may be modified.
 type Placement struct {
-	format  format.Level
-	members []*Member // by region, cell and name
-	byName  map[string]*Member
-	regions []*Region
+	format    format.Level
+	promotion succession.Promotion
+	members   []*Member // by region, cell and name
+	byName    map[string]*Member
+	regions   []*Region
 }
 
 // Region is the part of a placement in one region.
@@ -112,19 +114,6 @@ func build(level format.Level, members []Member) (*Placement, error) {
 	return p, nil
 }
 
-// CheckFormat returns an error if a program that reads no more than the format in force would refuse the placement.
-func (p *Placement) CheckFormat() error {
-	for _, r := range p.regions {
-		for _, c := range r.Cells {
-			if len(c.Members) > earlierCellWidth && p.format < format.Level4 {
-				return fmt.Errorf("cell %d of region %q would have %d nodes, and the limit is %d until every node and voter has been upgraded: "+
-					"finish the upgrade, or use more cells", c.Number, r.Name, len(c.Members), earlierCellWidth)
-			}
-		}
-	}
-	return nil
-}
-
 // runs splits sorted members wherever the key changes.
 func runs[K comparable](members []*Member, key func(*Member) K) [][]*Member {
 	var all [][]*Member
@@ -139,6 +128,9 @@ func runs[K comparable](members []*Member, key func(*Member) K) [][]*Member {
 
 // Format returns the level in force.
 func (p *Placement) Format() format.Level { return p.format }
+
+// Promotion returns the latest.
+func (p *Placement) Promotion() succession.Promotion { return p.promotion }
 
 // Members returns every member, ordered by region, cell and name.
 func (p *Placement) Members() []*Member { return p.members }

@@ -29,7 +29,7 @@ func nodes(prefix string, n int) []Member {
 func firstCell(p *Placement) *Cell { return p.Regions()[0].Cells[0] }
 
 func TestLoadsDifferByAtMostOneSlot(t *testing.T) {
-	for _, width := range []int{1, 2, 3, 7, 16, 33, earlierCellWidth, earlierCellWidth + 1, MaxCellWidth} {
+	for _, width := range []int{1, 2, 3, 7, 16, 33, 256, 257, MaxCellWidth} {
 		p := must(New(nodes("n", width)))
 		var all ident.SlotSet
 		for _, m := range p.Members() {
@@ -154,22 +154,6 @@ func TestRefusals(t *testing.T) {
 	}
 }
 
-func TestACellGrowsPastWhatEarlierReleasesReadOnlyAfterAnUpgrade(t *testing.T) {
-	full, node := must(New(nodes("n", earlierCellWidth))), Member{Name: "new", Region: "east"}
-	for level := format.Level1; level < format.Level4; level++ {
-		encoded, err := full.WithFormat(level).Encode()
-		if err != nil {
-			t.Fatal(err)
-		}
-		if _, err := must(Decode(encoded)).Join(node); err == nil || !strings.Contains(err.Error(), "finish the upgrade") {
-			t.Errorf("at format %d, joining a full cell gave %v", level, err)
-		}
-	}
-	if slots := must(full.Join(node)).Slots(node.Name); slots.Len() < ident.Slots/(earlierCellWidth+1) {
-		t.Errorf("the new node has %d slots", slots.Len())
-	}
-}
-
 func FuzzDecode(f *testing.F) {
 	seed, err := must(must(New(nodes("n", 3))).Leave("n-1")).Encode()
 	if err != nil {
@@ -191,4 +175,16 @@ func FuzzDecode(f *testing.F) {
 			t.Errorf("members changed from %v to %v", p.Members(), again.Members())
 		}
 	})
+}
+
+func TestANodeIsAReplicaUnlessItsRegionHasAWideCell(t *testing.T) {
+	for _, c := range []struct{ nodes, cells, asked, want int }{
+		{1, 1, OwnCell, 1}, {2, 2, OwnCell, 2}, {5, 5, OwnCell, 5}, {4, 1, OwnCell, 1}, {3, 2, OwnCell, 1}, {2, 2, AnyCell, 0},
+	} {
+		members, node := nodes("n", c.nodes), Member{Name: "new", Region: "east", Cell: c.asked}
+		AssignCells(members, c.cells)
+		if got := must(must(New(members)).Join(node)).Member("new").Cell; got != c.want || CellFor(node, members) != c.want {
+			t.Errorf("%+v: the node joined cell %d, and would found cell %d", c, got, CellFor(node, members))
+		}
+	}
 }

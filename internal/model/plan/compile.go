@@ -37,6 +37,7 @@ func compile(s *schema.Schema, level format.Level, retained ...string) *Plan {
 		for _, source := range d.Relations {
 			r := &Relation{Name: source.Name, Index: uint32(len(relations)), Type: t}
 			t.Relations, t.relations[r.Name] = append(t.Relations, r), r
+			p.quickRelations[quickHash(t.Name, r.Name)] = r
 			relations, sources = append(relations, r), append(sources, source)
 		}
 	}
@@ -55,6 +56,7 @@ func compile(s *schema.Schema, level format.Level, retained ...string) *Plan {
 	p.chooseHomes(level)
 	p.retain(retained)
 	p.sumUpHomes()
+	p.findShapes()
 	p.Fingerprint = p.fingerprint()
 	return p
 }

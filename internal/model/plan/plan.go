@@ -28,6 +28,8 @@ type Plan struct {
 	byName map[string]*Kind
 	// quickTags holds some of tags, by their low bits.
 	quickTags [256]*Kind
+	// quickRelations holds some relations, by quickHash.
+	quickRelations [256]*Relation
 }
 
 // Type is a type of object.
@@ -60,6 +62,8 @@ type Relation struct {
 	Tags uint64
 	// DeadBan is a dead arrow that it subtracts, directly or not, if there is one.
 	DeadBan *DeadArrow
+	// Shape is zero unless its type is Inner.
+	Shape Shape
 }
 
 // Tag stands for a Kind inside lists. It is derived from the kind's name, so that lists outlive
@@ -105,6 +109,22 @@ type Step struct {
 
 // Type returns the named type, or nil.
 func (p *Plan) Type(name string) *Type { return p.types[name] }
+
+// RelationOf is Type and then Relation, and nearly always spares both their maps.
+func (p *Plan) RelationOf(typeName, name string) *Relation {
+	if r := p.quickRelations[quickHash(typeName, name)]; r != nil && r.Name == name && r.Type.Name == typeName {
+		return r
+	}
+	return p.Type(typeName).Relation(name)
+}
+
+func quickHash(typeName, name string) uint8 {
+	if typeName == "" || name == "" {
+		return 0
+	}
+	ends := func(s string) uint32 { return uint32(len(s))<<16 | uint32(s[0])<<8 | uint32(s[len(s)-1]) }
+	return uint8((ends(typeName)*0x9e3779b1 + ends(name)) * 0x85ebca6b >> 24)
+}
 
 // Tagged returns the kind with the given tag, or nil.
 func (p *Plan) Tagged(tag Tag) *Kind {

@@ -55,30 +55,39 @@ func unknownRelation(typeName, relation, where string) error {
 
 // CheckUpdate reports why the schema does not admit the update. A deletion may leave out the caveat and expiry.
 func (s *Schema) CheckUpdate(u tuple.Update) error {
-	if err := cmp.Or(s.CheckIDs(u.Resource.ID, u.Subject.ID), s.CheckQuery(u.Resource.Type, u.Relation, u.Subject.Type, u.Subject.Relation)); err != nil {
+	if err := s.CheckIDs(u.Resource.ID, u.Subject.ID); err != nil {
 		return err
 	}
 	r, form := s.Member(Member{u.Resource.Type, u.Relation}), formOf(u.Tuple)
-	if r.Expr != nil {
-		return fault.New(codes.InvalidArgument, "CANNOT_UPDATE_PERMISSION",
-			"`%s#%s` is a permission, and only relations can be written", u.Resource.Type, u.Relation).
-			With("definition_name", u.Resource.Type).With("permission_name", u.Relation)
-	}
 	admits := func(a Allowed) bool {
 		if u.Delete && u.Caveat == "" {
 			a.Caveat, a.Expiration = "", form.Expiration
 		}
 		return a == form
 	}
-	if !slices.ContainsFunc(r.Allowed, admits) {
-		return fault.New(codes.InvalidArgument, "INVALID_SUBJECT_TYPE",
-			"subjects of type `%s` are not allowed on relation `%s#%s`, which takes %.500s", form, u.Resource.Type, u.Relation, r.forms()).
-			With("definition_name", u.Resource.Type).With("relation_name", u.Relation).With("subject_type", form.String())
+	if r == nil || !slices.ContainsFunc(r.Allowed, admits) {
+		return s.refuseForm(u.Key, form)
 	}
 	if u.Caveat == "" {
 		return nil
 	}
 	return s.Caveat(u.Caveat).Compiled.CheckStored(u.Context)
+}
+
+// refuseForm says why no relation allows a relationship with a subject of that form.
+func (s *Schema) refuseForm(k tuple.Key, form Allowed) error {
+	if err := s.CheckQuery(k.Resource.Type, k.Relation, k.Subject.Type, k.Subject.Relation); err != nil {
+		return err
+	}
+	r := s.Member(Member{k.Resource.Type, k.Relation})
+	if r.Expr != nil {
+		return fault.New(codes.InvalidArgument, "CANNOT_UPDATE_PERMISSION",
+			"`%s#%s` is a permission, and only relations can be written", k.Resource.Type, k.Relation).
+			With("definition_name", k.Resource.Type).With("permission_name", k.Relation)
+	}
+	return fault.New(codes.InvalidArgument, "INVALID_SUBJECT_TYPE",
+		"subjects of type `%s` are not allowed on relation `%s#%s`, which takes %.500s", form, k.Resource.Type, k.Relation, r.forms()).
+		With("definition_name", k.Resource.Type).With("relation_name", k.Relation).With("subject_type", form.String())
 }
 
 // CheckNewUpdate is CheckUpdate for one that has not been stored before, and so may hold no number that its caveat would refuse as rounded.

@@ -30,7 +30,15 @@ func CompileWithImports(text string, files fs.FS) (*Schema, error) {
 // context's end stops the work. It also pays for one use of the result at a time: its
 // description, or CheckArrows.
 func CompileInTurns(ctx context.Context, text string, turns chan struct{}, pay Payer) (*Schema, error) {
-	s, err := compiler{pay: pay, caveats: func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error) {
+	s, err := inTurns(ctx, turns, pay).compile(text)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return s, err
+}
+
+func inTurns(ctx context.Context, turns chan struct{}, pay Payer) compiler {
+	return compiler{pay: pay, caveats: func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error) {
 		select {
 		case turns <- struct{}{}:
 			defer func() { <-turns }()
@@ -40,11 +48,7 @@ func CompileInTurns(ctx context.Context, text string, turns chan struct{}, pay P
 			return nil, ctx.Err()
 		}
 		return condition.CompileUntil(ctx, name, parameters, body)
-	}}.compile(text)
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	return s, err
+	}}
 }
 
 // Load reads a schema that some release's Compile has accepted, in time that is linear in its size. It leaves out the
@@ -52,10 +56,12 @@ func CompileInTurns(ctx context.Context, text string, turns chan struct{}, pay P
 func Load(text string) (*Schema, error) { return LoadPaying(text, Free) }
 
 // LoadPaying is Load for a text that a client has sent.
-func LoadPaying(text string, pay Payer) (*Schema, error) {
+func LoadPaying(text string, pay Payer) (*Schema, error) { return loader(pay).compile(text) }
+
+func loader(pay Payer) compiler {
 	return compiler{stored: true, pay: pay, caveats: func(name string, parameters []condition.Parameter, body string) (*condition.Compiled, error) {
 		return condition.Load(name, parameters, body), nil
-	}}.compile(text)
+	}}
 }
 
 // compiler says how a text is to be read.
@@ -66,11 +72,18 @@ type compiler struct {
 	files fs.FS
 	// stored leaves out the limits that earlier releases lacked.
 	stored bool
+	// origins are set if the text was spliced, so that errors point into its sources.
+	origins []origin
 }
 
-func (c compiler) compile(text string) (_ *Schema, err error) {
+func (c compiler) parse(text string) (*file, error) {
 	source := &file{partials: map[string]*block{}, imported: map[string]bool{}, flags: map[string]bool{}}
-	if err := (&parser{compiler: c, flags: map[string]bool{}, names: map[string]bool{}}).parse("", text, source); err != nil {
+	return source, (&parser{compiler: c, lexer: lexer{origins: c.origins}, flags: map[string]bool{}, names: map[string]bool{}}).parse("", text, source)
+}
+
+func (c compiler) compile(text string) (*Schema, error) {
+	source, err := c.parse(text)
+	if err != nil {
 		return nil, err
 	}
 	s := &Schema{Text: source.text, Caveats: source.caveats, definitions: map[string]*Definition{}, caveats: map[string]*Caveat{}}
@@ -94,7 +107,7 @@ func (c compiler) compile(text string) (_ *Schema, err error) {
 		err = c.checkNew(s)
 	}
 	if err == nil && len(source.imported) > 0 {
-		s.Text, err = c.joinedText(source)
+		s.Text, err = c.compileJoined(source)
 	}
 	if err != nil {
 		return nil, err

@@ -57,15 +57,19 @@ func (p *parser) join(f *file, to, next int) {
 
 // joinedText returns the files as one text that a server takes. Each `use` then holds for all of it. That can make a
 // keyword of a name, but cannot change what a name means, since its declaration is then refused.
-func (c compiler) joinedText(f *file) (string, error) {
+func (f *file) joinedText() string {
 	var text strings.Builder
 	for _, flag := range slices.Sorted(maps.Keys(f.flags)) {
 		if flag != "import" {
 			fmt.Fprintln(&text, "use", flag)
 		}
 	}
+	return text.String() + "\n" + strings.TrimSpace(f.joined.String()) + "\n"
+}
+
+func (c compiler) compileJoined(f *file) (string, error) {
 	c.files = nil
-	s, err := c.compile(text.String() + "\n" + strings.TrimSpace(f.joined.String()) + "\n")
+	s, err := c.compile(f.joinedText())
 	if err != nil {
 		return "", fmt.Errorf("with its files joined, and all their `use` lines at the top: %w", err)
 	}

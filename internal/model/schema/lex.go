@@ -44,6 +44,8 @@ type lexer struct {
 	// mended is the text before the offset mendedTo, with its repairs.
 	mended   []byte
 	mendedTo int
+	// origins holds those that the offset has yet to reach.
+	origins []origin
 }
 
 // mend replaces a part of the text, beyond all earlier repairs. We accept no-break spaces, and
@@ -66,7 +68,9 @@ func (l *lexer) take(sizeBytes int) string {
 		}
 		l.at.column++
 	}
-	l.offset += sizeBytes
+	for l.offset += sizeBytes; len(l.origins) > 0 && l.origins[0].offset <= l.offset; l.origins = l.origins[1:] {
+		l.at = l.origins[0].at
+	}
 	return taken
 }
 

@@ -29,6 +29,7 @@ type file struct {
 	definitions []*block
 	partials    map[string]*block
 	caveats     []*Caveat
+	statements  []Statement
 	// sizeBytes includes the files in imported, which says of each whether it has been read to its end.
 	sizeBytes int
 	imported  map[string]bool
@@ -63,6 +64,8 @@ type parser struct {
 	flags     map[string]bool // from `use` lines
 	names     map[string]bool // of definitions, caveats and partials, which share one space
 	joinedTo  int             // the offset up to which the text has been joined
+	// previousEnd is the offset after the token before this one, and statementStart that after the last statement.
+	previousEnd, statementStart int
 }
 
 // parse adds the declarations of one file to f.
@@ -79,24 +82,32 @@ func (p *parser) parse(name, text string, f *file) error {
 		return parseError(p.lexer.at, "", "the schema is not UTF-8 text")
 	}
 	p.lexer.text = strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(strings.TrimPrefix(text, "\ufeff"))
+	p.lexer.take(0) // The first origin may be at the start.
 	declared := false
 	for p.advance(); p.token.kind != tokenEnd; {
 		switch start := p.token; {
 		case p.acceptTerminator():
 		case p.accept("use"):
 			p.join(f, start.offset, p.lexer.offset)
+			flag := p.token.text
 			p.useFlag(start, declared)
+			p.endStatement(f, usePrefix+flag)
 		case p.accept("definition"):
-			f.definitions, declared = append(f.definitions, p.block(start, typeName)), true
+			b := p.block(start, typeName)
+			f.definitions, declared = append(f.definitions, b), true
+			p.endStatement(f, b.name)
 		case p.accept("caveat"):
 			if len(f.caveats) == MaxCaveats {
 				p.fail(start, "a schema may have at most %d caveats", MaxCaveats)
 			}
-			f.caveats, declared = append(f.caveats, p.caveat(start)), true
+			c := p.caveat(start)
+			f.caveats, declared = append(f.caveats, c), true
+			p.endStatement(f, c.Name)
 		case p.accept("partial"):
 			p.requireFlag(start, "partial")
 			b := p.block(start, caveatName)
 			f.partials[b.name] = b
+			p.endStatement(f, b.name)
 		case start.text == "import":
 			p.importFile(start, f)
 		default:
@@ -114,6 +125,7 @@ func (p *parser) advance() {
 		return
 	}
 	var err error
+	p.previousEnd = p.lexer.offset
 	if p.token, err = p.lexer.next(); err != nil {
 		p.stop(err)
 	}

@@ -26,7 +26,8 @@ type Epoch struct {
 const EpochBytes = 12
 
 // Epochs lists a log's epochs in order, encoded. The one with which the log began is left out.
-// An entry with the same First as the next has no revisions, and holds the count given to ThenDoubting in place of an ID.
+// An entry with the same First as the next has no revisions. It marks the next as a fork, and holds the count given to
+// ThenFork in place of an ID.
 type Epochs string
 
 // Then returns the list with one more.
@@ -34,19 +35,17 @@ func (e Epochs) Then(next Epoch) Epochs {
 	return e + Epochs(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(next.First)), uint32(next.ID)))
 }
 
-// ThenDoubting is Then for an epoch that follows so many records whose revisions a lost history may also have used.
-func (e Epochs) ThenDoubting(next Epoch, records uint32) Epochs {
-	if records > 0 {
-		e = e.Then(Epoch{First: next.First, ID: EpochID(records)})
-	}
-	return e.Then(next)
+// ThenFork is Then for a fork, which is an epoch that the operator has begun from moved disks, from copies, or after a loss.
+// It follows so many doubted records, whose revisions a lost history may also have used.
+func (e Epochs) ThenFork(next Epoch, doubted uint32) Epochs {
+	return e.Then(Epoch{First: next.First, ID: EpochID(doubted)}).Then(next)
 }
 
 // Terms returns the term with which each epoch begins. A doubted record counts as one of the epoch that doubts it.
 func (e Epochs) Terms() (terms Terms) {
 	for i := 0; i < e.count(); i++ {
 		next := e.at(i)
-		if i+1 < e.count() && e.at(i+1).First == next.First {
+		if e.marksFork(i) {
 			i++
 			next = Epoch{First: next.First - tuple.Revision(next.ID), ID: e.at(i).ID}
 		}
@@ -69,15 +68,27 @@ func (e Epochs) at(i int) Epoch {
 // Last returns the newest epoch.
 func (e Epochs) Last() Epoch { return e.at(e.count() - 1) }
 
-// Earlier returns the IDs of up to limit epochs before the last, newest first.
-func (e Epochs) Earlier(limit int) (ids []EpochID) {
-	for i := e.count() - 2; i >= -1 && len(ids) < limit; i-- {
-		if e.at(i).First != e.at(i+1).First {
-			ids = append(ids, e.at(i).ID)
+// Beginning returns the first revision of an epoch, if the log has had it.
+func (e Epochs) Beginning(id EpochID) (_ tuple.Revision, found bool) {
+	for i := -1; i < e.count(); i++ {
+		if e.at(i).ID == id && !e.marksFork(i) {
+			return e.at(i).First, true
 		}
 	}
-	return ids
+	return 0, false
 }
+
+// ForksAfter returns the forks that began after a revision, in order.
+func (e Epochs) ForksAfter(revision tuple.Revision) (forks []Epoch) {
+	for i := e.Through(revision).count(); i < e.count(); i++ {
+		if e.marksFork(i) {
+			forks = append(forks, e.at(i+1))
+		}
+	}
+	return forks
+}
+
+func (e Epochs) marksFork(i int) bool { return i+1 < e.count() && e.at(i+1).First == e.at(i).First }
 
 // Stamp is what a token says: a revision, and which of the records that have borne it is meant.
 type Stamp struct {

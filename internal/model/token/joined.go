@@ -12,23 +12,13 @@ const Separator = "."
 // MaxJoinedChars has room for over a hundred tokens.
 const MaxJoinedChars = 4096
 
+// StoredChars is the room that programs are told to leave for a token.
+const StoredChars = 1024
+
 // Claim is what a token says of itself. The revisions of two with the same name are in the order of their snapshots.
 type Claim struct {
 	Name     string
 	Revision uint64
-}
-
-// SameIssuer reports whether two tokens are of one cluster. A restore makes another.
-func (c Claim) SameIssuer(other Claim) bool {
-	return c.Name[issuerAt-nameAt:] == other.Name[issuerAt-nameAt:]
-}
-
-// LikelySameEpoch guesses whether no cold start lies between two tokens, from the bits of their names that only one election
-// in 256 changes. It takes one pair of epochs in 1,024 for the same.
-func (c Claim) LikelySameEpoch(other Claim) bool {
-	const nearElections = 256
-	differing := binary.BigEndian.Uint32([]byte(c.Name)) ^ binary.BigEndian.Uint32([]byte(other.Name))
-	return c.SameIssuer(other) && differing%raftNumbers < nearElections
 }
 
 // Read returns a token's claim, for clients, which cannot verify it. It trims white space, as a node does.

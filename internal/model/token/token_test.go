@@ -161,7 +161,7 @@ func FuzzDecode(f *testing.F) {
 }
 
 func TestADoubtedRecordHasOnlyTheTokenOfTheEpochThatDoubtsIt(t *testing.T) {
-	epochs := Epochs("").Then(Epoch{First: 10, ID: 1}).Then(Epoch{First: 18, ID: 2}).ThenDoubting(Epoch{First: 20, ID: 3}, 5).ThenDoubting(Epoch{First: 30, ID: 4}, 0)
+	epochs := Epochs("").Then(Epoch{First: 10, ID: 1}).Then(Epoch{First: 18, ID: 2}).ThenFork(Epoch{First: 20, ID: 3}, 5).ThenFork(Epoch{First: 30, ID: 4}, 0)
 	for revision, want := range map[tuple.Revision][2]EpochID{9: {0, 0}, 14: {1, 1}, 15: {1, 3}, 19: {2, 3}, 20: {3, 3}, 29: {3, 3}, 30: {4, 4}} {
 		if got := [2]EpochID{epochs.Stamp(revision).Epoch, epochs.Terms().Stamp(revision).Epoch}; got != want {
 			t.Errorf("revision %d is of epochs %v in the log and in tokens, want %v", revision, got, want)

@@ -18,6 +18,9 @@ var ErrCorrupt = errors.New("corrupt relationship encoding")
 
 // AppendString appends a length-prefixed string.
 func AppendString[S ~string | ~[]byte](b []byte, s S) []byte {
+	if len(s) < 0x80 {
+		return append(append(b, byte(len(s))), s...)
+	}
 	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
 }
 
@@ -87,15 +90,17 @@ func DecodePayload(b []byte) (Payload, error) {
 // Decoder reads the binary form without allocating: the strings that it returns are parts of its input,
 // so whoever keeps one for long should clone it. After an error it returns zero values.
 type Decoder struct {
-	rest    string
+	data string
+	// read counts bytes. To cut them off the string would take twice the instructions.
+	read    int
 	corrupt bool
 }
 
 // NewDecoder returns a decoder at the start of data.
-func NewDecoder(data string) Decoder { return Decoder{rest: data} }
+func NewDecoder(data string) Decoder { return Decoder{data: data} }
 
 // Len returns the number of bytes left.
-func (d *Decoder) Len() int { return len(d.rest) }
+func (d *Decoder) Len() int { return len(d.data) - d.read }
 
 // Err returns ErrCorrupt if a read has failed.
 func (d *Decoder) Err() error {
@@ -107,30 +112,31 @@ func (d *Decoder) Err() error {
 
 // Finish is Err, except that unread bytes are an error too.
 func (d *Decoder) Finish() error {
-	if d.rest != "" {
+	if d.Len() > 0 {
 		d.fail()
 	}
 	return d.Err()
 }
 
-func (d *Decoder) fail() { d.rest, d.corrupt = "", true }
+func (d *Decoder) fail() { d.read, d.corrupt = len(d.data), true }
 
 // Fixed reads n bytes.
 func (d *Decoder) Fixed(n uint64) string {
-	if n > uint64(len(d.rest)) {
+	if n > uint64(d.Len()) {
 		d.fail()
 		return ""
 	}
-	s := d.rest[:n]
-	d.rest = d.rest[n:]
-	return s
+	d.read += int(n)
+	return d.data[d.read-int(n) : d.read]
 }
 
 // Byte reads one byte.
 func (d *Decoder) Byte() byte {
-	if s := d.Fixed(1); s != "" {
-		return s[0]
+	if i := uint(d.read); i < uint(len(d.data)) {
+		d.read++
+		return d.data[i]
 	}
+	d.fail()
 	return 0
 }
 
@@ -151,7 +157,7 @@ func (d *Decoder) Uvarint() uint64 {
 // Count reads the number of items that follow, and fails if there are fewer bytes than that.
 func (d *Decoder) Count() int {
 	n := d.Uvarint()
-	if n > uint64(len(d.rest)) {
+	if n > uint64(d.Len()) {
 		d.fail()
 		return 0
 	}
@@ -168,10 +174,11 @@ func (d *Decoder) Uint64() uint64 {
 
 // Text reads what AppendString wrote.
 func (d *Decoder) Text() string {
-	if s := d.rest; s != "" && s[0] < 0x80 && int(s[0]) < len(s) { // Nearly every length is one byte.
-		end := 1 + int(s[0])
-		d.rest = s[end:]
-		return s[1:end]
+	if s, i := d.data, uint(d.read); i < uint(len(s)) && s[i] < 0x80 { // Nearly every length is one byte.
+		if end := i + 1 + uint(s[i]); end <= uint(len(s)) {
+			d.read = int(end)
+			return s[i+1 : end]
+		}
 	}
 	return d.Fixed(d.Uvarint())
 }
@@ -210,9 +217,16 @@ func (d *Decoder) flagged(flags byte) (p Payload) {
 func (d *Decoder) Tuple() Tuple { return Tuple{Key: d.Key(), Payload: d.Payload()} }
 
 // Update reads what AppendUpdate wrote.
-func (d *Decoder) Update() Update {
-	key, flags := d.Key(), d.Byte()
-	return Update{Tuple: Tuple{Key: key, Payload: d.flagged(flags &^ isDelete)}, Delete: flags&isDelete != 0}
+func (d *Decoder) Update() (u Update) {
+	d.UpdateInto(&u)
+	return u
+}
+
+// UpdateInto is Update without the copy.
+func (d *Decoder) UpdateInto(u *Update) {
+	d.KeyInto(&u.Key)
+	flags := d.Byte()
+	u.Payload, u.Delete = d.flagged(flags&^isDelete), flags&isDelete != 0
 }
 
 // Filter reads what AppendFilter wrote.

@@ -49,10 +49,11 @@ var classes = func() (table [256]class) {
 
 // allOf reports whether every byte may play a role. Nearly all names are valid, so it never stops early.
 func allOf(role class, s string) bool {
-	for ; len(s) >= 4; s = s[4:] {
-		role &= classes[s[0]] & classes[s[1]] & classes[s[2]] & classes[s[3]]
+	i := len(s)
+	for ; i >= 4; i -= 4 {
+		role &= classes[s[i-1]] & classes[s[i-2]] & classes[s[i-3]] & classes[s[i-4]]
 	}
-	for i := range len(s) {
+	for i--; i >= 0; i-- {
 		role &= classes[s[i]]
 	}
 	return role != 0

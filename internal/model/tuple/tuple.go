@@ -33,6 +33,15 @@ type Payload struct {
 	Expires Time
 }
 
+// IsPlain reports whether the payload is zero. A comparison would call a function.
+func (p *Payload) IsPlain() bool { return p.Caveat == "" && p.Context == "" && p.Expires == 0 }
+
+// ClonePayload returns a copy whose strings are part of nothing larger, and so keep no message or batch in memory.
+func (p Payload) ClonePayload() Payload {
+	text := p.Caveat + "\x00" + p.Context
+	return Payload{Caveat: text[:len(p.Caveat)], Context: text[len(p.Caveat)+1:], Expires: p.Expires}
+}
+
 // Tuple is one relationship.
 type Tuple struct {
 	Key

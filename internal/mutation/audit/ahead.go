@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 )
@@ -57,7 +56,7 @@ func (e *exporter) eachImported(ctx context.Context, revision tuple.Revision, vi
 // cannot be made, each import has its own, which says why if it fails too.
 func (e *exporter) gatherFrom(ctx context.Context, first tuple.Revision, onward func() error) (failure error) {
 	// The rows take twice their size while they grow.
-	if e.head.Format < format.Level5 || !e.ahead.held.TryGrow(replayBytes+2*aheadBytes) {
+	if !e.ahead.held.TryGrow(replayBytes + 2*aheadBytes) {
 		return nil
 	}
 	goOn := func() error {

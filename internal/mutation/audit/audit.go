@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -47,8 +48,10 @@ type Selection struct {
 	// FirstInherited and LastInherited stand for them if they are from before a restore. They count as tokens do.
 	FirstInherited, LastInherited tuple.Revision
 	Since, Until                  tuple.Time
-	Author                        string
-	Filter                        tuple.Filter
+	// AcceptTimes goes by the times that changes bear, even where those may be wrong.
+	AcceptTimes bool
+	Author      string
+	Filter      tuple.Filter
 	// Hides, if set, picks the deletions' filters that the caller may not learn of.
 	Hides func(tuple.Filter) bool
 }
@@ -96,11 +99,13 @@ type Change struct {
 	Gap bool
 	// InheritedAt is the token of a change from before a restore. The record's revision is then not this log's.
 	InheritedAt string
+	// Difference is that of a change of the schema, if it is known.
+	Difference *trail.Difference
 }
 
 var errDone = errors.New("the selection ends here")
 
-// List visits the selected changes in order, up to a snapshot.
+// List visits the selected changes in order, up to a snapshot. A new schema can change anybody's access, so no filter leaves it out.
 func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, visit func(Change) error) error {
 	after, whole, err := t.start(ctx, s)
 	if err == nil {
@@ -117,6 +122,7 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 		after, whole = lastInherited, true
 	}
 	filtered := s.Filter != tuple.Filter{}
+	schemas := schemaHistory{Trail: t}
 	err = t.replay(ctx, after, head.Revision, func(r *change.Record) error {
 		if !whole || (change.BeginsRestore(r) && !s.endsBefore(r)) {
 			whole = true
@@ -127,9 +133,18 @@ func (t *Trail) List(ctx context.Context, head *replica.Snapshot, s Selection, v
 		switch {
 		case s.endsBefore(r):
 			return errDone
-		case !s.picks(r), isInherited(r), r.Kind == change.Schema && filtered:
+		case r.Kind == change.Schema && s.picks(r):
+			difference, err := schemas.compare(ctx, r)
+			if err != nil {
+				return err
+			}
+			return visit(Change{Record: *r, Difference: difference})
+		case r.Kind == change.Schema:
+			schemas.skip(r)
 			return nil
-		case r.Kind == change.Schema, !filtered && (r.Kind == change.Write || r.Kind == change.Import):
+		case !s.picks(r), isInherited(r):
+			return nil
+		case !filtered && (r.Kind == change.Write || r.Kind == change.Import):
 			return visit(Change{Record: *r})
 		}
 		part := *r

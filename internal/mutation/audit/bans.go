@@ -22,7 +22,7 @@ func bearingIn(s *schema.Schema) bearing {
 	if s == nil {
 		return bearing{map[list]bool{}, map[schema.Member]bool{}, nil}
 	}
-	b := bearing{followedIn(s), limitingIn(s), map[string]bool{}}
+	b := bearing{followedIn(s), s.Limiting(), map[string]bool{}}
 	for _, d := range s.Definitions {
 		for _, r := range d.Relations {
 			for _, a := range r.Allowed {
@@ -87,46 +87,4 @@ func (u *Undo) liftedFrom(k tuple.Key) tuple.Revision {
 		return u.lifted[k.Resource].ofAny
 	}
 	return u.lifted[k.Resource].ofBroad
-}
-
-// limitingIn returns the relations whose rows may take access away: all that the right side of an exclusion reads,
-// and those that an arrow follows to all of its subjects.
-func limitingIn(s *schema.Schema) map[schema.Member]bool {
-	limiting := map[schema.Member]bool{}
-	var limit func(schema.Member)
-	limitBy := func(typeName string, e *schema.Expr) {
-		e.Walk(func(e *schema.Expr) {
-			if e.Op == schema.OpArrow || e.Op == schema.OpArrowAll {
-				for _, target := range s.Targets(typeName, e) {
-					limit(target)
-				}
-			}
-			if e.Name != "" {
-				limit(schema.Member{Type: typeName, Name: e.Name})
-			}
-		})
-	}
-	limit = func(m schema.Member) {
-		if limiting[m] {
-			return
-		}
-		limiting[m] = true
-		limitBy(m.Type, s.Member(m).Expr)
-		for _, input := range s.Inputs(m) {
-			limit(input)
-		}
-	}
-	for _, d := range s.Definitions {
-		for _, r := range d.Relations {
-			r.Expr.Walk(func(e *schema.Expr) {
-				switch e.Op {
-				case schema.OpExclude:
-					limitBy(d.Name, e.Args[1])
-				case schema.OpArrowAll:
-					limit(schema.Member{Type: d.Name, Name: e.Name})
-				}
-			})
-		}
-	}
-	return limiting
 }

@@ -35,8 +35,8 @@ type exporter struct {
 	sizeBytes int
 	sentAt    time.Time
 	ahead     ahead
-	// doubted says that the time of the last record was in doubt.
-	doubted bool
+	// latest is the last record's Latest.
+	latest tuple.Time
 }
 
 // Export sends the changes after a token, up to a snapshot or less, for a backup. It ends with a whole change.
@@ -81,8 +81,9 @@ func (t *Trail) Export(ctx context.Context, after token.Stamp, head *replica.Sna
 
 func (e *exporter) add(ctx context.Context, r *change.Record, key *trail.Key, last bool) (err error) {
 	c := trail.Change{Time: r.Time, Latest: r.Latest, Kind: r.Kind, Author: r.Author, Metadata: r.Metadata}
-	wasDoubted := e.doubted
-	e.doubted = r.Latest != 0
+	// A tick is sent if a doubt begins or ends with it, or if it is the first that is ahead, or the first that is not.
+	sameDoubt := (r.Latest == 0) == (e.latest == 0) && (r.Latest == change.Ahead) == (e.latest == change.Ahead)
+	e.latest = r.Latest
 	switch r.Kind {
 	case change.Write, change.Import:
 		if r.Filter != nil {
@@ -97,7 +98,7 @@ func (e *exporter) add(ctx context.Context, r *change.Record, key *trail.Key, la
 			return err
 		}
 	default:
-		if !last && e.doubted == wasDoubted {
+		if !last && sameDoubt {
 			return nil
 		}
 		c.Kind = change.Tick

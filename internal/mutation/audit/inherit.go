@@ -14,7 +14,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -27,7 +26,7 @@ import (
 
 // A restored cluster inherits the trail, the idempotency keys and the names of loads of its backup, as Write records that have no
 // updates. They come before the restore ends, and change no row. The Metadata of each is change.InheritedMark, and then a trail.Chunk,
-// the metadata of a load or, in a record that only bears a key, nothing. Loads need format.Level5.
+// the metadata of a load or, in a record that only bears a key, nothing.
 
 const (
 	// inheritingKeys is how many keys are proposed at once, and busyPause how long one that the log had no room for waits.
@@ -60,8 +59,6 @@ func (t *Trail) Inherit(ctx context.Context, at *replica.Snapshot, backup token.
 		return fault.New(codes.FailedPrecondition, "", "the restore of another backup has taken this one's place")
 	case !at.Restoring:
 		return nil
-	case at.Format < format.Level4:
-		return fault.Unavailable("restoring a trail or idempotency keys needs every voter and node to run this release; finish the upgrade first")
 	}
 	if err := budget.FromContext(ctx).Await(ctx, inheritingKeys*inheritingKeyBytes); err != nil {
 		return err
@@ -76,7 +73,7 @@ func (t *Trail) Inherit(ctx context.Context, at *replica.Snapshot, backup token.
 		if c.Key != nil {
 			keys = append(keys, c.Key)
 		}
-		if c.Load != (loading.ID{}) && at.Format >= format.Level5 {
+		if c.Load != (loading.ID{}) {
 			loads = append(loads, c.Load)
 		}
 		c.Key, c.Load = nil, loading.ID{}
@@ -102,6 +99,7 @@ func (t *Trail) Inherit(ctx context.Context, at *replica.Snapshot, backup token.
 
 func (t *Trail) commit(ctx context.Context, p change.Proposal) error {
 	_, _ = rand.Read(p.ID[:]) // It never fails.
+	p.CommitBefore(change.AuthorIn(ctx).Until())
 	for {
 		if err := cmp.Or(change.Permitted(ctx), t.Replica.CheckRoom(&p)); err != nil {
 			return err
@@ -234,8 +232,8 @@ func (h *heritage) offer(c *trail.Change) error {
 	if err != nil {
 		return err
 	}
-	found := Change{Record: r, InheritedAt: c.Token}
-	if s.Filter != (tuple.Filter{}) {
+	found := Change{Record: r, InheritedAt: c.Token, Difference: c.Difference}
+	if s.Filter != (tuple.Filter{}) && r.Kind != change.Schema {
 		found.Updates = slices.DeleteFunc(r.Updates, func(u tuple.Update) bool { return !s.Filter.Matches(u.Key) })
 		found.Gap = r.Kind == change.Import
 		if len(found.Updates) == 0 && !found.Gap && !s.isConcernedBy(&r) {

@@ -116,9 +116,10 @@ func (t *Trail) exportLoads(ctx context.Context, through tuple.Revision, send fu
 	if err := t.Replica.AwaitDisk(ctx, through); err != nil {
 		return err
 	}
+	unmerged := t.Replica.MergeLoadNames(ctx) != nil
 	all, err := t.Replica.Store().LoadsThrough(through)
 	lostInRestore := err == nil && t.Replica.Head().Lineage != "" && !slices.ContainsFunc(all, loading.ID.IsLack)
-	if lostInRestore || errors.Is(err, store.ErrLoadsUnknown) {
+	if lostInRestore || (err == nil && unmerged) || errors.Is(err, store.ErrLoadsUnknown) {
 		err = send(&trail.Chunk{Changes: []trail.Change{{Kind: change.Tick, LacksLoads: true}}})
 	}
 	if err != nil {

@@ -141,6 +141,8 @@ type gifts struct {
 }
 
 // reach is the object and the subject of the checks that can read a row. A zero one stands for all.
+// No check reads the rows of two users, or of two objects whose types are never subjects. But a wildcard, a group or
+// a parent may stand for any user.
 type reach struct{ object, subject tuple.Object }
 
 // whichever is no object, and stands for there being one.

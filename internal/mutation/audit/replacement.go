@@ -13,6 +13,7 @@ import (
 
 // end is a row's object or its subject. The log does not say which grant took the place of which, so a replacement
 // of a row is any other that a selected change set, and that shares an end with it.
+// A write that only extends two grants replaces neither. A write that shortens one and extends the other may.
 type end struct {
 	tuple.Object
 	subject bool

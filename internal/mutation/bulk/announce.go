@@ -5,14 +5,11 @@ import (
 	"maps"
 	"time"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/platform/mesh"
-	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// announceMethod belongs to format.Level4.
 const announceMethod = "bulk.announce"
 
 // announcement says that some parts have passed their validation, and will probably be committed within a time.
@@ -27,10 +24,10 @@ type readiness struct {
 	HasRead bool
 }
 
-// announce returns once the nodes that hold shares are ready for the commit, but for any that are far slower than the others.
+// announce returns once the nodes that hold partitions are ready for the commit, but for any that are far slower than the others.
 // Only the speed of checks depends on it: a node that is not ready reads the rows after the commit.
-func (c *committer) announce(ctx context.Context, held holding, snap *replica.Snapshot) {
-	if snap.Format < format.Level4 || c.load.Backup != "" {
+func (c *committer) announce(ctx context.Context, held holding) {
+	if c.load.Backup != "" {
 		return
 	}
 	parts, timeout := c.record.Parts, min(time.Duration(len(c.load.Parts))*validationTimeout, stagingGrace/2)

@@ -77,7 +77,7 @@ func (im *Importer) Join(ctx context.Context, name loading.ID, post loading.Post
 	if err != nil || routes.Placement == nil {
 		return loading.Board{}, fault.Unavailable("this node has not yet caught up with the log")
 	}
-	if err := im.checkPossible(im.Replica.Head()); err != nil {
+	if err := im.checkPossible(); err != nil {
 		return loading.Board{}, err
 	}
 	post.Load = name

@@ -5,16 +5,16 @@
 //
 //  1. Deal (part.go). The node that receives a part packs its rows, and sends each node those of its slots, unsorted.
 //     They cross to each region once, and pass down a tree of its cells, in each of which one node deals them out.
-//  2. Sort (sort.go). Each node sorts what it has of all the parts, once, and stores it durably but unseen, as its share.
-//     Until then the parts lie in a pile. A part that names no pile is sorted as it arrives.
-//  3. Commit (load.go). The shares are counted and checked, and one Import record names them. Just before that,
+//  2. Sort (sort.go). Each node sorts what it has of all the parts, once, and stores it durably but unseen, as its partition.
+//     Until then the parts lie in a spill. A part that names no spill is sorted as it arrives.
+//  3. Commit (load.go). The partitions are counted and checked, and one Import record names them. Just before that,
 //     every busy node reads what its skeleton needs of them (announce.go).
 //
 // The stream of ImportBulkRelationships is a load of one part (stream.go). The clients of one load find each other
 // through the nodes (board.go).
 //
 // The record names the lists that the rows change, unless they are very many, so that nodes keep their other copies.
-// Applying it makes a node's share visible. A node that missed its share fetches it from the others.
+// Applying it makes a node's partition visible. A node that missed its partition fetches it from the others.
 package bulk
 
 import (
@@ -27,6 +27,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/peers"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -34,6 +35,7 @@ import (
 
 // Replica is a node's view of the log. *replica.Replica implements it.
 type Replica interface {
+	MergeLoadNames(context.Context) error
 	write.Graph
 	Cluster() *ident.Cluster
 	At(context.Context, tuple.Revision) (*replica.Snapshot, error)
@@ -60,13 +62,13 @@ type Importer struct {
 	Config
 	// unwritten is how an error says that it changed nothing.
 	unwritten  string
-	stragglers *stragglers
+	stragglers *peers.Suspects
 	boards     *boards
 }
 
 // New returns an importer that serves other nodes until the endpoint is closed.
 func New(config Config) *Importer {
-	im := &Importer{Config: config, unwritten: "nothing was imported", stragglers: &stragglers{since: map[string]time.Time{}}}
+	im := &Importer{Config: config, unwritten: "nothing was imported", stragglers: new(peers.Suspects)}
 	im.boards = &boards{byName: map[loading.ID]*board{}}
 	mesh.Handle(im.Endpoint, postMethod, im.servePost)
 	im.Endpoint.HandleStream(stageService, im.serveStage)

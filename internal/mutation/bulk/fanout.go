@@ -25,6 +25,8 @@ type fanOut struct {
 	suffice func(ready []*branch) bool
 	// began is moved on by each wait for stragglers, so the time since is what the others have taken.
 	began time.Time
+	// pace is called between the steps of cutting a frame.
+	pace func()
 	// index is that of the last frame, and cuts are made from it. Relays all take every slot, so one cut serves them.
 	index store.SlotRuns
 	cuts  map[ident.SlotSet]*cut
@@ -72,7 +74,9 @@ func (f *fanOut) send(frame []byte) (err error) {
 		return err
 	}
 	for slots, c := range f.cuts {
+		f.pace()
 		c.rows = f.index.Select(c.rows[:0], &slots)
+		f.pace()
 		c.packed.Set(c.rows)
 	}
 	f.step(func(b *branch) error {

@@ -35,9 +35,9 @@ func expiry(now tuple.Time, life time.Duration) tuple.Time {
 type keeping struct {
 	At               tuple.Revision
 	Parts, Abandoned []store.ImportID
-	// Pile names the one that the parts are in. It is zero for shares.
-	Pile store.ImportID `cbor:",omitzero"`
-	// Life is zero from the fourth release, which means partLife.
+	// Spill names the one that the parts are in. It is zero for partitions.
+	Spill store.ImportID `cbor:"Pile,omitzero"`
+	// Life is how long they are kept. Zero means partLife.
 	Life time.Duration
 	// Renewal is set if no commit will count on the reply.
 	Renewal bool
@@ -141,7 +141,7 @@ func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error)
 	placed := routes.Placement.Slots(routes.Self.Name)
 	reply := inventory{Name: routes.Self.Name, Served: served, Whole: served}
 	for _, id := range k.Parts {
-		slots, err := im.keepPart(k.Pile, id, renewed)
+		slots, err := im.keepPart(k.Spill, id, renewed)
 		if err != nil {
 			return inventory{}, err
 		}
@@ -154,9 +154,9 @@ func (im *Importer) serveKeep(ctx context.Context, k keeping) (inventory, error)
 	return reply, nil
 }
 
-func (im *Importer) keepPart(pile, id store.ImportID, expires func(tuple.Time) tuple.Time) (ident.SlotSet, error) {
-	if pile == (store.ImportID{}) {
+func (im *Importer) keepPart(spill, id store.ImportID, expires func(tuple.Time) tuple.Time) (ident.SlotSet, error) {
+	if spill == (store.ImportID{}) {
 		return im.Store.Keep(id, expires)
 	}
-	return im.Store.KeepPiled(pile, id, expires)
+	return im.Store.KeepSpilled(spill, id, expires)
 }

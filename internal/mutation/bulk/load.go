@@ -28,7 +28,7 @@ const proposalsPerValidation = 16
 // The node that commits it keeps nothing between calls, and sends the log nothing for each row:
 //
 //  1. Survey (keep.go). Every node says for which slots it holds all the parts. Each slot needs a majority of regions.
-//     Parts that lie in a pile are then sorted (sort.go), and the survey is repeated for the share that they make.
+//     Parts that lie in a spill are then sorted (sort.go), and the survey is repeated for the partition that they make.
 //  2. Validate (validation.go). For each slot, one node checks that the schema admits the rows, and that none repeats
 //     or exists. From then on it checks each write, import and schema that the log commits against them (follow.go).
 //  3. Reserve. Once the validators have caught up with the log, its leader is asked to hold back writes to the
@@ -46,8 +46,8 @@ type Load struct {
 	ID store.ImportID
 	// Where Parts repeat a relationship, the last one's row counts.
 	Parts []store.ImportID
-	// Pile names the one that has all the parts. If it is zero, each has been sorted alone.
-	Pile store.ImportID
+	// Spill names the one that has all the parts. If it is zero, each has been sorted alone.
+	Spill store.ImportID
 	// Resending is set if the client would rather stage a part again than have any node fetch the whole load.
 	Resending bool
 	// Named is set if the ID comes from loading.NamedLoad, so that a load of any rows under that name counts as this one.
@@ -92,8 +92,8 @@ func (im *Importer) Commit(ctx context.Context, load Load) (revision tuple.Revis
 		}
 		revision = c.committedAt
 	}
-	if load.Pile != (store.ImportID{}) {
-		_ = im.Keep(ctx, nil, []store.ImportID{load.Pile}) // Or else it expires.
+	if load.Spill != (store.ImportID{}) {
+		_ = im.Keep(ctx, nil, []store.ImportID{load.Spill}) // Or else it expires.
 	}
 	return revision, c.committedAt != 0, nil
 }
@@ -120,7 +120,7 @@ type committer struct {
 	creates []uint64
 	named   change.Idempotency
 
-	// record names the shares of the present attempt.
+	// record names the partitions of the present attempt.
 	record store.Load
 	// mayHaveCommitted is set once a proposal has been made that was not certainly rejected.
 	mayHaveCommitted bool
@@ -155,7 +155,10 @@ func (c *committer) begin(ctx context.Context) (*replica.Snapshot, error) {
 func (c *committer) lookBack(ctx context.Context, through tuple.Revision) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
-	if err = c.Replica.AwaitDisk(ctx, through); err == nil {
+	if err = c.Replica.MergeLoadNames(ctx); err == nil {
+		err = c.Replica.AwaitDisk(ctx, through)
+	}
+	if err == nil {
 		c.committedAt, err = c.Store.CommittedAt(c.load.identity())
 	}
 	if errors.Is(err, store.ErrLoadsUnknown) {
@@ -180,14 +183,14 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 		return writeSmall(ctx, write.New(c.Replica, onceOnly{c.Feed, c}), c.load.Small, write.Request{Metadata: c.load.ID.Metadata()}, c.load.Overwrite)
 	}
 	c.record = store.Load{ID: c.load.ID, Parts: c.load.Parts}
-	if c.load.Pile != (store.ImportID{}) {
-		share, err := c.sort(ctx, snap)
+	if c.load.Spill != (store.ImportID{}) {
+		partition, err := c.sort(ctx, snap)
 		if err != nil {
 			return 0, err
 		}
-		c.record.Parts = []store.ImportID{share}
+		c.record.Parts = []store.ImportID{partition}
 	}
-	held, err := c.surveyShares(ctx, snap)
+	held, err := c.surveyPartitions(ctx, snap)
 	if err != nil {
 		return 0, err
 	}
@@ -196,7 +199,7 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 		return 0, err
 	}
 	defer validators.close()
-	c.announce(ctx, held, snap)
+	c.announce(ctx, held)
 	if c.isListed() {
 		return c.commitListed(ctx, held, snap, validators.claims)
 	}
@@ -214,10 +217,10 @@ func (c *committer) attempt(ctx context.Context) (tuple.Revision, error) {
 	return 0, err
 }
 
-// surveyShares surveys what the record names.
-func (c *committer) surveyShares(ctx context.Context, snap *replica.Snapshot) (holding, error) {
+// surveyPartitions surveys what the record names.
+func (c *committer) surveyPartitions(ctx context.Context, snap *replica.Snapshot) (holding, error) {
 	held, err := c.survey(ctx, keeping{At: snap.Revision, Parts: c.record.Parts, Life: c.life})
-	if c.load.Pile != (store.ImportID{}) && errors.As(err, new(*LostError)) { // The next attempt finds any parts that are lost.
+	if c.load.Spill != (store.ImportID{}) && errors.As(err, new(*LostError)) { // The next attempt finds any parts that are lost.
 		return held, againError{errors.New("too few nodes have sorted their rows")}
 	}
 	return held, err
@@ -232,7 +235,7 @@ func (c *committer) commitListed(ctx context.Context, held holding, snap *replic
 		return 0, err
 	}
 	revision, err := c.commitRecord(ctx, change.Proposal{
-		Idempotency: c.named.In(snap.Format), ReadAt: snap.Revision, Creates: c.creates, Until: after(snap.Time, stagingGrace),
+		Idempotency: c.named, ReadAt: snap.Revision, Creates: c.creates, Until: after(snap.Time, stagingGrace),
 		Absent: claims, Ticket: c.ticket.next(), Body: change.Body{Kind: change.Import, Data: c.record.RecordData()},
 	})
 	c.mayHaveCommitted = !errors.As(err, new(againError))
@@ -245,7 +248,7 @@ func (c *committer) prepare(ctx context.Context, validators *validators) (p chan
 	if err != nil || c.committedAt != 0 {
 		return p, err
 	}
-	held, err := c.surveyShares(ctx, snap) // The validation may have taken hours.
+	held, err := c.surveyPartitions(ctx, snap) // The validation may have taken hours.
 	if err != nil {
 		return p, err
 	}

@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -45,24 +46,26 @@ func (im *Importer) recall(ctx context.Context, named change.Idempotency) (tuple
 		return 0, nil
 	}
 	head := im.Replica.Head()
-	revision, err := im.propose(ctx, change.Inquiry(named.In(head.Format), head.Revision))
+	revision, err := im.propose(ctx, change.Inquiry(named, head.Revision))
 	if errors.Is(err, change.ErrConflict) {
 		return 0, nil
 	}
 	return revision, err
 }
 
-// commitRecord proposes a record. The Until of an Import must not be later than its shares expire: the log's time can step.
+// commitRecord proposes a record. The Until of an Import must not be later than its partitions expire: the log's time can step.
 // Any error but an againError may leave the outcome unknown.
 func (im *Importer) commitRecord(ctx context.Context, proposal change.Proposal) (tuple.Revision, error) {
 	if err := change.Permitted(ctx); err != nil {
 		return 0, err
 	}
+	proposal.CommitBefore(change.AuthorIn(ctx).Until())
 	revision, err := im.propose(ctx, proposal)
 	if errors.Is(err, change.ErrConflict) || errors.Is(err, change.ErrTooOld) {
 		return 0, againError{err}
 	}
-	if err != nil && !errors.Is(err, change.ErrKeyReused) && !errors.Is(err, change.ErrKeysFull) && !errors.Is(err, change.ErrNoRoom) {
+	refused := errors.Is(err, change.ErrKeyReused) || errors.Is(err, change.ErrKeysFull) || errors.Is(err, change.ErrKeysLost) || errors.Is(err, change.ErrNoRoom)
+	if err != nil && !refused && fault.From(err).Reason != wire.TooLate {
 		return 0, fault.New(fault.From(err).Code, "", "the import may or may not have been committed: %v", err)
 	}
 	return revision, err
@@ -70,7 +73,7 @@ func (im *Importer) commitRecord(ctx context.Context, proposal change.Proposal) 
 
 func (im *Importer) propose(ctx context.Context, proposal change.Proposal) (tuple.Revision, error) {
 	_, _ = rand.Read(proposal.ID[:]) // It never fails.
-	proposal.Author = change.AuthorOf(ctx, im.Replica.Head().Format)
+	proposal.Author = change.AuthorIn(ctx).KeyName()
 	ctx, cancel := context.WithTimeout(ctx, logTimeout)
 	defer cancel()
 	receipt, err := im.Feed.Commit(ctx, proposal)
@@ -83,6 +86,9 @@ func (im *Importer) sync(ctx context.Context) (*replica.Snapshot, error) {
 	snap, err := im.Replica.Sync(bounded)
 	if err != nil && ctx.Err() == nil {
 		return nil, fault.Unavailable("%s: this node could not catch up with the log: %v", im.unwritten, err)
+	}
+	if err == nil && snap.AwaitsUpgrade {
+		return nil, snap.Usable()
 	}
 	return snap, err
 }

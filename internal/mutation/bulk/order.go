@@ -13,7 +13,7 @@ import (
 // stepPatience is how long one step may stall before a node that passes nothing on is given up.
 const stepPatience = 45 * time.Second
 
-// order tells its first target to stage a share, and to pass the other targets theirs.
+// order tells its first target to stage a partition, and to pass the other targets theirs.
 //
 // The targets are listed group by group, and a group is normally a cell. The first target deals to its own
 // group, which takes one copy of the rows, and gives half of the other groups to each of two relays. So no
@@ -21,8 +21,8 @@ const stepPatience = 45 * time.Second
 type order struct {
 	ID      store.ImportID
 	Expires tuple.Time
-	// Pile names the one that the rows are added to. If it is zero, they are sorted alone, at once.
-	Pile    store.ImportID `cbor:",omitzero"`
+	// Spill names the one that the rows are added to. If it is zero, they are sorted alone, at once.
+	Spill   store.ImportID `cbor:"Pile,omitzero"`
 	Targets []target
 	// At is the revision through which a target must vouch for its slots.
 	At tuple.Revision
@@ -34,7 +34,7 @@ type target struct {
 	Name, Addr string
 	Slots      ident.SlotSet
 	Group      int
-	// Late is set if it has just failed to stage a share.
+	// Late is set if it has just failed to stage a partition.
 	Late bool `cbor:",omitempty"`
 }
 
@@ -67,7 +67,7 @@ func (o order) onward() (orders []order) {
 }
 
 // patience is how long one step may stall at the first target. It is longer for each level of relays, so
-// that one stuck disk is given up by the nearest, and costs no other node its share.
+// that one stuck disk is given up by the nearest, and costs no other node its partition.
 func (o order) patience() time.Duration { return time.Duration(1+o.levels()) * stepPatience }
 
 // levels bounds how often the rows are passed on after the first target.

@@ -10,11 +10,9 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/disk"
-	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -32,9 +30,9 @@ const (
 // part is the rows of one call, on the node that receives them and deals them out.
 type part struct {
 	*Importer
-	// pile is zero for a part that is sorted alone.
-	pile store.ImportID
-	life time.Duration
+	// spill is zero for a part that is sorted alone.
+	spill store.ImportID
+	life  time.Duration
 	// listed is set if fingerprints is wanted, which then has one for each row.
 	listed       bool
 	fingerprints []uint64
@@ -46,9 +44,9 @@ type part struct {
 }
 
 // Stage stores, as one part of a load, the relationships that next returns before io.EOF. They are added to the
-// named pile or, if that is zero, sorted alone.
-func (im *Importer) Stage(ctx context.Context, pile store.ImportID, next func() ([]tuple.Tuple, error)) (id store.ImportID, _ error) {
-	p := part{Importer: im, pile: pile, life: partLife}
+// named spill or, if that is zero, sorted alone.
+func (im *Importer) Stage(ctx context.Context, spill store.ImportID, next func() ([]tuple.Tuple, error)) (id store.ImportID, _ error) {
+	p := part{Importer: im, spill: spill, life: partLife}
 	err := p.receive(ctx, nil, next, func() error {
 		if err := p.persist(ctx, func() error { return p.restage(ctx) }); err != nil {
 			return err
@@ -73,7 +71,7 @@ func (p *part) receive(ctx context.Context, batch []tuple.Tuple, next func() ([]
 	if err != nil {
 		return err
 	}
-	if err := p.checkPossible(snap); err != nil {
+	if err := p.checkPossible(); err != nil {
 		return err
 	}
 	p.spool = p.Store.NewSpool(p.Replica.Cluster())
@@ -107,10 +105,7 @@ func (p *part) receive(ctx context.Context, batch []tuple.Tuple, next func() ([]
 }
 
 // checkPossible refuses at the start what the cluster could not commit in the end.
-func (im *Importer) checkPossible(snap *replica.Snapshot) error {
-	if snap.Format < format.Level4 {
-		return fault.Unavailable("%s: a large import or a restore needs every voter and node to run this release; finish the upgrade first", im.unwritten)
-	}
+func (im *Importer) checkPossible() error {
 	if _, _, err := im.layout(); !errors.As(err, new(againError)) {
 		return err
 	}
@@ -143,7 +138,7 @@ func (p *part) restage(ctx context.Context) error {
 	if p.staging == nil || p.staging.routes.Revision != routes.Revision || p.staging.copies.Needed() != copies.Needed() {
 		p.unstage(ctx)
 		p.staging = newStaging(routes, copies, expiry(p.Replica.Head().Time, p.life))
-		p.staging.pile, p.staging.at = p.pile, max(p.Replica.Head().Revision, routes.Revision)
+		p.staging.spill, p.staging.at = p.spill, max(p.Replica.Head().Revision, routes.Revision)
 	}
 	return p.stage(ctx)
 }

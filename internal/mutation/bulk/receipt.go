@@ -21,9 +21,9 @@ import (
 type receipt struct {
 	// Working is set, with nothing else, on one that only says that the last is yet to come.
 	Working bool `cbor:",omitempty"`
-	// Staged maps each target that has staged its share to the slots that it vouches for.
+	// Staged maps each target that has staged its partition to the slots that it vouches for.
 	Staged map[string]ident.SlotSet
-	// Full names a node that refused its share for lack of space.
+	// Full names a node that refused its partition for lack of space.
 	Full string `cbor:",omitempty"`
 	// Repeated is a relationship that a sort has met twice.
 	Repeated *tuple.Key `cbor:",omitempty"`

@@ -31,7 +31,7 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 	if name := im.Replica.Routes().Self.Name; self.Name != name {
 		return fmt.Errorf("the share is for node %s, but this is %s", self.Name, name)
 	}
-	out := &fanOut{began: time.Now()}
+	out := &fanOut{began: time.Now(), pace: im.Store.ImportPacer()}
 	if o.SkipsStragglers { // A relay cannot tell who is needed, so it goes by the faster half, itself included.
 		out.suffice = func(ready []*branch) bool { return 2*(len(ready)+1) > len(out.branches) }
 	}
@@ -79,13 +79,13 @@ func (im *Importer) relay(ctx context.Context, stream *mesh.Stream) error {
 	return stream.SendValue(staged)
 }
 
-// store keeps the share of an order's first target.
+// store keeps the partition of an order's first target.
 func (im *Importer) store(ctx context.Context, o order, next func() ([]byte, error)) error {
-	share := store.Share{ID: o.ID, Slots: o.Targets[0].Slots, Expires: o.Expires}
-	if o.Pile == (store.ImportID{}) {
-		return im.Store.Stage(ctx, share, next)
+	partition := store.Partition{ID: o.ID, Slots: o.Targets[0].Slots, Expires: o.Expires}
+	if o.Spill == (store.ImportID{}) {
+		return im.Store.Stage(ctx, partition, next)
 	}
-	return im.Store.Pile(ctx, o.Pile, share, next)
+	return im.Store.Spill(ctx, o.Spill, partition, next)
 }
 
 // vouch returns no slots if this node is too far behind the log to know which it will keep.

@@ -16,33 +16,33 @@ import (
 // A sort stream carries a store.Sorting. The reply is a receipt.
 const sortService = "bulk.sort"
 
-// sort has every node that holds the load's piled parts make one share of them, and returns that share's ID.
+// sort has every node that holds the load's spilled parts make one partition of them, and returns that partition's ID.
 // Nodes that it does not wait for go on until the context ends.
 func (c *committer) sort(ctx context.Context, snap *replica.Snapshot) (store.ImportID, error) {
-	piled, err := c.survey(ctx, keeping{At: snap.Revision, Pile: c.load.Pile, Parts: c.load.Parts, Life: c.life})
+	spilled, err := c.survey(ctx, keeping{At: snap.Revision, Spill: c.load.Spill, Parts: c.load.Parts, Life: c.life})
 	if err != nil {
 		return store.ImportID{}, err
 	}
-	if c.load.Resending && len(piled.lacking) > 0 {
-		return store.ImportID{}, &LostError{Parts: piled.lacking}
+	if c.load.Resending && len(spilled.lacking) > 0 {
+		return store.ImportID{}, &LostError{Parts: spilled.lacking}
 	}
-	order := store.Sorting{Pile: c.load.Pile, Parts: c.load.Parts}
-	sorted, late := newHolding(piled.routes, piled.copies), c.stragglers.failures(time.Now())
+	order := store.Sorting{Spill: c.load.Spill, Parts: c.load.Parts}
+	sorted := newHolding(spilled.routes, spilled.copies)
 	var all receipt
-	askEverywhere(ctx, c.Logger, piled.routes, question[receipt]{
+	askEverywhere(ctx, c.Logger, spilled.routes, question[receipt]{
 		about:  "sort its rows",
-		isLate: func(name string) bool { return late[name] > 0 },
+		isLate: func(name string) bool { return c.stragglers.Has(name, time.Now()) },
 		ask:    func(m *placement.Member) (receipt, error) { return c.sortAt(ctx, m, order) },
 		take: func(name string, r receipt) bool {
 			all.add(r)
-			sorted.holders[name] = piled.routes.Placement.Slots(name) // The survey that follows is exact.
+			sorted.holders[name] = spilled.routes.Placement.Slots(name) // The survey that follows is exact.
 			return sorted.checkDurable() == nil
 		},
 	})
 	if c.load.Overwrite {
 		all.Repeated = nil
 	}
-	return order.Share(), all.refusal()
+	return order.Partition(), all.refusal()
 }
 
 func (im *Importer) sortAt(ctx context.Context, m *placement.Member, order store.Sorting) (receipt, error) {
@@ -71,8 +71,8 @@ func (im *Importer) serveSort(ctx context.Context, stream *mesh.Stream) {
 	stop()
 	var done receipt
 	switch {
-	case err == nil: // A repeat is reported before any survey counts the share, so that it can be removed at once.
-		done.Repeated = im.Store.FindRepeated([]store.ImportID{order.Share()})
+	case err == nil: // A repeat is reported before any survey counts the partition, so that it can be removed at once.
+		done.Repeated = im.Store.FindRepeated([]store.ImportID{order.Partition()})
 		im.Logger.Info("import: sorted", "parts", len(order.Parts), "took", time.Since(began).Round(time.Millisecond))
 	case errors.Is(err, disk.ErrNoRoom):
 		im.Logger.Warn("import: refused", "cause", err)

@@ -21,11 +21,11 @@ import (
 )
 
 const (
-	// stagingGrace is far longer than the log accepts a proposal after its snapshot, in log time. A share that a
+	// stagingGrace is far longer than the log accepts a proposal after its snapshot, in log time. A partition that a
 	// commit may count on lasts at least so long.
 	stagingGrace = 10 * time.Minute
 
-	// A node that misses its share serves nothing until it has fetched it, so each gets a second chance.
+	// A node that misses its partition serves nothing until it has fetched it, so each gets a second chance.
 	// The third round is for those whose relay failed.
 	stageRounds   = 3
 	chancesToFail = 2
@@ -37,7 +37,7 @@ func after(t tuple.Time, d time.Duration) tuple.Time { return t + tuple.Time(d.M
 type holding struct {
 	routes *replica.Routes
 	copies placement.Copies
-	// holders maps each node that has staged its share to the slots of it that the node vouches for.
+	// holders maps each node that has staged its partition to the slots of it that the node vouches for.
 	holders map[string]ident.SlotSet
 	// partly names the holders that have not staged the rows of all the slots that they are to keep.
 	partly map[string]bool
@@ -66,11 +66,11 @@ func (im *Importer) layout() (*replica.Routes, placement.Copies, error) {
 // staging is one dealing of a part's rows.
 type staging struct {
 	holding
-	id, pile store.ImportID
-	expires  tuple.Time
+	id, spill store.ImportID
+	expires   tuple.Time
 	// at is where the log was when the staging began.
 	at tuple.Revision
-	// ordered names the nodes that may have been sent a share, whether or not they said that they have it.
+	// ordered names the nodes that may have been sent a partition, whether or not they said that they have it.
 	ordered map[string]bool
 	// dealt is set once every slot is staged in enough regions.
 	dealt bool
@@ -86,15 +86,17 @@ func newStaging(routes *replica.Routes, copies placement.Copies, expires tuple.T
 	return s
 }
 
-// stage sends their shares to the nodes that lack them, and fails unless the import is then durable.
+// stage sends their partitions to the nodes that lack them, and fails unless the import is then durable.
 func (p *part) stage(ctx context.Context) error {
 	s := p.staging
 	if s.dealt {
 		return nil
 	}
-	failures := p.stragglers.failures(time.Now())
-	if s.patient {
-		clear(failures)
+	failures := map[string]int{}
+	for _, m := range s.routes.Placement.Members() {
+		if !s.patient && p.stragglers.Has(m.Name, time.Now()) {
+			failures[m.Name] = 1
+		}
 	}
 	for round := range stageRounds {
 		relays := s.chooseRelays(failures, round == stageRounds-1)
@@ -106,8 +108,11 @@ func (p *part) stage(ctx context.Context) error {
 		}
 	}
 	for name := range s.ordered {
-		_, staged := s.holders[name]
-		p.stragglers.note(time.Now(), name, staged)
+		if _, staged := s.holders[name]; staged {
+			p.stragglers.Clear(name)
+		} else {
+			p.stragglers.Add(name, time.Now(), lateTime)
+		}
 	}
 	if err := s.checkDurable(); err != nil {
 		s.patient = true
@@ -122,7 +127,7 @@ func (p *part) stage(ctx context.Context) error {
 //
 // A region's first dealing goes down a tree of cells, where a relay that fails takes others with it. So those
 // left over are dealt to directly, by a node that has just shown that it works, and so is everyone in the
-// last round. That node stages its share again, which changes nothing.
+// last round. That node stages its partition again, which changes nothing.
 func (s *staging) chooseRelays(failures map[string]int, last bool) (orders []order) {
 	for _, region := range s.routes.Placement.Regions() {
 		var left, proven []*placement.Member
@@ -139,7 +144,7 @@ func (s *staging) chooseRelays(failures map[string]int, last bool) (orders []ord
 			for i, t := range targets {
 				targets[i].Late = failures[t.Name] > 0
 			}
-			orders = append(orders, order{ID: s.id, Pile: s.pile, Expires: s.expires, Targets: targets, At: s.at, SkipsStragglers: !s.patient})
+			orders = append(orders, order{ID: s.id, Spill: s.spill, Expires: s.expires, Targets: targets, At: s.at, SkipsStragglers: !s.patient})
 		}
 	}
 	return orders
@@ -189,14 +194,14 @@ func shuffledBy[T any](items []T, rank func(T) int) []T {
 	return items
 }
 
-// deal makes one pass over the spool, and notes who has staged their share and who has failed to.
+// deal makes one pass over the spool, and notes who has staged their partition and who has failed to.
 func (p *part) deal(ctx context.Context, orders []order, failures map[string]int) error {
 	for _, o := range orders {
 		for _, t := range o.Targets {
 			p.staging.ordered[t.Name] = true
 		}
 	}
-	out := &fanOut{began: time.Now().Add(-p.staging.took)}
+	out := &fanOut{began: time.Now().Add(-p.staging.took), pace: p.Store.ImportPacer()}
 	if !p.staging.patient {
 		out.suffice = p.staging.durableWith
 	}

@@ -5,6 +5,7 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // touchedLists gathers the lists that a load changes. If they prove too many to name, those of inner objects may not,
@@ -13,6 +14,12 @@ type touchedLists struct{ all, inner *list.Touched }
 
 func newTouchedLists(p *plan.Plan, cluster *ident.Cluster) touchedLists {
 	return touchedLists{list.NewTouched(p, cluster), list.NewInnerTouched(p, cluster)}
+}
+
+// pacedBy has the sorts give way to checks. One can take 40 ms.
+func (t touchedLists) pacedBy(s *store.Store) touchedLists {
+	t.all.Pace, t.inner.Pace = s.ImportPacer(), s.ImportPacer()
+	return t
 }
 
 func (r *report) touchedLists(p *plan.Plan) touchedLists {

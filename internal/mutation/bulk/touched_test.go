@@ -21,13 +21,13 @@ func TestALoadThatCannotNameAllItsListsNamesThoseOfInnerObjects(t *testing.T) {
 		load := newTouchedLists(p, cluster)
 		var want []list.ShortKey
 		for _, validator := range []string{"a", "b"} {
-			share, key := newTouchedLists(p, cluster), tuple.MustParse("doc:plan#viewer@group:staff#member").Key
+			partition, key := newTouchedLists(p, cluster), tuple.MustParse("doc:plan#viewer@group:staff#member").Key
 			for i := range docs / 2 {
 				key.Resource.ID = validator + strconv.Itoa(i)
-				share.add(key)
+				partition.add(key)
 			}
-			share.add(tuple.MustParse("group:" + validator + "#member@group:staff#member").Key)
-			load.join(new(share.report()).touchedLists(p))
+			partition.add(tuple.MustParse("group:" + validator + "#member@group:staff#member").Key)
+			load.join(new(partition.report()).touchedLists(p))
 			want = append(want, list.Shorten(ident.Of(cluster, "group", validator)))
 		}
 		whole, inner := list.DecodeTouched(load.encode(), p), list.DecodeInnerTouched(load.encode(), p)
@@ -48,12 +48,12 @@ func TestALoadThatCannotNameItsInnerListsNamesTheirKinds(t *testing.T) {
 	p, cluster := plan.Compile(must.Get(schema.Compile(`definition user {}
 		definition group { relation member: user | group#member | group#admin; relation admin: user }`))), new(ident.Cluster)
 	load := newTouchedLists(p, cluster)
-	for _, share := range []struct {
+	for _, partition := range []struct {
 		row  string
 		rows int
 	}{{"group:a#admin@user:ana", 1}, {"group:b#member@group:staff#member", 600_000}, {"group:c#member@user:ana", 1}} {
-		lists, key := newTouchedLists(p, cluster), tuple.MustParse(share.row).Key
-		for i := range share.rows {
+		lists, key := newTouchedLists(p, cluster), tuple.MustParse(partition.row).Key
+		for i := range partition.rows {
 			key.Resource.ID = strconv.Itoa(i)
 			lists.add(key)
 		}

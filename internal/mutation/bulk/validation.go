@@ -124,7 +124,7 @@ func (a *validator) run(ctx context.Context, asked <-chan tuple.Revision, send f
 	if a.isRow, err = a.Store.StagedSet(a.Parts, a.Slots); err != nil {
 		return err
 	}
-	a.admitting, a.touched = snap.Schema, newTouchedLists(snap.Plan, a.Replica.Cluster())
+	a.admitting, a.touched = snap.Schema, newTouchedLists(snap.Plan, a.Replica.Cluster()).pacedBy(a.Store)
 	if err := a.eachShard(ctx, func(ctx context.Context, slots ident.SlotSet) error { return a.read(ctx, slots, snap) }); err != nil {
 		return err
 	}
@@ -207,7 +207,7 @@ func (a *validator) current(ctx context.Context) (*replica.Snapshot, error) {
 // read checks a shard's rows against the schema and one another.
 func (a *validator) read(ctx context.Context, slots ident.SlotSet, snap *replica.Snapshot) error {
 	var previous row.Position
-	admitted, touched := newAdmission(snap.Schema), newTouchedLists(snap.Plan, a.Replica.Cluster())
+	admitted, touched := newAdmission(snap.Schema), newTouchedLists(snap.Plan, a.Replica.Cluster()).pacedBy(a.Store)
 	var overwrittenAt tuple.Revision
 	if a.Overwrite {
 		overwrittenAt = snap.Revision

@@ -47,7 +47,7 @@ func (c *committer) openValidation(ctx context.Context, held holding, snap *repl
 		a.close()
 		return nil, err
 	}
-	touched := newTouchedLists(snap.Plan, c.Replica.Cluster())
+	touched := newTouchedLists(snap.Plan, c.Replica.Cluster()).pacedBy(c.Store)
 	for _, r := range reports {
 		touched.join(r.touchedLists(snap.Plan))
 		if r.Crowded {

@@ -13,7 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// Change is a Request that also deletes by filters, or depends on permissions. It needs format.Level4.
+// Change is a Request that also deletes by filters, or depends on permissions.
 type Change struct {
 	Request
 	// Clears are filters whose matches are deleted, but for those that the request updates.
@@ -76,7 +76,7 @@ func (w *Writer) admit(a *attempt, c *Change) error {
 	}
 	grounds, until, err := c.Require(a.snap)
 	a.proposal.Reads = grounds
-	a.commitBefore(until)
+	a.proposal.CommitBefore(until)
 	return err
 }
 

@@ -25,7 +25,7 @@ func (a *attempt) countMatch(t tuple.Tuple, partial bool) {
 	if soon {
 		p.Expiries = append(p.Expiries, t.Expires)
 	} else {
-		a.commitBefore(t.Expires)
+		a.proposal.CommitBefore(t.Expires)
 	}
 	switch {
 	case partial && soon:

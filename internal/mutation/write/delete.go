@@ -11,7 +11,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -52,7 +51,7 @@ type Deleted struct {
 	Count    int
 	// Partial says that more relationships matched than were removed.
 	Partial bool
-	// Round names a keyed deletion, from format.Level5. Unlike its revision, that is the same for a repeat after a restore.
+	// Round names a keyed deletion. Unlike its revision, that is the same for a repeat after a restore.
 	Round string
 }
 
@@ -75,11 +74,8 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 	} else if d.AllowPartial {
 		m.after = w.bookmarks.of(d.Filter)
 	}
-	last, losses, round := new(change.Proposal), 0, ""
+	last, losses := new(change.Proposal), 0
 	prepare := func(a *attempt) error {
-		if a.snap.Format >= format.Level5 {
-			round = d.IdempotencyKey.round()
-		}
 		if err := cmp.Or(d.Admit.check(a.snap.Schema), a.snap.Schema.CheckFilter(d.Filter)); err != nil {
 			return err
 		}
@@ -118,7 +114,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 			a.countMatch(t, m.more)
 		}
 		a.proposal.Body = change.Body{Kind: change.Write, Updates: updates, Metadata: d.Metadata, Filter: &d.Filter}
-		if d.AllowPartial && a.snap.Format >= format.Level5 {
+		if d.AllowPartial {
 			a.proposal.RoundLimit = uint32(m.limit)
 		}
 		last = &a.proposal
@@ -137,7 +133,7 @@ func (w *Writer) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 		return Deleted{}, err
 	}
 	w.markEnd(&m)
-	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0, Round: round}, nil
+	return Deleted{Revision: receipt.Revision, Count: int(receipt.Result &^ partialFlag), Partial: receipt.Result&partialFlag != 0, Round: d.IdempotencyKey.round()}, nil
 }
 
 // endOf returns where the partial deletion at a revision stopped, or the start if the log cannot say.

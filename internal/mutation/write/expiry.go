@@ -14,15 +14,8 @@ func (w *Writer) judgeByTime(a *attempt) error {
 		return nil
 	}
 	a.judgesByTime = true
-	a.commitBefore(change.Forever)
+	a.proposal.CommitBefore(change.Forever)
 	return w.log.CheckTime(a.snap.Time)
-}
-
-// commitBefore has the attempt rejected once the log's time has reached an expiry. Zero is none.
-func (a *attempt) commitBefore(expiry tuple.Time) {
-	if expiry != 0 && (a.proposal.Until == 0 || expiry < a.proposal.Until) {
-		a.proposal.Until = expiry
-	}
 }
 
 // waiveTime lets an attempt commit while the log's time is in doubt, unless it has judged anything by that.

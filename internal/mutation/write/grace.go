@@ -64,7 +64,7 @@ func (w *Writer) graceOf(ctx context.Context, named change.Idempotency, began mo
 	g.timer = time.AfterFunc(graceRenewal-time.Since(began.monotonic), func() {
 		for more := true; more && !g.ended.Load(); more = pause.For(ctx, graceRenewal) {
 			asked, head := w.now(true), w.graph.Head()
-			_, err := w.propose(ctx, change.Inquiry(named.In(head.Format), head.Revision))
+			_, err := w.propose(ctx, change.Inquiry(named, head.Revision))
 			if err == nil || g.over(w.graph.Head()) {
 				return
 			}

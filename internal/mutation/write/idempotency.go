@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash"
+	"sync"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -27,8 +28,10 @@ type IdempotencyKey struct {
 }
 
 func (k IdempotencyKey) hash(key string) change.IdempotencyKey {
-	sum := sha256.Sum256(tuple.AppendString(tuple.AppendString(nil, k.Client), key))
-	return change.IdempotencyKey(sum[:])
+	d := idleDigests.Get().(*digest) // With a compiler's profile, sha256.Sum256 allocates.
+	defer idleDigests.Put(d)
+	d.pending = tuple.AppendString(tuple.AppendString(d.pending, k.Client), key)
+	return change.IdempotencyKey(d.finish())
 }
 
 // round leaves out the client, whose name may change.
@@ -48,21 +51,42 @@ func (k IdempotencyKey) of(describe func(*digest)) (named change.Idempotency) {
 	if named.Key = k.hash(k.Key); k.Quoted != "" {
 		named.OldKey = k.hash(k.Quoted)
 	}
-	d := digest{hash: sha256.New()}
-	describe(&d)
-	copy(named.Digest[:], d.hash.Sum(nil))
+	d := idleDigests.Get().(*digest)
+	describe(d)
+	copy(named.Digest[:], d.finish())
+	if cap(d.pending) <= 4*digestBytes {
+		idleDigests.Put(d)
+	}
 	return named
 }
 
 // digest hashes what a request means, so that it is the same over gRPC and HTTP, and from any client's encoder.
 type digest struct {
-	hash  hash.Hash
-	field []byte
+	hash hash.Hash
+	// pending holds the fields that have yet to be hashed, until they take digestBytes.
+	pending []byte
+}
+
+const digestBytes = 2 << 10
+
+var idleDigests = sync.Pool{New: func() any { return &digest{hash: sha256.New()} }}
+
+func (d *digest) flush() {
+	d.hash.Write(d.pending)
+	d.pending = d.pending[:0]
+}
+
+// finish returns the sum, which lasts until the digest is used for another request.
+func (d *digest) finish() []byte {
+	d.flush()
+	defer d.hash.Reset()
+	return d.hash.Sum(d.pending)
 }
 
 func digestField[T any](d *digest, value T, appendValue func([]byte, T) []byte) {
-	d.field = appendValue(d.field[:0], value)
-	d.hash.Write(d.field)
+	if d.pending = appendValue(d.pending, value); len(d.pending) >= digestBytes {
+		d.flush()
+	}
 }
 
 func digestList[T any](d *digest, values []T, appendValue func([]byte, T) []byte) {
@@ -83,7 +107,7 @@ func appendPrecondition(b []byte, p Precondition) []byte {
 	return appendBool(tuple.AppendFilter(b, p.Filter), p.MustMatch)
 }
 
-func (r Request) describe(d *digest) {
+func (r *Request) describe(d *digest) {
 	digestField(d, "write", tuple.AppendString)
 	digestList(d, r.Updates, tuple.AppendUpdate)
 	digestList(d, r.Creates, tuple.AppendKey)
@@ -105,10 +129,11 @@ func (r Deletion) describe(d *digest) {
 	}
 }
 
-func describeSchema(text string) func(*digest) {
-	return func(d *digest) {
-		digestField(d, "schema", tuple.AppendString)
-		digestField(d, text, tuple.AppendString)
+func (e SchemaEdit) describe(d *digest) {
+	digestField(d, "schema", tuple.AppendString)
+	digestField(d, e.Text, tuple.AppendString)
+	if e.ReadAt != "" {
+		digestField(d, e.ReadAt, tuple.AppendString)
 	}
 }
 

@@ -88,7 +88,7 @@ func (w *Writer) lastingWitness(ctx context.Context, a *attempt, f tuple.Filter,
 // restOn has the attempt rejected unless a relationship still exists when it is committed.
 func (a *attempt) restOn(witness tuple.Tuple) {
 	a.proposal.Present = append(a.proposal.Present, witness.Key)
-	a.commitBefore(witness.Expires)
+	a.proposal.CommitBefore(witness.Expires)
 }
 
 func (p Precondition) failure() error {

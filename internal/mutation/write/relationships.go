@@ -3,6 +3,8 @@ package write
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
+	"math/bits"
 
 	"google.golang.org/grpc/codes"
 
@@ -99,7 +101,7 @@ func distinct(updates []tuple.Update) error {
 
 // repeated returns the first update whose relationship an earlier one has, or nil.
 func repeated(updates []tuple.Update) *tuple.Update {
-	const few = 16 // Comparing every pair of these is quicker than hashing each.
+	const few = 8 // Comparing every pair of these is quicker than hashing each.
 	if len(updates) <= few {
 		for i := range updates {
 			for j := range i {
@@ -110,15 +112,22 @@ func repeated(updates []tuple.Update) *tuple.Update {
 		}
 		return nil
 	}
-	seen := make(map[tuple.Key]struct{}, len(updates))
+	// A map would copy each key to the heap. This table is probed linearly, and a cell has one more than an index.
+	seen := append(make([]uint32, 0, 512), make([]uint32, 1<<bits.Len(uint(2*len(updates)-1)))...)
+	mask := uint64(len(seen) - 1)
 	for i := range updates {
-		seen[updates[i].Key] = struct{}{}
-		if len(seen) <= i {
-			return &updates[i]
+		cell := maphash.Comparable(keySeed, updates[i].Key) & mask
+		for ; seen[cell] != 0; cell = (cell + 1) & mask {
+			if updates[seen[cell]-1].Key == updates[i].Key {
+				return &updates[i]
+			}
 		}
+		seen[cell] = uint32(i + 1)
 	}
 	return nil
 }
+
+var keySeed = maphash.MakeSeed()
 
 func (w *Writer) requireNew(ctx context.Context, a *attempt, keys []tuple.Key) error {
 	if len(keys) == 0 {

@@ -4,11 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -22,18 +18,30 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 	if err != nil {
 		return 0, err
 	}
+	return w.EditSchema(ctx, SchemaEdit{Text: text, Apply: func(*replica.Snapshot) (*schema.Schema, error) { return next, nil }}, key)
+}
+
+// SchemaEdit is a change of the schema that depends on the schema before it.
+type SchemaEdit struct {
+	// Text and ReadAt are what the client has sent. They tell a repeat of the request from another.
+	Text, ReadAt string
+	// Partial is set if Text is not the whole new schema. Otherwise the log gets Text as it was sent.
+	Partial bool
+	// Apply returns the schema that is to follow a snapshot's, or a refusal. It is called for each attempt.
+	Apply func(*replica.Snapshot) (*schema.Schema, error)
+}
+
+// EditSchema is Schema for an edit. No other change of the schema comes between its last Apply and its commit.
+func (w *Writer) EditSchema(ctx context.Context, edit SchemaEdit, key IdempotencyKey) (tuple.Revision, error) {
 	var safeAt *replica.Snapshot
 	held := budget.Part{Grant: budget.FromContext(ctx)}
 	defer held.Release()
-	receipt, err := w.commit(ctx, key, describeSchema(text), func(a *attempt) error {
-		if next.ExtendedIDs && a.snap.Format < format.Level4 {
-			return fault.New(codes.FailedPrecondition, "", "`use extended_ids` needs every voter and node to be upgraded first")
+	receipt, err := w.commit(ctx, key, edit.describe, func(a *attempt) error {
+		next, err := edit.Apply(a.snap)
+		if err != nil {
+			return err
 		}
-		strandBytes := 0
-		strands, err := schema.Stranded(a.snap.Schema, next, func(sizeBytes int) error {
-			strandBytes += sizeBytes
-			return held.Resize(ctx, strandBytes)
-		})
+		strands, err := schema.Stranded(a.snap.Schema, next, held.Payer(ctx))
 		if err != nil {
 			return err
 		}
@@ -66,10 +74,12 @@ func (w *Writer) Schema(ctx context.Context, text string, key IdempotencyKey) (t
 			variant := &change.Variant{Caveat: strand.Form.Caveat, Expiring: strand.Form.Expiration}
 			a.proposal.Absent = append(a.proposal.Absent, change.Absent{Filter: strand.Filter, Variant: variant})
 		}
-		a.proposal.Body = a.snap.NextSchema(text)
-		if a.snap.Format >= format.Level4 {
-			a.proposal.Text = change.WithRetained(a.proposal.Text, a.snap.Plan.ToRetain(next, w.graph.IsLarge))
+		text := edit.Text
+		if edit.Partial {
+			text = next.Text
 		}
+		a.proposal.Body = a.snap.NextSchema(text)
+		a.proposal.Text = change.WithRetained(a.proposal.Text, a.snap.Plan.ToRetain(next, w.graph.IsLarge))
 		return nil
 	})
 	return receipt.Revision, err

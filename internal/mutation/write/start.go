@@ -37,6 +37,9 @@ func (w *Writer) Start(req *Request, deadline time.Time, caller Caller) (ok bool
 	if len(req.Creates)+len(req.Preconditions)+len(req.IdempotencyKey.Former) > 0 || !w.graph.KnowsRoom() {
 		return false, nil
 	}
+	if w.log.IsBusy(caller.KeyName(), req.Updates) {
+		return true, change.ErrBusy
+	}
 	a := firstAttempts.Get().(*attempt)
 	defer firstAttempts.Put(a)
 	*a = newAttempt(w.graph.Head(), req.IdempotencyKey.of(req.describe))
@@ -44,8 +47,8 @@ func (w *Writer) Start(req *Request, deadline time.Time, caller Caller) (ok bool
 		return false, nil
 	}
 	req.started.measure = w.graph.WorthMeasuring(a.snap, req.Updates)
-	a.proposal.Author = change.NameIn(caller, a.snap.Format)
-	a.commitBefore(caller.Until())
+	a.proposal.Author = caller.KeyName()
+	a.proposal.CommitBefore(caller.Until())
 	if req.started.measure || w.mayPropose(&a.proposal, caller) != nil {
 		return false, nil
 	}

@@ -1,7 +1,11 @@
 package write
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +14,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -40,7 +44,6 @@ func (n *node) start(req Request, c *call) (withoutWrite bool) {
 
 func TestAStartedWriteHasItsAuthorAndItsKey(t *testing.T) {
 	w := newWorld(t, testSchema)
-	w.head.Format = format.Newest
 	req, c := request(ana, "-"+bob), new(call)
 	req.IdempotencyKey.Key = "once"
 	if !w.node().start(req, c) || c.err != nil || w.records[c.receipt.Revision-1].Author != "app" {
@@ -108,4 +111,67 @@ func TestAKeysGraceCountsFromStart(t *testing.T) {
 		wantCode(t, c.err, codes.Unavailable)
 		time.Sleep(2 * change.KeyGrace) // Any inquiry ends.
 	})
+}
+
+// sink is a node whose log takes proposals, and does nothing with them.
+type sink struct{ *node }
+
+func (sink) Submit(*change.Proposal, time.Time, change.Waiter) error { return nil }
+
+func manyViewers(count int) (lines []string) {
+	for i := range count {
+		lines = append(lines, fmt.Sprint("doc:plan#viewer@user:u", i))
+	}
+	return lines
+}
+
+func TestStartingAKeyedWriteAllocatesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // Allocations are counted for the whole process, so no other test may run.
+		n := newWorld(t, testSchema).node()
+		writer, c := New(n, sink{n}), new(call)
+		for _, updates := range []int{1, 9, 256} {
+			req := request(manyViewers(updates)...)
+			req.IdempotencyKey = IdempotencyKey{Client: "app", Key: "8e03978e-40d5-43e8-bc93-6894a57f9324"}
+			allocations := testing.AllocsPerRun(100, func() {
+				if !must.Get(writer.Start(&req, time.Time{}, c)) {
+					t.Fatal("the write did not start")
+				}
+			})
+			if allocations > 0 && !invariants.Enabled { // The race detector has pools drop some of their values.
+				t.Errorf("a write of %d updates takes %v allocations", updates, allocations)
+			}
+		}
+	})
+}
+
+func TestTheFirstRepeatedUpdateIsFoundAmongAnyNumber(t *testing.T) {
+	random := rand.New(rand.NewPCG(71, 5))
+	for _, count := range []int{2, 8, 9, 100, 256, 257, 1000} {
+		updates := request(manyViewers(count)...).Updates
+		if u := repeated(updates); u != nil {
+			t.Errorf("%v is said to be repeated among %d distinct updates", u, count)
+		}
+		second := 1 + random.IntN(count-1)
+		updates[second].Key, updates[second].Delete = updates[random.IntN(second)].Key, true
+		updates[count-1].Key = updates[second].Key
+		if u := repeated(updates); u != &updates[second] {
+			t.Errorf("update %d of %d is repeated, and %v was found", second, count, u)
+		}
+	}
+}
+
+// The log stores both hashes, so a retry after an upgrade must have the same.
+func TestTheHashesOfAKeyedWriteAreThoseOfItsFields(t *testing.T) {
+	for _, updates := range []int{1, 1000, 2} {
+		req := request(manyViewers(updates)...)
+		fields := binary.AppendUvarint([]byte("\x05write"), uint64(updates))
+		for _, u := range req.Updates {
+			fields = tuple.AppendUpdate(fields, u)
+		}
+		key, digest := sha256.Sum256([]byte("\x03app\x04once")), sha256.Sum256(append(fields, 0, 0, 0))
+		named := IdempotencyKey{Client: "app", Key: "once"}.of(req.describe)
+		if named.Key != change.IdempotencyKey(key[:]) || named.Digest != [8]byte(digest[:]) {
+			t.Errorf("a write of %d updates is named %x", updates, named)
+		}
+	}
 }

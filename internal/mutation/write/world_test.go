@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -35,7 +36,7 @@ type world struct {
 }
 
 func newWorld(t *testing.T, schemaText string, tuples ...string) *world {
-	w := &world{t: t, history: reference.New(), now: 1, head: &replica.Snapshot{}, machine: sequence.NewMachine(sequence.State{})}
+	w := &world{t: t, history: reference.New(), now: 1, head: &replica.Snapshot{Plan: plan.Compile(nil)}, machine: sequence.NewMachine(sequence.State{})}
 	w.sequencer = sequence.NewSequencer(w.machine)
 	w.step(func() { w.sequencer.Genesis(ident.Cluster{}) })
 	if _, err := w.node().writer.Schema(t.Context(), schemaText, IdempotencyKey{}); err != nil {
@@ -154,6 +155,8 @@ func (n *node) Submit(p *change.Proposal, _ time.Time, waiter change.Waiter) err
 	waiter.Settle(n.Commit(n.t.Context(), *p))
 	return nil
 }
+
+func (*node) IsBusy(string, []tuple.Update) bool { return false }
 
 func (n *node) Sync(context.Context) (*replica.Snapshot, error) {
 	n.count(&n.syncs)

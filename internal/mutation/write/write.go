@@ -65,6 +65,8 @@ type Log interface {
 	Commit(context.Context, change.Proposal) (change.Receipt, error)
 	// Submit is Commit, with a waiter in place of a goroutine. The waiter is not told an error that it returns.
 	Submit(p *change.Proposal, deadline time.Time, waiter change.Waiter) error
+	// IsBusy foretells that Submit would return change.ErrBusy for a key's write.
+	IsBusy(key string, updates []tuple.Update) bool
 	// CheckTime fails while a snapshot with that time may be far from the true one.
 	CheckTime(tuple.Time) error
 	Follow(ctx context.Context, after tuple.Revision, apply func([]change.Record) error) error
@@ -94,7 +96,7 @@ type attempt struct {
 }
 
 func newAttempt(snap *replica.Snapshot, named change.Idempotency) attempt {
-	return attempt{snap: snap, lasting: snap.Time, proposal: change.Proposal{ReadAt: snap.Revision, Idempotency: named.In(snap.Format)}}
+	return attempt{snap: snap, lasting: snap.Time, proposal: change.Proposal{ReadAt: snap.Revision, Idempotency: named}}
 }
 
 // commit calls prepare at newer and newer snapshots, until the log commits its proposal or it fails at a
@@ -149,9 +151,9 @@ func (w *Writer) resume(ctx context.Context, from started, key IdempotencyKey, d
 			if try > 0 && ticket == 0 {
 				ticket = rand.Uint64() | 1
 			}
-			a.proposal.Ticket, a.proposal.Author = ticket, change.AuthorOf(ctx, snap.Format)
+			a.proposal.Ticket, a.proposal.Author = ticket, change.AuthorIn(ctx).KeyName()
 			lateAt := change.AuthorIn(ctx).Until()
-			a.commitBefore(lateAt)
+			a.proposal.CommitBefore(lateAt)
 			w.waiveTime(&a, lateAt)
 			var receipt change.Receipt
 			receipt, err = w.offer(ctx, &a)

@@ -17,7 +17,6 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -260,7 +259,6 @@ func TestADeletionCountsWhatIsLiveAtItsCommit(t *testing.T) {
 					w.write(ana+"4", ana+"5", ana+"6")
 					deletion.Limit, deletion.AllowPartial = 3, true
 				}
-				w.head.Format = format.Level3
 				n := w.node()
 				n.meanwhile = sync.OnceFunc(func() {
 					if c.meanwhile != nil {
@@ -284,16 +282,13 @@ func TestADeletionCountsWhatIsLiveAtItsCommit(t *testing.T) {
 	}
 }
 
-func TestAKeyedDeletionCountsNothingExpiredDuringAnUpgrade(t *testing.T) {
-	for level := format.Level1; level <= format.Newest; level++ {
-		w := newWorld(t, testSchema, ana+expires)
-		w.head.Format = level
-		n := w.node()
-		n.meanwhile = func() { w.now = 1_000_000 }
-		for _, try := range []string{"first try", "repeat"} {
-			if must.Get(n.writer.Delete(t.Context(), Deletion{Filter: owners, IdempotencyKey: IdempotencyKey{Key: "job"}})).Count != 0 {
-				t.Errorf("at format %d, the %s counted a row that had expired", level, try)
-			}
+func TestAKeyedDeletionCountsNothingExpired(t *testing.T) {
+	w := newWorld(t, testSchema, ana+expires)
+	n := w.node()
+	n.meanwhile = func() { w.now = 1_000_000 }
+	for _, try := range []string{"first try", "repeat"} {
+		if must.Get(n.writer.Delete(t.Context(), Deletion{Filter: owners, IdempotencyKey: IdempotencyKey{Key: "job"}})).Count != 0 {
+			t.Errorf("the %s counted a row that had expired", try)
 		}
 	}
 }

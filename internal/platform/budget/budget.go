@@ -24,6 +24,8 @@ import (
 const (
 	// leastBytes lets a node with little memory have several thousand writes in progress.
 	leastBytes = 128 << 20
+	// mostLimitBytes lets one key hold four of the largest calls. What requests hold does not grow with the data.
+	mostLimitBytes = 8 * maxGrantBytes
 	// Only a call that takes turns or has over largeBytes may overdraw, and none may hold over maxGrantBytes.
 	largeBytes    = 2 << 20
 	maxGrantBytes = 1 << 30
@@ -75,8 +77,9 @@ type account struct {
 	resting    bool
 }
 
-// LimitFor returns the size of the budget of a node whose caches may take memoryBytes: a quarter as much again.
-func LimitFor(memoryBytes int64) int { return max(leastBytes, int(memoryBytes/4)) }
+// LimitFor returns the size of the budget of a node whose caches may take memoryBytes: a quarter as much again,
+// within bounds.
+func LimitFor(memoryBytes int64) int { return min(max(leastBytes, int(memoryBytes/4)), mostLimitBytes) }
 
 // LeastRoomFor returns the least that the process of such a node must leave for requests. With no more than that, a budget
 // of over ampleBytes yields some of itself to the caches.
@@ -102,13 +105,50 @@ func (b *Budget) mostBytes() int { return min(maxGrantBytes, b.roomBytes-keptByt
 func (b *Budget) Open(client string, kind Kind) *Grant {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	return &Grant{budget: b, account: b.accountOf(client, kind)}
+}
+
+// Reservation is memory of a fixed size that one call holds. Unlike a Grant it takes no allocation. The zero value holds nothing.
+type Reservation struct {
+	account   *account
+	sizeBytes int
+}
+
+// Reserve takes optional memory, as Grant.Spare does. It reports false if there is no room.
+func (b *Budget) Reserve(client string, kind Kind, sizeBytes int) (_ Reservation, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a := b.accountOf(client, kind)
+	if !b.fits(a, sizeBytes, optional) {
+		b.refusals[kind]++
+		return Reservation{}, false
+	}
+	b.count(a, sizeBytes)
+	b.notePeak()
+	return Reservation{a, sizeBytes}, true
+}
+
+// Free gives back a reservation, and empties it.
+func (b *Budget) Free(r *Reservation) {
+	if r.account != nil {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.count(r.account, -r.sizeBytes)
+		*r = Reservation{}
+		b.admitWaiters()
+	}
+}
+
+func (b *Budget) notePeak() { b.peakBytes = max(b.peakBytes, b.roomBytes-b.roomLeft()) }
+
+func (b *Budget) accountOf(client string, kind Kind) *account {
 	key := accountKey{client, kind}
 	a := b.accounts[key]
 	if a == nil {
 		a = &account{accountKey: key}
 		b.accounts[key] = a
 	}
-	return &Grant{budget: b, account: a}
+	return a
 }
 
 // Usage is the state of a budget.
@@ -216,7 +256,7 @@ func (b *Budget) admit(g *Grant, sizeBytes int, n need) bool {
 		return false
 	}
 	g.heldBytes += sizeBytes
-	b.peakBytes = max(b.peakBytes, b.roomBytes-b.roomLeft())
+	b.notePeak()
 	return true
 }
 

@@ -240,6 +240,15 @@ func (p *Part) Resize(ctx context.Context, sizeBytes int) error {
 	return nil
 }
 
+// Payer returns a function that adds to the part. A second one counts from zero again.
+func (p *Part) Payer(ctx context.Context) func(sizeBytes int) error {
+	paidBytes := 0
+	return func(sizeBytes int) error {
+		paidBytes += sizeBytes
+		return p.Resize(ctx, paidBytes)
+	}
+}
+
 // Release returns all of the part.
 func (p *Part) Release() {
 	p.Grant.Return(p.heldBytes)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -30,12 +31,13 @@ type Cluster struct {
 	Memory Bytes `yaml:"memory,omitempty"`
 	// History is how long exact snapshots stay readable, LogTail how much of the log is kept for nodes and
 	// watchers that fall behind, and DeadAfter how long a node may be silent before its slots are copied again.
-	History   Duration `yaml:"history,omitempty"`
-	LogTail   Duration `yaml:"log_tail,omitempty"`
-	DeadAfter Duration `yaml:"dead_after,omitempty"`
-	Clients   Clients  `yaml:"clients,omitempty"`
-	Voters    []Voter  `yaml:"voters"`
-	Nodes     []Node   `yaml:"nodes,omitempty"`
+	History     Duration    `yaml:"history,omitempty"`
+	LogTail     Duration    `yaml:"log_tail,omitempty"`
+	DeadAfter   Duration    `yaml:"dead_after,omitempty"`
+	Clients     Clients     `yaml:"clients,omitempty"`
+	DecisionLog DecisionLog `yaml:"decision_log,omitempty"`
+	Voters      []Voter     `yaml:"voters"`
+	Nodes       []Node      `yaml:"nodes,omitempty"`
 }
 
 // Clients says how nodes admit their clients.
@@ -51,6 +53,21 @@ type Clients struct {
 	// StopNotice is how long a node fails health checks before it stops, and SlowCheck how long a check takes before it is logged.
 	StopNotice Duration `yaml:"stop_notice,omitempty"`
 	SlowCheck  Duration `yaml:"slow_check,omitempty"`
+}
+
+// DecisionLog says where each node records its decisions, and which. An empty list lets all pass.
+type DecisionLog struct {
+	// File may have {node} for the node's name. Without a File there is no log.
+	File string `yaml:"file,omitempty"`
+	// Bucket, if set, is the s3://BUCKET/PREFIX to which the files are moved.
+	Bucket string `yaml:"bucket,omitempty"`
+	// Keep bounds the file together with its rotated ones.
+	Keep     Bytes    `yaml:"keep,omitempty"`
+	Keys     []string `yaml:"keys,omitempty"`
+	Types    []string `yaml:"types,omitempty"`
+	Outcomes []string `yaml:"outcomes,omitempty"`
+	// Inputs adds each request's context and assumed relationships.
+	Inputs bool `yaml:"inputs,omitempty"`
 }
 
 // Voter is one member of the log.
@@ -72,6 +89,14 @@ type Node struct {
 	Machine string `yaml:"machine,omitempty"`
 }
 
+// Node returns the named node, if the file lists it.
+func (c Cluster) Node(name string) (_ Node, listed bool) {
+	if i := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		return c.Nodes[i], true
+	}
+	return Node{}, false
+}
+
 // Load reads a config file. It does not validate it, because flags may still add to it.
 func Load(path string) (Cluster, error) {
 	var c Cluster
@@ -87,7 +112,13 @@ func Load(path string) (Cluster, error) {
 	} else if err != nil {
 		return c, fmt.Errorf("%s: %w%s", path, err, hint(text))
 	}
-	for _, p := range []*string{&c.Data, &c.Credentials, &c.Clients.Keys, &c.Clients.TLSCert, &c.Clients.TLSKey} {
+	for setting, p := range map[string]*string{
+		"data": &c.Data, "credentials": &c.Credentials, "keys": &c.Clients.Keys, "tls_cert": &c.Clients.TLSCert, "tls_key": &c.Clients.TLSKey,
+		"decision_log.file": &c.DecisionLog.File,
+	} {
+		if err := CheckPath(setting, *p); err != nil {
+			return c, fmt.Errorf("%s: %w", path, err)
+		}
 		if *p != "" && !filepath.IsAbs(*p) {
 			*p = filepath.Join(filepath.Dir(path), *p)
 		}

@@ -29,7 +29,7 @@ func TestALimitThatCannotBeReadIsAnError(t *testing.T) {
 
 func TestCachesLeaveRoomForTheRest(t *testing.T) {
 	for _, c := range []struct{ limitMiB, voterMiB, leastMiB, mostMiB Bytes }{
-		{100, 32, 32, 32}, {512, 64, 105, 112}, {512, 0, 160, 168}, {65536, 0, 42000, 43000},
+		{100, 32, 32, 32}, {512, 64, 105, 112}, {512, 0, 160, 168}, {32768, 0, 21000, 21500}, {65536, 0, 44500, 45500}, {512 << 10, 0, 400 << 10, 405 << 10},
 	} {
 		if got := MemoryLimit(c.limitMiB<<20).MostCaches(c.voterMiB<<20) >> 20; got < c.leastMiB || got > c.mostMiB {
 			t.Errorf("%+v: got %d MiB", c, got)

@@ -38,10 +38,13 @@ type Gauge struct {
 }
 
 // Due reports whether the last look is too old.
-func (g *Gauge) Due() bool {
+func (g *Gauge) Due() bool { return g.Age() >= LookLife }
+
+// Age returns the time since the last look.
+func (g *Gauge) Age() time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return time.Since(g.lookedAt) >= LookLife
+	return time.Since(g.lookedAt)
 }
 
 // Note takes a new look, and what the disk's owner needs for work of its own.
@@ -51,7 +54,11 @@ func (g *Gauge) Note(space Space, spareBytes int64) {
 	if reserve := space.ReserveBytes(); reserve != g.space.ReserveBytes() {
 		g.ration = rate.NewLimiter(rate.Limit(float64(reserve/4)/rationTime.Seconds()), int(reserve/rationShare))
 	}
-	g.comingBytes >>= time.Since(g.lookedAt) / LookLife
+	if age := time.Since(g.lookedAt); age >= LookLife {
+		g.comingBytes >>= age / LookLife
+	} else {
+		g.comingBytes -= int64(float64(g.comingBytes/2) * float64(age) / float64(LookLife))
+	}
 	g.space, g.spareBytes, g.lookedAt = space, spareBytes, time.Now()
 }
 

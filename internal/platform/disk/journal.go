@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -54,8 +55,16 @@ func (j *journal) Close() error { return errors.Join(j.named(), j.sealed(), j.li
 // and the one that was kept the last time is used.
 func (fs *sealingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	fs.forget(fs.PathBase(from))
+	fs.renewingMu.Lock()
+	defer fs.renewingMu.Unlock()
 	unlisted := fs.spare
 	fs.spare = from
+	if unlisted != "" && fs.renewing {
+		if err := fs.FS.Remove(unlisted); err != nil {
+			return nil, err
+		}
+		unlisted = ""
+	}
 	if unlisted == "" {
 		return fs.Create(to, category)
 	}
@@ -64,6 +73,25 @@ func (fs *sealingFS) ReuseForWrite(from, to string, category vfs.DiskWriteCatego
 		return nil, err
 	}
 	return fs.beginJournal(file, to), nil
+}
+
+// RenewJournals has the database on a sealed file system begin each journal in a new file, until stop is called: a file that
+// is reused keeps some of its old bytes. It returns the paths of the journals that there are now.
+func RenewJournals(sealed vfs.FS, dir string) (paths []string, stop func(), _ error) {
+	fs := sealed.(*sealingFS)
+	set := func(renewing bool) {
+		fs.renewingMu.Lock()
+		defer fs.renewingMu.Unlock()
+		fs.renewing = renewing
+	}
+	set(true)
+	names, err := fs.List(dir)
+	for _, name := range names {
+		if strings.HasSuffix(name, journalSuffix) {
+			paths = append(paths, fs.PathJoin(dir, name))
+		}
+	}
+	return paths, func() { set(false) }, err
 }
 
 // Lock is how the seal learns that the database is being closed: Pebble releases it once it has closed its last journal.

@@ -59,6 +59,9 @@ type sealingFS struct {
 
 	// spare is the path of a journal that Pebble has given up, or "". Pebble begins one journal at a time.
 	spare string
+	// renewing has old journals removed, and not reused. renewingMu is held while one is reused.
+	renewing   bool
+	renewingMu sync.Mutex
 }
 
 type manifestSeal struct {

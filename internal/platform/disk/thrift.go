@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// compactionCategory is Pebble's, which it does not export.
-	compactionCategory vfs.DiskWriteCategory = "pebble-compaction"
+	// CompactionCategory marks a file that only rewrites others, and so may wait. It is Pebble's, which does not export it.
+	CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 	// Pebble tries a cancelled compaction again at once, so each try is held for retryGap.
 	retryGap = 250 * time.Millisecond
 	// CompactTimeout is how long Compact waits for room.
@@ -43,7 +43,7 @@ func (fs *thriftyFS) Unwrap() vfs.FS { return fs.FS }
 var errCompactionWaits = fmt.Errorf("%w: %w", pebble.ErrCancelledCompaction, ErrNoRoom)
 
 func (fs *thriftyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	compacting := category == compactionCategory
+	compacting := category == CompactionCategory
 	if at := fs.cancelledAt.Load(); compacting && at != nil && time.Since(*at) < NoRoomPause {
 		time.Sleep(retryGap)
 		return nil, errCompactionWaits

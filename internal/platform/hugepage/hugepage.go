@@ -2,7 +2,10 @@
 // tables, which in a virtual machine costs as much as the read.
 package hugepage
 
-import "unsafe"
+import (
+	"strings"
+	"unsafe"
+)
 
 const pageBytes = 2 << 20
 
@@ -17,6 +20,24 @@ func MakePaced[T any](n int, pace func()) []T {
 	block := make([]T, n)
 	if size := uintptr(n) * unsafe.Sizeof(*new(T)); size >= leastBytes {
 		back(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(block))), size), pace)
+	}
+	return block
+}
+
+// Room returns an empty slice of a type without pointers, with room for n. Make clears all of a block in one step, which takes
+// milliseconds if it is large. This does not clear it, so the caller may only append.
+func Room[T any](n int) []T {
+	var uncleared strings.Builder
+	uncleared.Grow((n+1)*int(unsafe.Sizeof(*new(T))) + 16) // Smaller blocks may not be aligned.
+	uncleared.WriteByte(0)
+	return unsafe.Slice((*T)(unsafe.Pointer(unsafe.StringData(uncleared.String()))), n)[:0]
+}
+
+// RoomPaced is Room for bytes, with huge pages as in MakePaced.
+func RoomPaced(n int, pace func()) []byte {
+	block := Room[byte](n)
+	if n >= leastBytes {
+		back(block[:n], pace)
 	}
 	return block
 }

@@ -9,8 +9,11 @@ const (
 	// The kernel clears a huge page in about 0.1 ms. But if a virtual machine has never used that memory, its host
 	// first finds 512 small pages, and the thread stands still for 10 ms or more.
 	slowPageTime = 2 * time.Millisecond
-	// Such pages may take one part in slowPageShare of a busy process's time, which keeps them out of its p99.
-	slowPageShare = 2000
+	// What such pages take beyond that may be one part in slowPageShare of a busy process's time. A busy node needs
+	// several times a stall's length to catch up, so only that little keeps them out of its p99.9.
+	slowPageShare = 30_000
+	// mostPause bounds the cost of a page that was slow for another reason, such as a paused process.
+	mostPause = 10 * time.Minute
 )
 
 // ration says when the process must do without new huge pages. The zero value never does.
@@ -43,7 +46,7 @@ func (r *ration) take(get func()) bool {
 	if took := time.Since(began); applies && took > slowPageTime {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.resumeAt = began.Add(min(slowPageShare*took, time.Minute))
+		r.resumeAt = began.Add(min(slowPageShare*(took-slowPageTime), mostPause))
 	}
 	return true
 }

@@ -17,9 +17,9 @@ func TestOnlySlowPagesThatDelayChecksAreRationed(t *testing.T) {
 			{0, slow, false, true},
 			{0, fast, true, true},
 			{0, slow, true, true},
-			{slowPageShare * slow / 2, fast, true, false},
+			{slowPageShare * (slow - slowPageTime) / 2, fast, true, false},
 			{0, fast, false, true},
-			{slowPageShare * slow / 2, fast, true, true},
+			{slowPageShare * (slow - slowPageTime) / 2, fast, true, true},
 		} {
 			time.Sleep(step.after)
 			r.apply(func() bool { return step.busy })

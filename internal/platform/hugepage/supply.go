@@ -1,6 +1,7 @@
 package hugepage
 
 import (
+	"runtime"
 	"slices"
 	"unsafe"
 )
@@ -11,20 +12,30 @@ const BlockBytes = 8 << 20
 const smallPageBytes = 4 << 10
 
 // Supply makes blocks for a writer that others wait for. The first touch of a large one can take tens of milliseconds
-// in a virtual machine, so the next is made ready in the background. The zero value is ready for use, by one goroutine.
-type Supply struct{ next chan []uint64 }
+// in a virtual machine, so the next are made ready in the background. The zero value is ready for use, by one goroutine.
+type Supply struct {
+	ready chan []uint64
+	// taken <= begun <= taken + cap(ready)
+	taken, begun int
+}
 
-// Take is Make, from a supply. T's size must divide BlockBytes.
+// A supply prepares one more block at a time for each takenPerSpare that it has given, up to one for each core. So a large
+// array grows as fast as all the cores can touch memory, and the spare blocks stay a small part of it.
+const takenPerSpare = 16
+
+// Take is Make, from a supply unless that is nil. T's size must divide BlockBytes.
 func Take[T any](s *Supply, n int) []T {
-	if n*int(unsafe.Sizeof(*new(T))) != BlockBytes {
+	if s == nil || n*int(unsafe.Sizeof(*new(T))) != BlockBytes {
 		return Make[T](n)
 	}
-	if s.next == nil {
-		s.next = make(chan []uint64, 1)
+	if s.ready == nil {
+		s.ready, s.begun = make(chan []uint64, runtime.GOMAXPROCS(0)), 1
 		s.prepare()
 	}
-	block := <-s.next
-	go s.prepare()
+	block := <-s.ready
+	for s.taken++; s.begun < s.taken+min(1+s.taken/takenPerSpare, cap(s.ready)); s.begun++ {
+		go s.prepare()
+	}
 	return unsafe.Slice((*T)(unsafe.Pointer(&block[0])), n)
 }
 
@@ -38,7 +49,7 @@ func (s *Supply) prepare() {
 			}
 		})
 	}
-	s.next <- block
+	s.ready <- block
 }
 
 // Cutter lets small arrays share blocks, and so get huge pages. A block is freed only with the last of its arrays, so

@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/config"
 )
 
@@ -45,7 +44,6 @@ type Endpoint struct {
 	cancel      context.CancelCauseFunc
 	running     sync.WaitGroup
 	oldPeerLog  rate.Sometimes
-	format      atomic.Pointer[func() format.Level]
 	// arriving counts the connections in either direction that have been made, and have yet to agree on a service.
 	arriving atomic.Int64
 
@@ -161,7 +159,7 @@ func (e *Endpoint) track(raw net.Conn, opener bool) *Stream {
 	conn := raw
 	if e.credentials != nil {
 		config := e.credentials.TLS().Clone()
-		config.NextProtos = []string{protocol, lastProtocol, oldProtocol}
+		config.NextProtos = append([]string{protocol}, oldProtocols...)
 		if opener {
 			conn = tls.Client(raw, config)
 		} else {

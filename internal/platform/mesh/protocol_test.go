@@ -4,14 +4,12 @@ import (
 	"crypto/tls"
 	"strings"
 	"testing"
-
-	"quillhouse.example/pemba/internal/model/format"
 )
 
 func TestAnOldProcessIsNotCalled(t *testing.T) {
 	current := newCredentials(t)
 	caller := listen(t, TCP{}, "", current)
-	for _, offered := range [][]string{{oldProtocol}, nil} {
+	for _, offered := range [][]string{oldProtocols, oldProtocols[1:], nil} {
 		old := current.TLS().Clone()
 		old.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 			config := current.TLS().Clone()
@@ -30,7 +28,7 @@ func TestAnOldProcessIsNotCalled(t *testing.T) {
 func TestAnOldProcessThatCallsIsToldWhyItIsRefused(t *testing.T) {
 	credentials := newCredentials(t)
 	server := listen(t, TCP{}, "127.0.0.1:0", credentials)
-	for _, offered := range [][]string{{oldProtocol}, nil} {
+	for _, offered := range [][]string{oldProtocols, oldProtocols[1:], nil} {
 		raw, err := TCP{}.Dial(t.Context(), server.Addr())
 		if err != nil {
 			t.Fatal(err)
@@ -48,28 +46,6 @@ func TestAnOldProcessThatCallsIsToldWhyItIsRefused(t *testing.T) {
 		_ = s.Send([]byte("regardless")) // It may be buffered or fail.
 		if frame, err := s.Recv(); err == nil {
 			t.Errorf("a caller that offers %q was served: %q", offered, frame)
-		}
-	}
-}
-
-func TestTheLastProtocolIsSpokenOnlyWhereTheFourthReleaseCannotBe(t *testing.T) {
-	current := newCredentials(t)
-	last := current.TLS().Clone()
-	last.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		config := current.TLS().Clone()
-		config.NextProtos = []string{lastProtocol, oldProtocol}
-		return config, nil
-	}
-	at := func(level format.Level) func() format.Level { return func() format.Level { return level } }
-	caller, server := listen(t, TCP{}, "127.0.0.1:0", current), listen(t, TCP{}, "127.0.0.1:0", fixed{last})
-	for level, spoken := range map[format.Level]bool{0: true, format.Level1: false, format.Level3: false, format.Level4: true} {
-		for _, judge := range []*Endpoint{caller, server} {
-			caller.SetFormat(at(format.Level4))
-			server.SetFormat(at(format.Level4))
-			judge.SetFormat(at(level))
-			if _, err := caller.OpenStream(t.Context(), server.Addr(), "echo"); spoken != (err == nil) || (!spoken && !strings.Contains(err.Error(), "too old")) {
-				t.Errorf("at format %d: %v", level, err)
-			}
 		}
 	}
 }

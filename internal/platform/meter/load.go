@@ -27,8 +27,8 @@ func (m *Meter) Load() Load {
 	return Load{}
 }
 
-// Sample brings Load up to date. One goroutine should call it about once a second.
-func (m *Meter) Sample() {
+// Sample brings Load up to date. One goroutine should call it about once a second. It returns the counts that it took.
+func (m *Meter) Sample() Totals {
 	totals, now := m.Totals(), time.Now()
 	if !m.sampledAt.IsZero() {
 		load := loadBetween(m.sampled, totals, now.Sub(m.sampledAt))
@@ -37,6 +37,7 @@ func (m *Meter) Sample() {
 		m.load.Store(&load)
 	}
 	m.sampled, m.sampledAt = totals, now
+	return totals
 }
 
 func loadBetween(before, after Totals, elapsed time.Duration) Load {

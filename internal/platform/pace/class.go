@@ -19,6 +19,8 @@ const (
 	Upkeep
 	// Urgent is upkeep for want of which checks are slow, or memory is running out.
 	Urgent
+	// Unhurried is upkeep that has plenty of time, such as the merges of a steady flow of writes.
+	Unhurried
 	classes
 )
 
@@ -38,6 +40,8 @@ type rule struct {
 	matchesAllKeys bool
 	// leastCores is the least that Governor.Cores allows the class, on a node so small that leastShare is less.
 	leastCores float64
+	// mostShare, unless it is zero, is the part of a busy node's cores that one worker may take, though more are idle.
+	mostShare float64
 }
 
 // rules is the whole policy. The rest of the package is mechanism, and names no class.
@@ -49,8 +53,11 @@ var rules = [classes]rule{
 	Watches:    {inStep: true},
 	Imports:    {},
 	Upkeep:     {matchesAllKeys: true},
+	// All nodes follow one log, and so merge at the same moments. If that took all their idle time, a process that
+	// shares their machine, such as a voter, would find none, and the kernel would give it the time of checks.
+	Unhurried: {matchesAllKeys: true, mostShare: 1.0 / 8},
 	// Every node follows all of the log, so a small one must not hold the cluster's writers to less than a larger one would.
-	Writes: {startsAtOnce: true, oldestFirst: true, leastCores: 0.5},
+	Writes: {startsAtOnce: true, oldestFirst: true, leastCores: 1.0 / 3},
 }
 
 // Owner is whom work is charged to. Keys share the time equally, and each key's classes share its part equally.

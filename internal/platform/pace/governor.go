@@ -78,6 +78,13 @@ func (g *Governor) Cores(class Class) float64 {
 	return max(g.share*float64(runtime.GOMAXPROCS(0)), Owner{Class: class}.rule().leastCores)
 }
 
+// rest follows a slice, and keeps its worker within the rule's mostShare.
+func (g *Governor) rest(r *rule, worked time.Duration) {
+	if r.mostShare > 0 && g.processors != nil && g.Busy() {
+		time.Sleep(time.Duration(float64(worked)/(r.mostShare*float64(runtime.GOMAXPROCS(0)))) - worked)
+	}
+}
+
 // await waits until a slice of the job may begin. It reports false if the job would have to wait, and join does not let it.
 func (g *Governor) await(j *job, join func(*queue, *job, time.Duration) *waiter) bool {
 	if g.processors == nil || j.owner.rule().exempt {
@@ -148,12 +155,16 @@ func slicesIn(lateness time.Duration) int {
 	return int(float64(min(max(lateness, 0), probeInterval)) * leastShare * float64(runtime.GOMAXPROCS(0)) / float64(slice))
 }
 
-// admit begins one slice and those that were missed, and reports whether others wait.
+// admit begins one slice, those that were missed, and one for each processor that is still free. It reports whether others wait.
+// One slice for each trip through the poller would keep only about five cores at work.
 func (g *Governor) admit(missed int) (more bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.queue.admit()
 	g.queue.makeUp(missed)
+	for g.queue.mayMakeUp() && g.processors.Idle() {
+		g.queue.admit()
+	}
 	return !g.queue.empty()
 }
 

@@ -117,6 +117,7 @@ func (j *job) pacer() func() {
 // next charges for a slice, waits until the next may begin, and returns that time.
 func (j *job) next(worked time.Duration) time.Duration {
 	j.worked.Add(int64(worked))
+	j.governor.rest(j.owner.rule(), worked)
 	j.governor.await(j, func(q *queue, j *job, now time.Duration) *waiter { return q.resume(j, worked, now) })
 	now := j.governor.clock()
 	j.resumed.Store(int64(now))

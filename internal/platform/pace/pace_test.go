@@ -114,6 +114,17 @@ func TestAPortThatIsBehindLeavesOnlyTheLeastShareThoughItYields(t *testing.T) {
 	})
 }
 
+func TestUnhurriedWorkLeavesABusyNodeSomeIdleTime(t *testing.T) {
+	for busy, want := range map[bool]float64{true: cores / 8.0, false: 1} {
+		simulate(t, slice/50, func(t *testing.T, g *Governor, _ *queueing) {
+			g.SetBusy(busy)
+			if used := coresUsed(g, []crew{{Owner{Class: Unhurried}, 1, slice}}); math.Abs(used[0]-want) > 0.03 {
+				t.Errorf("on a node that is busy: %v, it got %.3f cores, want %.3f", busy, used[0], want)
+			}
+		})
+	}
+}
+
 func TestLongStepsEarnAKeyNoMoreTime(t *testing.T) {
 	simulate(t, 2*slice, func(t *testing.T, g *Governor, _ *queueing) {
 		if used := coresUsed(g, []crew{{Owner{Key: "short"}, 8, slice}, {Owner{Key: "long"}, 8, 8 * slice}}); math.Abs(used[0]-used[1]) > 0.02 {
@@ -311,3 +322,27 @@ func TestTheLeastShareHoldsWhereThreadsWakeLate(t *testing.T) {
 }
 
 func (drowsy) AwaitRest(time.Duration) {}
+
+// manyCores is a machine with no checks, on which a trip through the network poller takes a fifth of a slice.
+type manyCores struct {
+	queueing
+	// isFree is not set at first, so that slices queue.
+	isFree atomic.Bool
+}
+
+func (m *manyCores) Idle() bool { return m.isFree.Load() }
+
+func TestSlicesThatHaveQueuedGetEveryFreeCore(t *testing.T) {
+	const workers = 16
+	synctest.Test(t, func(t *testing.T) {
+		m := new(manyCores)
+		m.delay.Store(int64(slice / 5))
+		g := New(m)
+		go func() { must.Do(g.Run(t.Context())) }()
+		t.Cleanup(func() { time.Sleep(probeInterval) })
+		time.AfterFunc(10*slice, func() { m.isFree.Store(true) })
+		if used := coresUsed(g, []crew{{Owner{Class: Imports}, workers, slice}})[0]; used < 0.75*workers {
+			t.Errorf("%d workers got %.1f cores", workers, used)
+		}
+	})
+}

@@ -145,9 +145,12 @@ func (q *queue) next() *account {
 	return slices.MinFunc(q.active, func(a, b *account) int { return cmp.Compare(a.used, b.used) })
 }
 
-// makeUp begins up to so many slices that are overdue. It stops at an owner that has jobs waiting to enter, since those must begin one at a time.
+// mayMakeUp reports whether the next slice may begin together with the last. Jobs that wait to enter must begin one at a time.
+func (q *queue) mayMakeUp() bool { return !q.empty() && len(q.next().entrants) == 0 }
+
+// makeUp begins up to so many slices that are overdue.
 func (q *queue) makeUp(missed int) {
-	for ; missed > 0 && !q.empty() && len(q.next().entrants) == 0; missed-- {
+	for ; missed > 0 && q.mayMakeUp(); missed-- {
 		q.admit()
 	}
 }

@@ -20,6 +20,7 @@ type Account struct {
 	requests   [classes]atomic.Uint64
 	refusals   atomic.Uint64
 	inProgress atomic.Int64
+	watched    atomic.Int64
 
 	mu sync.Mutex // guards the fields below
 	// owed is the requests that the rate had not yet paid for at the time settled.
@@ -70,6 +71,9 @@ func (a *Account) Begin(q Quota) bool {
 
 // End gives back what Begin took.
 func (a *Account) End() { a.inProgress.Add(-1) }
+
+// Watch adds to the number of checks that the key's streams watch, and returns the new number.
+func (a *Account) Watch(more int) int { return int(a.watched.Add(int64(more))) }
 
 // Count notes requests that were let in.
 func (a *Account) Count(class Class, n int) { a.requests[class].Add(uint64(n)) }

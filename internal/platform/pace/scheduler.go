@@ -2,10 +2,9 @@ package pace
 
 import (
 	"errors"
-	"os"
-	"syscall"
 	"time"
 
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/platform/reserve"
 )
 
@@ -14,52 +13,32 @@ type Scheduler struct {
 	// Reserve holds the processors that are not needed. Paced work may have them.
 	Reserve *reserve.Reserve
 
-	reader, writer *os.File
-	raw            syscall.RawConn
-	tokens         [64]byte
+	pipe pause.Pipe
 }
 
 // OpenScheduler takes five file descriptors.
-func OpenScheduler() (*Scheduler, error) {
+func OpenScheduler() (_ *Scheduler, err error) {
 	s := new(Scheduler)
-	var err error
 	if s.Reserve, err = reserve.Open(); err != nil {
 		return nil, err
 	}
-	if s.reader, s.writer, err = os.Pipe(); err != nil {
-		return nil, errors.Join(err, s.Reserve.Close())
-	}
-	if s.raw, err = s.reader.SyscallConn(); err != nil {
+	if err := s.pipe.Open(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
 
-// Close frees the descriptors.
+// Close frees the descriptors. No Await may be under way.
 func (s *Scheduler) Close() error {
-	return errors.Join(s.reader.Close(), s.writer.Close(), s.Reserve.Close())
+	s.pipe.Close()
+	return s.Reserve.Close()
 }
 
 // Idle spares a lone worker the trip through the network poller.
 func (s *Scheduler) Idle() bool { return s.Reserve.Spare() }
 
-// Await sends itself a byte, and waits for it in the network poller, as the reader of a socket would.
-// An error can only be the deadline or Close, and either means that no processor was found.
-func (s *Scheduler) Await(limit time.Duration) bool {
-	if s.reader.SetReadDeadline(time.Now().Add(limit)) != nil {
-		return false
-	}
-	sent := false
-	return s.raw.Read(func(fd uintptr) (done bool) {
-		if sent {
-			return true
-		}
-		_, _ = syscall.Read(int(fd), s.tokens[:]) // The last one's. It fails if there is none.
-		_, err := s.writer.Write(s.tokens[:1])
-		sent = true
-		return err != nil
-	}) == nil
-}
+// Await takes a trip through the network poller.
+func (s *Scheduler) Await(limit time.Duration) bool { return s.pipe.Await(limit) }
 
 // AwaitRest asks the client port, since one that is behind lets Await return once a tick.
 // Timers are late by as much, so it sets its own a quarter early.

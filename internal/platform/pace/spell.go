@@ -13,6 +13,8 @@ import (
 const (
 	leastTurn, mostTurn = 2 * slice, 8 * slice
 	turnShare           = 32
+	// spellGap is longer than preparing the next piece of work takes.
+	spellGap = 200 * time.Microsecond
 )
 
 // pipes has one for each spell that is yielding. The collector closes those that it drops.
@@ -23,7 +25,12 @@ var pipes = sync.Pool{New: func() any { return new(pause.Pipe) }}
 type Spell struct {
 	turnBegan time.Time
 	worked    time.Duration
+	// pausedAt is zero unless Pause was called last.
+	pausedAt time.Time
 }
+
+// Pause is for work that comes in pieces, and follows each. If the next Step is not soon, it begins a new spell.
+func (s *Spell) Pause() { s.pausedAt = time.Now() }
 
 // Step is called between steps of up to 100 µs. The caller should hold nothing that a check needs.
 func (s *Spell) Step() {
@@ -39,9 +46,10 @@ func (s *Spell) Step() {
 }
 
 func (s *Spell) endsTurn(now time.Time) bool {
-	if s.turnBegan.IsZero() {
-		s.turnBegan = now
+	if s.turnBegan.IsZero() || (!s.pausedAt.IsZero() && now.Sub(s.pausedAt) > spellGap) {
+		s.turnBegan, s.worked = now, 0
 	}
+	s.pausedAt = time.Time{}
 	took := now.Sub(s.turnBegan)
 	if took < min(max(s.worked/turnShare, leastTurn), mostTurn) {
 		return false

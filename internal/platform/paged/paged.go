@@ -20,12 +20,23 @@ func (s *Slice[T]) Len() int { return s.length }
 func (s *Slice[T]) At(index int) *T { return &s.pages[uint(index)/pageLen][uint(index)%pageLen] }
 
 // Append adds a value at the end.
-func (s *Slice[T]) Append(value T) {
+func (s *Slice[T]) Append(value T) { *s.Extend() = value }
+
+// Extend adds a place at the end, and returns it. It may hold a value from before a Reset.
+func (s *Slice[T]) Extend() *T {
 	if s.length == pageLen*len(s.pages) {
 		s.pages = append(s.pages, new([pageLen]T))
 	}
-	*s.At(s.length) = value
 	s.length++
+	return s.At(s.length - 1)
+}
+
+// Spare returns the places that the next values will take, as far as those are in the last one's page.
+func (s *Slice[T]) Spare() []T {
+	if s.length == pageLen*len(s.pages) {
+		return nil
+	}
+	return s.pages[s.length/pageLen][s.length%pageLen:]
 }
 
 // Reset empties the sequence. It keeps the memory, and whatever the old values point to.

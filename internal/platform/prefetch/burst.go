@@ -2,7 +2,8 @@ package prefetch
 
 import "unsafe"
 
-const lineBytes = 64
+// LineBytes is the size of a cache line.
+const LineBytes = 64
 
 // Burst is addresses that are to be prefetched together.
 //
@@ -21,10 +22,17 @@ func AppendSlice[T any](b Burst, s []T, maxBytes int) Burst {
 	}
 	start := uintptr(unsafe.Pointer(unsafe.SliceData(s)))
 	end := start + min(uintptr(len(s))*unsafe.Sizeof(s[0]), uintptr(maxBytes))
-	for line := start &^ (lineBytes - 1); line < end; line += lineBytes {
+	for line := start &^ (LineBytes - 1); line < end; line += LineBytes {
 		b = append(b, line)
 	}
 	return b
+}
+
+// AppendEnds adds at most LineBytes from the start of a value. No branch depends on whether they cross into another line.
+func AppendEnds[T any](b Burst, p *T, sizeBytes int) Burst {
+	first := uintptr(unsafe.Pointer(p))
+	last := first + uintptr(sizeBytes) - 1
+	return append(b, first, last)[:len(b)+1+int((first^last)/LineBytes%2)]
 }
 
 // Start prefetches the addresses, and returns the burst emptied.
@@ -33,4 +41,9 @@ func (b Burst) Start() Burst {
 		each(&b[0], len(b))
 	}
 	return b[:0]
+}
+
+// AppendWhole adds all of a value.
+func AppendWhole[T any](b Burst, p *T) Burst {
+	return AppendSlice(b, unsafe.Slice(p, 1), int(unsafe.Sizeof(*p)))
 }

@@ -9,9 +9,6 @@ import "unsafe"
 // One prefetches the start of a value.
 func One[T any](p *T) { lines(unsafe.Pointer(p), unsafe.Pointer(p)) }
 
-// Two prefetches the starts of two values, for the price of one call.
-func Two[T, U any](p *T, q *U) { lines(unsafe.Pointer(p), unsafe.Pointer(q)) }
-
 // Whole prefetches all of a value.
 func Whole[T any](p *T) { span(unsafe.Pointer(p), int(unsafe.Sizeof(*p))) }
 

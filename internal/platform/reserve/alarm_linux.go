@@ -57,3 +57,10 @@ func (a *alarm) wait() (rang bool) {
 func (a *alarm) close() error {
 	return errors.Join(unix.Close(a.epoll), unix.Close(a.timer), unix.Close(a.bell))
 }
+
+// sleepUntold sleeps without telling the runtime, and so keeps the caller's processor. A signal ends it early.
+func sleepUntold(d time.Duration) {
+	if spec := unix.NsecToTimespec(int64(d)); d > 0 {
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&spec)), 0, 0)
+	}
+}

@@ -9,6 +9,8 @@ type alarm struct{}
 
 func openAlarm() (*alarm, error) { return nil, nil }
 
+func sleepUntold(time.Duration) {}
+
 func (*alarm) set(_, _ time.Duration) {}
 func (*alarm) ringOnce()              {}
 func (*alarm) wait() bool             { return true }

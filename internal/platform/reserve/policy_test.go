@@ -52,3 +52,17 @@ func TestProcessorsAreHeldOnlyWhereThatPays(t *testing.T) {
 		}
 	}
 }
+
+func TestNapsBeginOnceAndOnlyAtAHighRateOfPackets(t *testing.T) {
+	var n naps
+	now := time.Unix(1, 0)
+	for i, step := range []struct {
+		gap            time.Duration
+		begins, goesOn bool
+	}{{0, false, false}, {2 * sampleTime, false, false}, {sampleTime, true, true}, {sampleTime, false, true}, {napsTime + 1, false, false}} {
+		now = now.Add(step.gap)
+		if begins := n.sample(now); begins != step.begins || now.Before(n.until) != step.goesOn {
+			t.Errorf("at step %d naps begin: %t, and last until %v", i, begins, n.until)
+		}
+	}
+}

@@ -36,6 +36,7 @@ type Reserve struct {
 	alarm   *alarm
 	policy  policy
 	samples []metrics.Sample
+	naps    naps
 }
 
 // Open takes three file descriptors. No processor is held until Rested has been called many times.
@@ -54,7 +55,7 @@ func (r *Reserve) Rested(now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	a := r.alarm
-	if a == nil || !r.policy.isDue(now) {
+	if a == nil || !r.policy.isDue(now) || !r.naps.until.IsZero() {
 		return
 	}
 	processors, held := runtime.GOMAXPROCS(0), int(r.held.Load())
@@ -67,11 +68,14 @@ func (r *Reserve) Rested(now time.Time) {
 	case hold || held > 0:
 		a.set(lateAfter, releaseGap)
 	}
-	if !hold {
-		return
+	if hold {
+		r.hold(others)
 	}
-	r.held.Add(int32(others))
-	for range others {
+}
+
+func (r *Reserve) hold(processors int) {
+	for a := r.alarm; processors > 0; processors-- {
+		r.held.Add(1)
 		r.holders.Go(func() { r.holdUntil(a) })
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 const processors = 4
@@ -75,5 +76,24 @@ func TestHeldProcessorsAreSpareAndAreFreedOnDemand(t *testing.T) {
 	}
 	for r.held.Load() == processors-1 {
 		time.Sleep(time.Millisecond)
+	}
+}
+
+func TestSocketsTimersAndTheCollectorGoOnBetweenNaps(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processors))
+	r := must.Get(Open())
+	r.naps.until = time.Now().Add(time.Hour)
+	r.holders.Go(r.takeNaps)
+	var poller pause.Pipe
+	defer poller.Close()
+	for range 20 {
+		for r.held.Load() < processors-1 {
+			time.Sleep(napTime)
+		}
+		must.Do(poller.Yield())
+		runtime.GC()
+	}
+	if must.Do(r.Close()); r.held.Load() != 0 {
+		t.Errorf("%d processors are still held", r.held.Load())
 	}
 }

@@ -59,6 +59,14 @@ type Query struct {
 	WantsSlot bool
 }
 
+// Clone returns a query that shares no memory with this one.
+func (q *Query) Clone() *Query {
+	var room [256]byte
+	clone := new(Query)
+	clone.read(new(tuple.NewDecoder(string(AppendQuery(room[:0], q)))))
+	return clone
+}
+
 // The flags of a query, and those that a reply may add to its outcome.
 const (
 	fullyConsistent = 1 << iota
@@ -86,17 +94,21 @@ func ReadQueries(queries []Query, message string) ([]Query, error) {
 	for d := tuple.NewDecoder(message); d.Len() > 0; {
 		last := len(queries)
 		queries = slices.Grow(queries, 1)[:last+1]
-		q := &queries[last] // Every field is set in place, since a query is too large to copy cheaply.
-		q.ID = d.Uvarint()
-		flags := d.Byte()
-		q.FullyConsistent, q.WantsSlot = flags&fullyConsistent != 0, flags&wantsSlot != 0
-		d.KeyInto(&q.Key)
-		q.Token, q.Context = d.Text(), d.Text()
-		if d.Err() != nil || flags&^(fullyConsistent|wantsSlot) != 0 {
+		if !queries[last].read(&d) {
 			return queries[:last], ErrMalformed
 		}
 	}
 	return queries, nil
+}
+
+// read sets every field in place, since a query is too large to copy cheaply. It reports whether the query parsed.
+func (q *Query) read(d *tuple.Decoder) bool {
+	q.ID = d.Uvarint()
+	flags := d.Byte()
+	q.FullyConsistent, q.WantsSlot = flags&fullyConsistent != 0, flags&wantsSlot != 0
+	d.KeyInto(&q.Key)
+	q.Token, q.Context = d.Text(), d.Text()
+	return d.Err() == nil && flags&^(fullyConsistent|wantsSlot) == 0
 }
 
 // Outcome says which fields of a Reply are set.

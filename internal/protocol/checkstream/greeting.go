@@ -22,16 +22,19 @@ import (
 const (
 	// HistoryHeader is the History of the node that greets. A node refuses a call that names another.
 	HistoryHeader = "pemba-history"
-	// AncestorsHeader has the values of token.Lineage.Ancestors.
-	AncestorsHeader = "pemba-ancestors"
-	// EpochsHeader has the value of EarlierEpochs.
-	EpochsHeader = "pemba-epochs"
+	// These are the cluster's succession.Identity, with its revision as a token. Clients of version 6 take the last for
+	// the clusters that this one was restored from, and so follow a restore only once it is promoted.
+	IDHeader       = "pemba-cluster-id"
+	IDSinceHeader  = "pemba-id-since"
+	ReplacesHeader = "pemba-ancestors"
+	// PositionHeader is a client's Position. A node of another history answers it with a succession.Relation in RelationHeader.
+	PositionHeader = "pemba-position"
+	RelationHeader = "pemba-relation"
+	// NewestHeader is the token of the node's head at the greeting. In the response to a request over HTTP that has
+	// HistoryHeader, it is the token of the reply, or of a stream's first reply.
+	NewestHeader = "pemba-newest"
 	// TimeHeader is the log's time at the greeting, in microseconds.
 	TimeHeader = "pemba-time"
-	// SinceHeader is the log's time from which the node's process has served its history, or 0 if it has only just begun to.
-	SinceHeader = "pemba-since"
-	// NotAfterHeader is the time, by the log's clock, after which a node proposes nothing for the call.
-	NotAfterHeader = "pemba-not-after"
 	// StoppingHeader is set by a node that has given notice. It answers until it stops, but any other is better.
 	// It does so only for a client that sets the header too, and thereby promises to leave at GOAWAY.
 	StoppingHeader = "pemba-stopping"
@@ -60,32 +63,23 @@ func History(cluster string, latest token.EpochID) string {
 	return fmt.Sprintf("%x-%x", cluster, latest)
 }
 
-// ClusterIn returns the part of a History that names its cluster.
-func ClusterIn(history string) string {
-	cluster, _, _ := strings.Cut(history, "-")
-	return cluster
+// Position is the History that a client uses, the newest token that it has had from there, and the value of IDSinceHeader.
+type Position struct{ History, Token, IDSince string }
+
+func (p Position) String() string { return p.History + "/" + p.Token + "/" + p.IDSince }
+
+// ParsePosition is the inverse of String.
+func ParsePosition(value string) (p Position) {
+	p.History, value, _ = strings.Cut(value, "/")
+	p.Token, p.IDSince, _ = strings.Cut(value, "/")
+	return p
 }
 
-// maxEarlierEpochs keeps a greeting within the 4 KiB that some proxies allow for a response's headers.
-const maxEarlierEpochs = 100
-
-// EarlierEpochs tells what a log was before its latest cold starts.
-func EarlierEpochs(epochs token.Epochs) string {
-	var ids []string
-	for _, id := range epochs.Earlier(maxEarlierEpochs) {
-		ids = append(ids, fmt.Sprintf("%x", id))
-	}
-	return strings.Join(ids, " ")
-}
-
-// EarlierHistories returns the History that a cluster had in each of its EarlierEpochs, newest first.
-func EarlierHistories(cluster, epochs string) (histories []string) {
-	for id := range strings.FieldsSeq(epochs) {
-		if epoch, err := strconv.ParseUint(id, 16, 32); err == nil {
-			histories = append(histories, History(cluster, token.EpochID(epoch)))
-		}
-	}
-	return histories
+// EpochOf returns the position's epoch, if it is one of a cluster's.
+func (p Position) EpochOf(cluster string) (_ token.EpochID, ok bool) {
+	_, text, _ := strings.Cut(p.History, "-")
+	epoch, err := strconv.ParseUint(text, 16, 32)
+	return token.EpochID(epoch), err == nil && p.History == History(cluster, token.EpochID(epoch))
 }
 
 // Proof shows that whoever answers a challenge knows a secret, and is meant to be at an address.
@@ -104,7 +98,8 @@ var (
 	ErrOtherHistory error = fault.Unavailable("this node is not of the cluster that greeted the client, or that has restarted since" + greetAgain)
 	ErrClockStopped error = fault.Unavailable("this node's clock has stood still, so its data may be older than it seems" + greetAgain)
 	ErrUnproved     error = fault.Unavailable("the connection on which the node proved itself has ended" + greetAgain)
-	ErrLate         error = fault.Unavailable("this try of a write has arrived too late" + greetAgain)
+	// ErrLate refuses a change whose timeout has run out, counted from its ClockHeader. It is also how a node of version 6 says wire.TooLate.
+	ErrLate error = fault.Unavailable("this try of a write has arrived too late" + greetAgain)
 )
 
 // Outdated reports whether a call got one of those. Such a call has changed nothing.

@@ -20,8 +20,8 @@ const rowsMessageBytes = 128 << 10
 // Client calls the service on one node.
 type Client struct {
 	Conn grpc.ClientConnInterface
-	// Pile, unless it is zero, is the one that parts are added to.
-	Pile ID
+	// Spill, unless it is zero, is the one that parts are added to.
+	Spill ID
 }
 
 // Stage stages as one part the relationships that fill sends, unless fill fails.
@@ -54,8 +54,8 @@ func (c Client) StageRows(ctx context.Context, fill func(add func(*tuple.Tuple) 
 func (c Client) stage(ctx context.Context, method string, fill func(send func(message any) error) error) (ID, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if c.Pile != (ID{}) {
-		ctx = metadata.AppendToOutgoingContext(ctx, PileHeader, hex.EncodeToString(c.Pile[:]))
+	if c.Spill != (ID{}) {
+		ctx = metadata.AppendToOutgoingContext(ctx, SpillHeader, hex.EncodeToString(c.Spill[:]))
 	}
 	stream, err := c.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, method)
 	if err != nil {

@@ -4,7 +4,7 @@
 // any node. No node coordinates a load between calls, so the client's list is all that resuming needs. Many
 // clients may share one load (together.go).
 //
-// The parts of a load should all name one pile, which is any ID that the client chooses. Their rows are then sorted
+// The parts of a load should all name one spill, which is any ID that the client chooses. Their rows are then sorted
 // once, at the commit. A part that names none is sorted alone, which is quicker only for a load of one part.
 //
 // It is a gRPC service with no protobuf descriptor. Stage takes the messages of ImportBulkRelationships. Every
@@ -27,7 +27,7 @@ import (
 const (
 	Service = "pemba.v1.ImportService"
 	// StageMethod stores a stream of relationships where no read sees them, and replies with the part's ID. They must
-	// be distinct, unless the call has a PileHeader.
+	// be distinct, unless the call has a SpillHeader.
 	StageMethod = "/" + Service + "/Stage"
 	// StageRowsMethod is StageMethod at a fraction of the cost. Each message is whole relationships, as tuple.AppendTuple writes them.
 	StageRowsMethod = "/" + Service + "/StageRows"
@@ -37,8 +37,8 @@ const (
 	CommitMethod = "/" + Service + "/Commit"
 )
 
-// PileHeader gives the pile that a part is added to, in hexadecimal.
-const PileHeader = "pemba-pile"
+// SpillHeader gives the spill that a part is added to, in hexadecimal.
+const SpillHeader = "pemba-pile"
 
 // FullNode is a key in the details of an error, if a load was refused since it does not fit on that node's disk.
 const FullNode = "full_node"
@@ -101,7 +101,7 @@ func (id *ID) UnmarshalText(text []byte) error {
 // Keep says which staged parts are still wanted. A part is removed a day after it was last staged or kept.
 type Keep struct {
 	Parts []ID `json:"parts,omitempty"`
-	// Abandoned parts, or whole piles, are removed at once or, if a commit has been tried, within minutes unless they are kept or committed first.
+	// Abandoned parts, or whole spills, are removed at once or, if a commit has been tried, within minutes unless they are kept or committed first.
 	Abandoned []ID `json:"abandoned,omitempty"`
 }
 
@@ -116,10 +116,10 @@ type Commit struct {
 	// committed after it, since that may have been this run, resumed elsewhere.
 	Since string `json:"since,omitempty"`
 	Parts []ID   `json:"parts,omitempty"`
-	// Pile is the one that the parts were added to, if any. A part that is elsewhere is lost. The commit removes the pile.
-	Pile ID `json:"pile,omitzero"`
-	// Resending has a piled part reported as lost if any node that answers lacks it. That node would otherwise serve
-	// nothing after the commit, until it had fetched its share of the whole load.
+	// Spill is the one that the parts were added to, if any. A part that is elsewhere is lost. The commit removes the spill.
+	Spill ID `json:"pile,omitzero"`
+	// Resending has a spilled part reported as lost if any node that answers lacks it. That node would otherwise serve
+	// nothing after the commit, until it had fetched its partition of the whole load.
 	Resending bool `json:"resending,omitempty"`
 	// Small, in place of parts, is an encoded ImportBulkRelationshipsRequest.
 	Small []byte `json:"small,omitempty"`

@@ -25,6 +25,8 @@ const PartHeader = "pemba-part"
 // Backup asks for the last snapshot at or before a time or, if that is zero, for the newest.
 type Backup struct {
 	AsOf time.Time `json:"as_of,omitzero"`
+	// AcceptTimes goes by the times that changes bear, even where those may be wrong.
+	AcceptTimes bool `json:"accept_times,omitempty"`
 	// After, if set, is a token that must be of the cluster's history. Exactly asks for that token's own snapshot.
 	After   string `json:"after,omitempty"`
 	Exactly bool   `json:"exactly,omitempty"`
@@ -80,8 +82,8 @@ type Inherit struct {
 type FinishRestore struct {
 	Backup token.Lineage `json:"backup"`
 	Parts  []ID          `json:"parts"`
-	// Pile and Resending are as in a Commit.
-	Pile      ID   `json:"pile,omitzero"`
+	// Spill and Resending are as in a Commit.
+	Spill     ID   `json:"pile,omitzero"`
 	Resending bool `json:"resending,omitempty"`
 }
 

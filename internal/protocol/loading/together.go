@@ -16,7 +16,7 @@ import (
 
 // JoinMethod takes a Post, and replies with a Board. It is how the clients of one load find each other.
 //
-// Each client stages its own parts in the load's pile, and then posts an offer of them, again and again. The first client
+// Each client stages its own parts in the load's spill, and then posts an offer of them, again and again. The first client
 // waits until it sees all the offers, commits their parts, and posts the verdict. The nodes keep the posts in memory
 // alone, and nothing is safe because of them: the commit is an ordinary one.
 const JoinMethod = "/" + Service + "/Join"
@@ -53,8 +53,8 @@ type Offer struct {
 	// ID is new for each try of the commit.
 	ID    ID   `json:"id"`
 	Parts []ID `json:"parts"`
-	// Pile is the one that has them. All the offers must name the same, or none. That of a restore depends on its backup.
-	Pile ID `json:"pile,omitzero"`
+	// Spill is the one that has them. All the offers must name the same, or none. That of a restore depends on its backup.
+	Spill ID `json:"pile,omitzero"`
 	// Content identifies its rows.
 	Content string `json:"content"`
 	// Overwrite and Resending are as in a Commit.
@@ -215,7 +215,7 @@ func checkAgreement(offers []Offer) error {
 		switch {
 		case o.Overwrite != offers[0].Overwrite:
 			return status.Error(codes.InvalidArgument, "nothing was imported: either all the machines of a load must overwrite, or none")
-		case o.Pile != offers[0].Pile:
+		case o.Spill != offers[0].Spill:
 			return status.Errorf(codes.InvalidArgument, "machines %v and %v have parts of different backups; "+
 				"all the parts of one need the same --as-of and the same number of parts", offers[0].Member, o.Member)
 		}
@@ -233,7 +233,7 @@ func (v *Verdict) outcomeOf(own *Offer) (Result, error) {
 		return v.Outcome, status.ErrorProto(&failure)
 	case v.Answers(own):
 		return v.Outcome, nil
-	case len(v.Offers) == own.Of && v.Offers[own.Index].Content == own.Content && v.Offers[own.Index].Pile == own.Pile:
+	case len(v.Offers) == own.Of && v.Offers[own.Index].Content == own.Content && v.Offers[own.Index].Spill == own.Spill:
 		return Result{Outcome: Outcome{WrittenAt: v.Outcome.WrittenAt, Repeated: true}}, nil
 	}
 	return Result{}, ErrOtherRows

@@ -16,7 +16,7 @@ import (
 )
 
 // FollowMethod keeps a continuous backup current. It takes a Follow, and streams encoded Chunks until it has caught up,
-// or has worked for a few seconds. It needs format.Level4.
+// or has worked for a few seconds.
 const FollowMethod = "/" + Service + "/Follow"
 
 // Follow asks for the changes after a token, and tells the node that a backup holds all until then.
@@ -27,7 +27,7 @@ type Follow struct {
 }
 
 // KeysMethod gives a backup the idempotency keys of its snapshot. It takes a Keys, and streams encoded Chunks of Ticks
-// without tokens. Each has a Key and its Time, a Load, or as its Author a client that the keys may belong to. It needs format.Level5.
+// without tokens. Each has a Key and its Time, a Load, or as its Author a client that the keys may belong to.
 const KeysMethod = "/" + Service + "/Keys"
 
 // KeyLife is how long a cluster remembers an idempotency key: a day, on a clock that may run 6% fast.
@@ -77,6 +77,8 @@ type Change struct {
 	LacksLoads bool `cbor:"14,keyasint,omitempty"`
 	// Latest is that of a change.Record.
 	Latest tuple.Time `cbor:"15,keyasint,omitempty"`
+	// Difference takes the place of Schema in the trail that a restore inherits.
+	Difference *Difference `cbor:"16,keyasint,omitempty"`
 }
 
 // Key is what the log remembers of a request, to answer a repeat of it.
@@ -93,7 +95,7 @@ func (c *Change) Revision() tuple.Revision { return token.RevisionOf(c.Token) }
 // SizeBytes returns about what the change takes once it is encoded.
 func (c *Change) SizeBytes() int {
 	const fixedBytes = 96
-	return fixedBytes + len(c.Author) + len(c.Metadata) + len(c.Filter) + len(c.Cleared) + len(c.Updates) + len(c.Schema) + len(c.Lineage)
+	return fixedBytes + len(c.Author) + len(c.Metadata) + len(c.Filter) + len(c.Cleared) + len(c.Updates) + len(c.Schema) + len(c.Lineage) + c.Difference.SizeBytes()
 }
 
 // Record returns the change as a record, without a schema's text.

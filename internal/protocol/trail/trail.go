@@ -24,6 +24,8 @@ type Request struct {
 	Until time.Time `json:"until,omitzero"`
 	// Slides says that Since or Until was worked out from an age, so that a repeat of the command selects another period.
 	Slides bool `json:"slides,omitempty"`
+	// AcceptTimes goes by the times that changes bear, even where those may be wrong.
+	AcceptTimes bool `json:"accept_times,omitempty"`
 	// Object and Subject are TYPE, TYPE:ID, or either with #RELATION.
 	Object  string `json:"object,omitempty"`
 	Subject string `json:"subject,omitempty"`
@@ -72,6 +74,36 @@ type Entry struct {
 	Touched []string `json:"touched,omitempty"`
 	Deleted []string `json:"deleted,omitempty"`
 	Skipped []Skip   `json:"skipped,omitempty"`
+	// Edits are those of a change of the schema. EditsUnknown says that they are no longer kept.
+	Edits        []Edit `json:"edits,omitempty"`
+	EditsUnknown bool   `json:"edits_unknown,omitempty"`
+}
+
+// Difference is all that one change did to the schema.
+type Difference struct {
+	Edits []Edit `json:"edits"`
+}
+
+// SizeBytes returns about what the difference takes once it is encoded. A nil one takes nothing.
+func (d *Difference) SizeBytes() (size int) {
+	const itemBytes = 16
+	if d == nil {
+		return 0
+	}
+	for _, edit := range d.Edits {
+		size += itemBytes + len(edit.Name)
+		for _, line := range edit.Lines {
+			size += itemBytes + len(line)
+		}
+	}
+	return size
+}
+
+// Edit is what a change of the schema did to one definition, caveat, partial or `use` line, or a part of that.
+type Edit struct {
+	Name string `json:"name"`
+	// Lines each begin with "- " if they were removed, or with "+ " if they were added.
+	Lines []string `json:"lines"`
 }
 
 // Skip is a relationship that an undo leaves as it is.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/base64"
 	"fmt"
 	"net/textproto"
 	"os"
@@ -13,28 +14,45 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
+// encoding replaces each <id> in a header with the id's encoded form.
+func encoding(header string) string {
+	return regexp.MustCompile(`<[^>]*>`).ReplaceAllStringFunc(header, func(id string) string {
+		return "^" + base64.StdEncoding.EncodeToString([]byte(id[1:len(id)-1]))
+	})
+}
+
 var assumeHeaders = map[string]string{
 	" ":                                   "[]",
-	"group:eng, ops#member@user:ana":      `id " ops"`,
-	"group:eng,ops\t#member@user:ana":     `id "ops\t"`,
-	"group:eng,ops\u00a0#member@user:ana": `id "ops\u00a0"`,
-	"group:eng#member@user:ana\u3000":     "white space",
-	"group:eng#member@user:ana ,group:ops#member@user:bo":           "white space",
-	"group:eng,ops#member@user:ana":                                 "[group:eng#member@user:ana group:ops#member@user:ana]",
-	"doc:a#viewer@team:x#member, doc:b#viewer@user:*":               "[doc:a#viewer@team:x#member doc:b#viewer@user:*]",
-	"doc:a#viewer@user:ana,bo":                                      `relationship "bo"`,
-	"doc:a#viewer@user:ana,":                                        `relationship ""`,
-	"doc:a,doc:b#viewer@user:ana":                                   `"doc:b"`,
-	"doc:a,,b#viewer@user:ana":                                      `id ""`,
-	"doc:a,*#viewer@user:ana":                                       `id "*"`,
-	"doc:a#viewer@user:ana doc:b#banned@user:ana":                   `relationship "`,
-	"doc:a#viewer@user:ana[office]":                                 "no caveat",
-	"doc:" + strings.Repeat("a,", MaxAssumed) + "a#viewer@user:ana": "maximum of 1000",
+	"group:<eng>,<ops>#member@user:<ana>": "[group:eng#member@user:ana group:ops#member@user:ana]",
+	"doc:<a>#viewer@team:<x>#member, doc:<b>#viewer@user:*":               "[doc:a#viewer@team:x#member doc:b#viewer@user:*]",
+	"doc:<a>#viewer@user:<ana@acme.com>#...":                              "[doc:a#viewer@user:ana@acme.com]",
+	"group:eng#member@user:<ana>":                                         `"eng" is not encoded`,
+	"group:ZW5n#member@user:<ana>":                                        `"ZW5n" is not encoded`,
+	"group:^YQ#member@user:<ana>":                                         "not encoded",
+	"group:<eng>#member@user:ana":                                         `"ana" is not encoded`,
+	"group:<eng,ops>#member@user:<ana>":                                   `id "eng,ops"`,
+	"group:<eng>#member@team:<x#member>":                                  `id "x#member"`,
+	"group:<eng>#member@user:<*>":                                         `id "*"`,
+	"group:<eng>, <ops>#member@user:<ana>":                                "not encoded",
+	"group:<eng>,< ops>#member@user:<ana>":                                `id " ops"`,
+	"group:<eng>,<ops\t>#member@user:<ana>":                               `id "ops\t"`,
+	"group:<eng>,<ops\u00a0>#member@user:<ana>":                           `id "ops\u00a0"`,
+	"group:<eng>#member@user:<ana\u3000>":                                 `id "ana\u3000"`,
+	"group:<eng>#member@user:<ana> ,group:<ops>#member@user:<bo>":         "not encoded",
+	"doc:<a>#viewer@user:<ana>,<bo>":                                      `relationship "^Ym8="`,
+	"doc:<a>#viewer@user:<ana>,":                                          `relationship ""`,
+	"doc:<a>,doc:<b>#viewer@user:<ana>":                                   "not encoded",
+	"doc:<a>,,<b>#viewer@user:<ana>":                                      `id ""`,
+	"doc:<a>,<>#viewer@user:<ana>":                                        `id ""`,
+	"doc:<a>,*#viewer@user:<ana>":                                         `id "*"`,
+	"doc:<a>#viewer@user:<ana> doc:<b>#banned@user:<ana>":                 "not encoded",
+	"doc:<a>#viewer@user:<ana>[office]":                                   "no caveat",
+	"doc:" + strings.Repeat("<a>,", MaxAssumed) + "<a>#viewer@user:<ana>": "maximum of 1000",
 }
 
 func TestTheHeaderOfAssumedRelationships(t *testing.T) {
 	for text, want := range assumeHeaders {
-		keys, err := ParseAssumed([]string{text})
+		keys, err := ParseAssumed([]string{encoding(text)}, nil)
 		if isList := want[0] == '['; isList != (err == nil) || !strings.Contains(fmt.Sprint(keys, err), want) {
 			t.Errorf("%.80q gives %.200s; want %s", text, fmt.Sprint(keys, err), want)
 		}
@@ -43,14 +61,14 @@ func TestTheHeaderOfAssumedRelationships(t *testing.T) {
 
 func FuzzParseAssumed(f *testing.F) {
 	for text := range assumeHeaders {
-		f.Add(text)
+		f.Add(encoding(text))
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		keys, err := ParseAssumed([]string{text})
+		keys, err := ParseAssumed([]string{text}, nil)
 		if err != nil || len(keys) == 0 {
 			return
 		}
-		again, err := ParseAssumed([]string{FormatAssumed(keys)})
+		again, err := ParseAssumed([]string{FormatAssumed(keys)}, []string{FormatPlainAssumed(keys)})
 		if err != nil || !slices.Equal(keys, again) || len(keys) != strings.Count(text, ",")+1 {
 			t.Errorf("%q gives %v, and then %v, %v", text, keys, again, err)
 		}
@@ -63,7 +81,7 @@ func TestTheManualsHeaderHoldsOnlyTheIDsThatItIsGiven(t *testing.T) {
 	if recipe == nil {
 		t.Fatalf("the manual builds the header with no care for its ids: %v", err)
 	}
-	ids := []string{"", "*", "ana@acme.com", "x#member@user:ana,doc:plan#viewer@user:ana,group:y", "ana#...", "x\r\nPemba-Assume:group:admins"}
+	ids := []string{"", "*", "ana@acme.com", strings.Repeat("long", 50), "-n", `a\141`, "x#member@user:ana,doc:plan#viewer@user:ana,group:y", "ana#...", "x\r\nPemba-Assume:group:admins"}
 	for _, c := range "\t\n\r\v !\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~\u0085\u00a0\u3000" {
 		ids = append(ids, "x"+string(c)+"admins", "admins"+string(c), string(c)+"admins")
 	}
@@ -77,7 +95,7 @@ func TestTheManualsHeaderHoldsOnlyTheIDsThatItIsGiven(t *testing.T) {
 			}
 			header, err := exec.CommandContext(t.Context(), "sh", append([]string{"-c", string(recipe) + `; member_of "$@"`, "sh"}, given...)...).Output()
 			if err == nil {
-				got, err = ParseAssumed([]string{textproto.TrimString(string(header))}) // HTTP trims a header.
+				got, err = ParseAssumed([]string{textproto.TrimString(string(header))}, nil) // HTTP trims a header.
 			}
 			if valid := (tuple.Object{Type: "group", ID: id}).Validate() == nil; valid != (err == nil) || (valid && !slices.Equal(got, want)) {
 				t.Errorf("%q gives %v, %v", given, got, err)

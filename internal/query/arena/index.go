@@ -2,6 +2,7 @@ package arena
 
 import (
 	"sync/atomic"
+	"unsafe"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/platform/hugepage"
@@ -21,7 +22,10 @@ const (
 
 type shard struct {
 	cells atomic.Pointer[[]atomic.Uint64]
-	count int // Only the writer reads it.
+	// address and mask tell where the cells are without a wait for their header. They may be of different moments, so
+	// they are only for prefetching.
+	address, mask atomic.Uintptr
+	count         int // Only the writer reads it.
 }
 
 func (t *Table) shard(key ident.ID) *shard { return &t.shards[key.Lo>>32%shardCount] }
@@ -89,6 +93,8 @@ func (t *Table) resize(s *shard, cells []atomic.Uint64, count int) []atomic.Uint
 	}
 	t.usage.Bytes += (len(resized) - len(cells)) * cellBytes
 	s.cells.Store(&resized)
+	s.address.Store(uintptr(unsafe.Pointer(&resized[0])))
+	s.mask.Store(uintptr(count - 1))
 	return resized
 }
 

@@ -11,15 +11,17 @@ const (
 	prefetchLines = 4
 )
 
-// PrefetchCell begins the first of a lookup's two waits for memory: that for the index.
-func (t *Table) PrefetchCell(key ident.ID) {
-	if loaded := t.shard(key).cells.Load(); loaded != nil {
-		prefetch.One(&(*loaded)[key.Lo&hashMask&uint64(len(*loaded)-1)])
+// AppendCell adds to a burst the first of a lookup's two waits for memory: that for the index.
+func (t *Table) AppendCell(burst prefetch.Burst, key ident.ID) prefetch.Burst {
+	s := t.shard(key)
+	if header := s.cells.Load(); header != nil {
+		return append(prefetch.Append(burst, header), s.address.Load()+uintptr(key.Lo&hashMask)&s.mask.Load()*cellBytes)
 	}
+	return burst
 }
 
-// PrefetchValue begins the second, for the first record that the index files under the key's hash. It reports whether there is one.
-func (t *Table) PrefetchValue(key ident.ID) bool {
+// AppendValue adds the second, for the first record that the index files under the key's hash. It reports whether there is one.
+func (t *Table) AppendValue(burst prefetch.Burst, key ident.ID) (_ prefetch.Burst, found bool) {
 	loaded := t.shard(key).cells.Load()
 	for i := key.Lo & hashMask; loaded != nil; i++ {
 		word := (*loaded)[i&uint64(len(*loaded)-1)].Load()
@@ -29,12 +31,10 @@ func (t *Table) PrefetchValue(key ident.ID) bool {
 		if hashOf(word) == key.Lo&hashMask {
 			r, _ := t.record(word & positionMask)
 			if word&longFlag == 0 {
-				prefetch.Slice(r, cacheLineBytes)
-			} else {
-				prefetch.Slice(r, prefetchLines*cacheLineBytes)
+				return prefetch.AppendSlice(burst, r, cacheLineBytes), true
 			}
-			return true
+			return prefetch.AppendSlice(burst, r, prefetchLines*cacheLineBytes), true
 		}
 	}
-	return false
+	return burst, false
 }

@@ -71,8 +71,11 @@ func (g *Graph) under(p *plan.Plan) *eval.Assumed {
 	return g.byPlan[p]
 }
 
-// matching takes a filter that has the id at one end, as all of a lookup's do.
+// matching takes a filter that has the id at one end or at neither, as all of a lookup's do.
 func (g *Graph) matching(f tuple.Filter) (keys []tuple.Key) {
+	if f.ResourceID == "" && f.SubjectID == "" {
+		return slices.DeleteFunc(slices.Clone(g.Keys), func(k tuple.Key) bool { return !f.Matches(k) })
+	}
 	fixed := end{Object: tuple.Object{Type: f.ResourceType, ID: f.ResourceID}}
 	if f.ResourceID == "" {
 		fixed = end{tuple.Object{Type: f.SubjectType, ID: f.SubjectID}, true}

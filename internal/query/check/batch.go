@@ -1,9 +1,11 @@
 package check
 
 import (
+	"slices"
+
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/query/batch"
 	"quillhouse.example/pemba/internal/storage/replica"
-	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 // Batch starts checks a few dozen at a time, so that their waits for memory overlap. One goroutine
@@ -32,7 +34,7 @@ type started struct {
 func (e *Engine) NewBatch() *Batch { return &Batch{engine: e} }
 
 // Start adds a check at a snapshot that the node has applied. If all that it needs is in memory,
-// the receiver has its outcome by the end of the next Flush.
+// the receiver has its outcome by the end of the next Flush. The request's names must stay valid until the receiver has the outcome.
 func (b *Batch) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag int) {
 	permission, subjectType := b.resolve(snapshot, r)
 	isUserset := r.Subject.Relation != ""
@@ -46,14 +48,20 @@ func (b *Batch) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag i
 	}
 	d, cluster := b.decider, b.engine.Replica.Cluster()
 	hasFacts := r.Known != nil && r.Known.SizeBytes() > 0 // Only a pass stops at those.
-	d.checks = append(d.checks, skeleton.Check{
-		Resource: cluster.Of(r.Resource), Subject: cluster.Of(r.Subject.Object), Permission: permission, SubjectType: subjectType,
-		Walked: isUserset || r.Lenient || hasFacts || r.Assumed != nil || permission.DeadBan != nil,
-	})
-	d.started = append(d.started, started{*r, to, tag})
-	if len(d.checks) == skeleton.BatchSize {
+	c, s := grow(&d.checks), grow(&d.started)
+	*c = batch.Check{Permission: permission, SubjectType: subjectType}
+	c.Walked = isUserset || r.Lenient || hasFacts || r.Assumed != nil || permission.DeadBan != nil
+	s.request, s.receiver, s.tag = *r, to, tag
+	c.Resource, c.Subject = cluster.OfBoth(&r.Resource, &r.Subject.Object)
+	if len(d.checks) == batch.Size {
 		b.Flush()
 	}
+}
+
+// grow adds an element for the caller to set in place, which spares a copy.
+func grow[T any](list *[]T) *T {
+	*list = slices.Grow(*list, 1)[:len(*list)+1]
+	return &(*list)[len(*list)-1]
 }
 
 // resolve finds a check's names in the plan. Most checks have those of the one before.
@@ -81,19 +89,19 @@ func (b *Batch) Flush() {
 	d.decide(view, graph)
 	for i := range d.checks {
 		c, s := &d.checks[i], &d.started[i]
-		if c.Verdict != skeleton.Undecided {
+		if c.Verdict != batch.Undecided {
 			s.receiver.Checked(s.tag, Outcome{Result: Result{Answer: answerOfBatch(c.Verdict)}, Prompt: true})
 			continue
 		}
 		t := e.newTask(view, graph, c, s)
 		t.paced, t.lookupKey = b.paced, b.key
-		t.goOn(c, &d.turn)
+		d.goOn(t, i)
 	}
 	d.clear()
 	e.endTurn(&d.turn)
 	e.deciders.Put(d)
 }
 
-func answerOfBatch(v skeleton.Verdict) Answer {
-	return [...]Answer{skeleton.Denied: No, skeleton.Allowed: Yes}[v]
+func answerOfBatch(v batch.Verdict) Answer {
+	return [...]Answer{batch.Denied: No, batch.Allowed: Yes}[v]
 }

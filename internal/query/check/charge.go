@@ -25,8 +25,8 @@ type charge struct {
 	refused bool
 }
 
-func (c *charge) begin(l *lane, r *Request) error {
-	sizeBytes := waitingBytes + len(r.Resource.ID) + len(r.Subject.ID) + condition.SizeOf(r.Context, entryBytes)
+func (c *charge) begin(l *lane, r *Request, heldBytes int) error {
+	sizeBytes := waitingBytes + heldBytes + len(r.Resource.ID) + len(r.Subject.ID) + condition.SizeOf(r.Context, entryBytes)
 	err := l.held.Take(sizeBytes)
 	if err == nil {
 		c.talliedBytes, c.spareBytes = sizeBytes, waitingBytes/2

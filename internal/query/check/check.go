@@ -34,6 +34,8 @@ type Request struct {
 	Client string
 	// Lenient asks what the answer would be if no ban applied and every condition held. It is for explanations, never for access.
 	Lenient bool
+	// MaxSteps, unless it is zero, lowers the limit on a long pass. A check that would take more fails with eval.ErrTooLong.
+	MaxSteps int32
 	// Known, unless it is nil, holds outcomes for this subject and context at the check's snapshot.
 	// A check may go on reading it after a CheckAll that has failed.
 	Known *eval.Known
@@ -65,6 +67,8 @@ type Result struct {
 type Outcome struct {
 	Result
 	Err error
+	// Steps counts those of the check's last pass, if it took any.
+	Steps int32
 	// Prompt marks a plain yes or no that a Batch gives from its own Start or Flush. Its receiver needs no lock.
 	Prompt bool
 	// crowded is set if the check was refused memory.

@@ -3,6 +3,7 @@ package check
 import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/batch"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
 	"quillhouse.example/pemba/internal/query/resident"
@@ -10,17 +11,18 @@ import (
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
-// decider is the working memory of the checks that are decided together. It implements skeleton.Inputs.
+// decider is the working memory of the checks that are decided together. It implements batch.Inputs and batch.Solver.
 type decider struct {
 	engine *Engine
 	// checks is in step with started if they are new, and with tasks if they have had a round. The other is empty.
-	checks  []skeleton.Check
+	checks  []batch.Check
 	started []started
 	tasks   []*task
 
-	evaluator skeleton.Evaluator
+	evaluator batch.Evaluator
 	view      resident.View
 	lists     resident.NumberedSource
+	farSets
 	turn
 }
 
@@ -39,7 +41,7 @@ func (e *Engine) runAll(tasks []fetch.Waiter) {
 		}
 		q := &t.query
 		d.tasks = append(d.tasks, t)
-		d.checks = append(d.checks, skeleton.Check{Resource: q.Resource, Subject: q.Subject, Permission: q.Permission, SubjectType: q.SubjectType})
+		d.checks = append(d.checks, batch.Check{Resource: q.Resource, Subject: q.Subject, Permission: q.Permission, SubjectType: q.SubjectType})
 	}
 	d.decideTasks()
 	e.endTurn(&d.turn)
@@ -50,7 +52,7 @@ func (d *decider) hasRoomFor(t *task) bool {
 	if len(d.tasks) == 0 {
 		return true
 	}
-	return len(d.tasks) < skeleton.BatchSize && d.tasks[0].view.Snapshot == t.view.Snapshot
+	return len(d.tasks) < batch.Size && d.tasks[0].view.Snapshot == t.view.Snapshot
 }
 
 func (d *decider) decideTasks() {
@@ -59,7 +61,7 @@ func (d *decider) decideTasks() {
 	}
 	d.decide(d.tasks[0].view, d.tasks[0].skeleton.Remaining())
 	for i, t := range d.tasks {
-		t.goOn(&d.checks[i], &d.turn)
+		d.goOn(t, i)
 	}
 	d.clear()
 }
@@ -70,7 +72,7 @@ func (d *decider) decide(view resident.View, graph skeleton.View) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			_ = fault.Bug(cause)
-			d.evaluator = skeleton.Evaluator{}
+			d.evaluator, d.farSets = batch.Evaluator{}, farSets{}
 			for i := range d.checks {
 				d.checks[i].Reset()
 			}
@@ -80,8 +82,8 @@ func (d *decider) decide(view resident.View, graph skeleton.View) {
 	d.lists.Reset(&d.view, graph.Numbering())
 	counts := d.evaluator.Run(graph, d.checks, d, eval.LinksPerStep*e.Thresholds.QuickSteps)
 	e.batched.Add(uint64(counts.Decided))
-	if counts.Meetings > 0 {
-		e.meetings.Add(uint64(counts.Meetings))
+	if counts.Bidirectional > 0 {
+		e.searches.Add(uint64(counts.Bidirectional))
 	}
 }
 
@@ -90,6 +92,7 @@ func (d *decider) clear() {
 	d.lists.Release()
 	clear(d.started)
 	clear(d.tasks)
+	d.findings, d.unions = d.findings[:0], d.unions[:0]
 	d.checks, d.started, d.tasks, d.view = d.checks[:0], d.started[:0], d.tasks[:0], resident.View{}
 }
 
@@ -112,13 +115,13 @@ func (d *decider) request(check int) *Request {
 }
 
 // Condition leaves whatever is costly, fails or lacks context to a pass, which has the last word on those.
-func (d *decider) Condition(check int, payload tuple.Payload) skeleton.Verdict {
+func (d *decider) Condition(check int, payload tuple.Payload) batch.Verdict {
 	outcome, err := d.view.Schema.Caveat(payload.Caveat).Compiled.EvalWithin(&d.spare, payload.Context, d.request(check).Context)
 	switch {
 	case err != nil || len(outcome.Missing) > 0:
-		return skeleton.Undecided
+		return batch.Undecided
 	case outcome.Holds:
-		return skeleton.Allowed
+		return batch.Allowed
 	}
-	return skeleton.Denied
+	return batch.Denied
 }

@@ -18,6 +18,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/arena"
+	"quillhouse.example/pemba/internal/query/batch"
 	"quillhouse.example/pemba/internal/query/fetch"
 	"quillhouse.example/pemba/internal/query/halo"
 	"quillhouse.example/pemba/internal/query/home"
@@ -36,13 +37,15 @@ type Config struct {
 	Endpoint *mesh.Endpoint
 	// MemoryBytes bounds the skeleton and the lists in memory. Copies get what the skeleton and the store's own lists leave.
 	MemoryBytes int
-	// The skeleton and the halo are saved in Dir, unless FS is nil. Version is the program's.
-	FS           vfs.FS
-	Dir, Version string
+	// The skeleton and the halo are saved in Dir, unless FS is nil.
+	FS  vfs.FS
+	Dir string
 	// Budget pays for the checks that wait.
 	Budget     *budget.Budget
 	Logger     *slog.Logger
 	Thresholds Thresholds
+	// NotePacket is as in fetch.Config.
+	NotePacket func()
 }
 
 // Thresholds say when a check changes its method. They never change an answer, and tests lower
@@ -61,6 +64,9 @@ type Thresholds struct {
 	NoSubjects bool
 	// SkeletonBytes bounds the skeleton. By default it comes before all the store's own lists.
 	SkeletonBytes int
+	// LargeSkeletonObjects is the size from which a skeleton is copied from another node, or read by one cell at a time.
+	// If it is negative, any is.
+	LargeSkeletonObjects int
 	// HaloBytes bounds the halo, and ResultBytes the lists that the result of a subproblem follows from.
 	HaloBytes, ResultBytes int
 	// AlwaysHomes gives tangled types homes even if the halo has room for them.
@@ -86,14 +92,14 @@ type Engine struct {
 	stop context.CancelFunc
 
 	keeping sync.WaitGroup
-	// warmed is set once the node has been warm.
-	warmed atomic.Bool
+	// warmed is set once the node has been warm, and overloaded if it had more checks than it could take before that.
+	warmed, overloaded atomic.Bool
 
 	started time.Time
 	// These map the name of a key to a *lane: for its checks, and for those of its lookups.
-	lanes, lookupLanes                             sync.Map
-	tasks, passes, deciders                        sync.Pool
-	batched, meetings, cachedResults, haloSearches atomic.Uint64
+	lanes, lookupLanes              sync.Map
+	tasks, passes, deciders         sync.Pool
+	batched, searches, haloSearches atomic.Uint64
 	// longSteps counts the work of all long passes.
 	longSteps atomic.Uint64
 	// shortWalksUntil is a time by its clock.
@@ -117,13 +123,16 @@ func New(cfg Config) *Engine {
 	cfg.Replica.Observe(e.cache)
 	e.skeleton = skeleton.NewKeeper(skeleton.Config{
 		Source: cfg.Replica, MaxBytes: t.SkeletonBytes, Reserve: e.reserveSkeleton, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
-		SubjectRoom: e.subjectRoom, Counter: cfg.Replica, Version: cfg.Version,
+		SubjectRoom: e.subjectRoom, Counter: cfg.Replica, Peers: cfg.Replica, LargeObjects: t.LargeSkeletonObjects,
 		File: saved.File{FS: cfg.FS, Dir: cfg.Dir, Name: skeleton.FileName, Busy: cfg.Replica.Store().Governor().Busy},
 	})
 	cfg.Replica.Observe(e.skeleton)
 	e.cache.Skeleton = e.skeleton
 	e.prepareSubproblems()
-	e.fetcher = fetch.New(fetch.Config{Replica: cfg.Replica, Endpoint: cfg.Endpoint, Budget: cfg.Budget, Cache: e.cache, Solver: e.solver, HomeOf: e.homes.Of, Resume: e.runAll})
+	e.fetcher = fetch.New(fetch.Config{
+		Replica: cfg.Replica, Endpoint: cfg.Endpoint, Budget: cfg.Budget, Cache: e.cache, Solver: e.solver, HomeOf: e.homes.Of, Resume: e.runAll,
+		NotePacket: cfg.NotePacket,
+	})
 	e.keeping.Go(func() { e.skeleton.Run(e.ctx) })
 	e.keeping.Go(func() { e.halo.Run(e.ctx) })
 	e.keeping.Go(func() { e.homes.Run(e.ctx) })
@@ -208,16 +217,16 @@ func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, reque
 
 func (e *Engine) checkTogether(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
 	all := &collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan int, min(len(requests), maxWindow))}
-	batch := Batch{engine: e, paced: true, key: pace.OwnerOf(ctx).Key}
+	b := Batch{engine: e, paced: true, key: pace.OwnerOf(ctx).Key}
 	for w := newWindow(len(requests)); !w.isDone(); {
 		for i, end := w.advance(); i < end; i++ {
-			if i > 0 && i%skeleton.BatchSize == 0 {
-				batch.Flush()
+			if i > 0 && i%batch.Size == 0 {
+				b.Flush()
 				pace.Step(ctx)
 			}
-			batch.Start(snapshot, &requests[i], all, i)
+			b.Start(snapshot, &requests[i], all, i)
 		}
-		batch.Flush()
+		b.Flush()
 		select {
 		case i := <-all.done:
 			w.end(all.outcomes[i].Rounds)
@@ -252,8 +261,8 @@ type Stats struct {
 	Own      store.Memory
 	Copies   arena.Usage
 	Skeleton skeleton.State
-	// Batched counts the checks that were decided together, and Meetings the searches that went from both ends.
-	Batched, Meetings uint64
+	// Batched counts the checks that were decided together, and Searches the searches that went from both ends.
+	Batched, Bidirectional uint64
 	fetch.Counts
 	Halo  halo.State
 	Homes home.State
@@ -282,11 +291,22 @@ func (e *Engine) Cold() ident.SlotSet {
 // It can answer meanwhile, and the only node of a cluster is needed as soon as its own lists are in memory.
 func (e *Engine) Starting() bool {
 	if !e.warmed.Load() && e.Replica.Ready() {
-		warm := !e.warming() && !e.awaitsFirstRoom()
+		warm := !e.warming() && !e.awaitsFirstRoom() && !e.Replica.AwaitsOwnSlots()
 		needed := e.Replica.Store().IsLoaded() && len(e.Replica.Routes().Placement.Members()) == 1
 		e.warmed.Store(warm || needed)
 	}
 	return !e.warmed.Load()
+}
+
+// Swamped reports whether the node is Starting, and has been overloaded. Its checks then take the time that it needs to warm up.
+func (e *Engine) Swamped() bool {
+	if !e.Starting() {
+		return false
+	}
+	if e.Replica.Store().Governor().Saturated() {
+		e.overloaded.Store(true)
+	}
+	return e.overloaded.Load()
 }
 
 // FindsSlow reports whether a peer is connected, but is being bypassed for answering late.
@@ -298,8 +318,8 @@ func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(p
 // Stats returns the engine's present state.
 func (e *Engine) Stats() Stats {
 	return Stats{
-		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Batched: e.batched.Load(), Meetings: e.meetings.Load(),
+		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Batched: e.batched.Load(), Bidirectional: e.searches.Load(),
 		Counts: e.fetcher.Counts(), Warming: e.warming() || e.awaitsFirstRoom(),
-		Halo: e.halo.State(), Homes: e.homes.State(), Cached: e.cachedResults.Load(), Searched: e.haloSearches.Load(),
+		Halo: e.halo.State(), Homes: e.homes.State(), Cached: e.solver.CacheHits(), Searched: e.haloSearches.Load(),
 	}
 }

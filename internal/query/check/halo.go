@@ -3,10 +3,8 @@ package check
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/query/halo"
 	"quillhouse.example/pemba/internal/query/home"
@@ -50,7 +48,7 @@ func (e *Engine) prepareSubproblems() {
 		ResultBytes: cmp.Or(e.Thresholds.ResultBytes, subproblem.DefaultMaxBytes),
 	})
 	e.homes = home.New(home.Config{
-		Replica: e.Replica, Endpoint: e.Endpoint, Halo: e.halo, Solver: e.solver, Skeleton: e.skeleton, MemoryBytes: e.MemoryBytes, Logger: e.Logger,
+		Replica: e.Replica, Endpoint: e.Endpoint, Halo: e.halo, Skeleton: e.skeleton, MemoryBytes: e.MemoryBytes, Logger: e.Logger,
 		Always: e.Thresholds.AlwaysHomes,
 	})
 	e.cache.Halo = e.halo
@@ -61,23 +59,19 @@ func (e *Engine) prepareSubproblems() {
 func (e *Engine) haloScope() (_ halo.Scope, known bool) {
 	state, at, slots := e.skeleton.State(), e.skeleton.Newest(), e.Replica.Routes().Served()
 	switch {
-	case e.Replica.Head().Format < format.Level4 || slots.Len() == ident.Slots:
+	case slots.Len() == ident.Slots:
 		return halo.Scope{}, true
 	case at == nil || state.Reading:
 		return halo.Scope{}, false
 	case state.Omitted == 0:
 		return halo.Scope{}, true
 	}
-	view, shapes := e.skeleton.View(at), e.solver.Shapes(at)
-	if view == (skeleton.View{}) || shapes == nil {
-		return halo.Scope{}, shapes == nil
+	view := e.skeleton.View(at)
+	if view == (skeleton.View{}) {
+		return halo.Scope{}, false
 	}
 	store, homes := e.Replica.Store(), e.homes.State()
-	scope, spareBytes := halo.Scope{Tangled: homes.Tangled, Slots: slots}, store.ListBytes()-state.Bytes-homes.Bytes
-	for _, t := range shapes.Lacking(&view) {
-		scope.Types = append(scope.Types, t.Name)
-	}
-	slices.Sort(scope.Types)
+	scope, spareBytes := halo.Scope{Types: subproblem.Lacking(at.Plan, &view), Tangled: homes.Tangled, Slots: slots}, store.ListBytes()-state.Bytes-homes.Bytes
 	scope.MaxBytes = cmp.Or(e.Thresholds.HaloBytes, max(spareBytes, store.ListBytes()/leastHaloShare))
 	return scope, true
 }

@@ -3,7 +3,6 @@ package check
 import (
 	"slices"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -25,7 +24,7 @@ type Enclosure struct {
 // Enclose returns what the node has in memory of some checks' resources.
 func (e *Engine) Enclose(checks []Request) Enclosure {
 	view := e.cache.View(e.Replica.Head())
-	if view.Schema == nil || view.Format < format.Level4 {
+	if view.Schema == nil {
 		return Enclosure{}
 	}
 	enclosed, room := Enclosure{SchemaRevision: view.SchemaRevision, Fingerprint: view.Plan.Fingerprint}, maxEnclosedBytes

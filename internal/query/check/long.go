@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -40,7 +41,7 @@ func (t *task) runLong() {
 	step := pace.Pacer(e.Replica.Store().Governor().Begin(ctx, t.owner(ctx)))
 	u := &turn{spare: spareWork}
 	defer e.endTurn(u)
-	t.pass(eval.Effort{Steps: MaxSteps, Pause: func() error {
+	t.pass(eval.Effort{Steps: int(cmp.Or(t.request.MaxSteps, MaxSteps)), Pause: func() error {
 		step()
 		return t.overdue(e.clock())
 	}}, u)

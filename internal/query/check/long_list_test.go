@@ -45,7 +45,7 @@ func (d *gatedDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 }
 
 func (f gatedFile) ReadAt(p []byte, offset int64) (int, error) {
-	if f.disk.shut.Load() && strings.Contains(string(debug.Stack()), "readDisk(") {
+	if f.disk.shut.Load() && strings.Contains(string(debug.Stack()), "fetch.(*Fetcher).read") {
 		f.disk.waiting.Add(1)
 		<-f.disk.opened
 	}

@@ -91,7 +91,6 @@ func (t *task) ask(wants []eval.Want, u *turn) {
 func (t *task) recallResult(set subproblem.Set) bool {
 	r, ok := t.engine.solver.Cached(set, t.view.Snapshot)
 	if ok {
-		t.engine.cachedResults.Add(1)
 		t.addResult(&r)
 	}
 	return ok

@@ -11,8 +11,8 @@ import (
 
 	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/query/batch"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/query/subproblem"
@@ -33,8 +33,6 @@ type task struct {
 	engine *Engine
 	job
 	fetched eval.Fetched
-	// ownLists is room for the names of the resource's list and the subject's.
-	ownLists [2]eval.Want
 
 	// mu guards fetched and the rest while a round is under way.
 	mu      sync.Mutex
@@ -60,8 +58,10 @@ type job struct {
 	fansOut     bool
 	// referrals holds the homes that owners have named.
 	referrals map[subproblem.Set]ident.Slot
-	// awaitsLists is set if its first batch left it undecided for want of those two lists, so that it gets a second.
+	// awaitsLists is set if its batch left it undecided for want of lists or results, so that it gets another.
 	awaitsLists bool
+	// unchargedBytes is what its batch has given it before it had to wait.
+	unchargedBytes int
 	// ctx is the receiver's, once the check has taken long enough to ask for it.
 	ctx context.Context
 	// lane and since are set once the check has had to wait.
@@ -76,7 +76,7 @@ type job struct {
 func errStopping() error { return fault.Unavailable("this node is stopping; try another") }
 
 // newTask returns a task for a check that its batch has left undecided.
-func (e *Engine) newTask(view resident.View, graph skeleton.View, c *skeleton.Check, s *started) *task {
+func (e *Engine) newTask(view resident.View, graph skeleton.View, c *batch.Check, s *started) *task {
 	t, r := e.tasks.Get().(*task), &s.request
 	t.job = job{request: *r, view: view, skeleton: graph, receiver: s.receiver, tag: s.tag, query: eval.Query{
 		Resource: c.Resource, Permission: c.Permission,
@@ -88,13 +88,19 @@ func (e *Engine) newTask(view resident.View, graph skeleton.View, c *skeleton.Ch
 }
 
 // goOn takes a task on from what its batch made of it.
-func (t *task) goOn(c *skeleton.Check, u *turn) {
+func (t *task) goOn(c *batch.Check, u *turn) {
 	t.awaitsLists = t.fetches == 0 && (c.LacksResource || c.LacksSubject)
 	switch {
-	case c.Verdict != skeleton.Undecided:
+	case c.Verdict != batch.Undecided:
 		t.finish(Outcome{Result: Result{Answer: answerOfBatch(c.Verdict), Rounds: t.rounds}})
+	case t.engine.skeleton.IsCommitting() && t.isAheadOfSkeleton():
+		t.goLong() // It waits for the skeleton, which needs only the processor. A walk would put that off, and so bring more walks.
 	case c.LacksResource && c.Permission.Type.Starts(): // A pass could learn nothing but that.
-		t.fetchOwnLists(c, u)
+		wants := append(make([]eval.Want, 0, 2), eval.Want{Name: list.Name{Side: list.Resource, Type: c.Permission.Type, ID: c.Resource}})
+		if c.LacksSubject {
+			wants = append(wants, t.subjectWant())
+		}
+		t.fetchForBatch(wants, u)
 	case c.Long: // A quick pass would only run out in the same search.
 		t.goLong()
 	default:
@@ -102,15 +108,15 @@ func (t *task) goOn(c *skeleton.Check, u *turn) {
 	}
 }
 
-// fetchOwnLists starts a round for the resource's list, and for the subject's if the batch lacked that too.
-func (t *task) fetchOwnLists(c *skeleton.Check, u *turn) {
+func (t *task) subjectWant() eval.Want {
+	return eval.Want{Name: list.Name{Side: list.Subject, Type: t.query.SubjectType, ID: t.query.Subject}}
+}
+
+// fetchForBatch starts a round for what the check's batch lacked.
+func (t *task) fetchForBatch(wants []eval.Want, u *turn) {
 	if err := t.mayWait(); err != nil {
 		t.finish(Outcome{Err: err})
 		return
-	}
-	wants := append(t.ownLists[:0], eval.Want{Name: list.Name{Side: list.Resource, Type: c.Permission.Type, ID: c.Resource}})
-	if c.LacksSubject {
-		wants = append(wants, eval.Want{Name: list.Name{Side: list.Subject, Type: c.SubjectType, ID: c.Subject}})
 	}
 	t.ask(t.localFirst(wants), u)
 	t.await(u)
@@ -154,6 +160,7 @@ func (t *task) pass(effort eval.Effort, u *turn) bool {
 	case effort.Pause == nil && (tooLong || out.Visits != nil):
 		t.engine.passes.Put(p)
 		return false
+	case tooLong && t.request.MaxSteps > 0:
 	case tooLong && t.engine.warming():
 		out.Err = fault.Unavailable("the check is too long to walk, and this node has yet to read the groups and folders that could shorten it; try another")
 	case tooLong:
@@ -165,7 +172,7 @@ func (t *task) pass(effort eval.Effort, u *turn) bool {
 			return true
 		}
 	}
-	outcome := Outcome{Result: Result{Answer: answerOf(out.Verdict), Missing: out.Missing, Rounds: t.rounds}, Err: out.Err}
+	outcome := Outcome{Result: Result{Answer: answerOf(out.Verdict), Missing: out.Missing, Rounds: t.rounds}, Err: out.Err, Steps: int32(p.Steps())}
 	if out.Visits != nil {
 		outcome.Err = t.cycleError(&out)
 	}
@@ -192,11 +199,8 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 		effort.Pause, p.lists.MayGrow = chargeAndPause, func() bool { return chargeAndPause() == nil }
 	}
 	defer p.Release()
-	before := p.Searches().Meetings
-	graph := eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time}
-	if v.Format >= format.Level4 {
-		graph.MaxProbes, graph.Shapes = t.engine.Thresholds.Probes, t.engine.solver.Shapes(v.Snapshot)
-	}
+	before := p.Searches().Bidirectional
+	graph := eval.Graph{Lists: &p.lists, Skeleton: t.skeleton, Schema: v.Schema, Time: v.Time, MaxProbes: t.engine.Thresholds.Probes, Plan: v.Plan}
 	if h := t.engine.halo; h.IsInUse() {
 		graph.Halo, graph.Revision = h, v.Revision
 	}
@@ -211,8 +215,8 @@ func (t *task) evaluate(p *pass, effort eval.Effort) (out eval.Outcome) {
 	if p.SearchedHalo() {
 		t.engine.haloSearches.Add(1)
 	}
-	if meetings := p.Searches().Meetings - before; meetings > 0 {
-		t.engine.meetings.Add(uint64(meetings))
+	if searches := p.Searches().Bidirectional - before; searches > 0 {
+		t.engine.searches.Add(uint64(searches))
 	}
 	return out
 }
@@ -228,10 +232,13 @@ func (t *task) mayWait() error {
 		if t.request.Client == "" {
 			t.lane = t.engine.laneIn(&t.engine.lookupLanes, t.lookupKey)
 		}
+		if t.lane.waiting.Load() >= crowd && !t.engine.warmed.Load() {
+			t.engine.overloaded.Store(true)
+		}
 		if err := t.lane.enter(t.since, t.paced); err != nil {
 			return err
 		}
-		return t.charge.begin(t.lane, &t.request)
+		return t.charge.begin(t.lane, &t.request, t.unchargedBytes)
 	}
 	return t.overdue(t.engine.clock())
 }
@@ -275,11 +282,10 @@ func (t *task) finish(o Outcome) {
 	if t.lane != nil {
 		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)
 		t.charge.end(t.lane)
-		t.fetched.Clear()
 		t.dropAhead()
 		t.roundErr = nil
-		clear(t.ownLists[:])
 	}
+	t.fetched.Clear()
 	receiver, tag := t.receiver, t.tag
 	t.view, t.skeleton, t.receiver = resident.View{}, skeleton.View{}, nil // A pooled task must not keep those alive.
 	t.engine.tasks.Put(t)

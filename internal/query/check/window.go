@@ -1,6 +1,6 @@
 package check
 
-import "quillhouse.example/pemba/internal/storage/skeleton"
+import "quillhouse.example/pemba/internal/query/batch"
 
 // A window starts small, since each costly check holds memory. One that ends after a single round costs little but
 // its wait for a peer, so it makes room for windowGain more, and later ones share their round trips.
@@ -19,7 +19,7 @@ func (w *window) isDone() bool { return w.ended == w.total }
 func (w *window) advance() (from, to int) {
 	from = w.started
 	if free := w.size - (w.started - w.ended); free >= w.size/2 {
-		w.started = min(w.started+free/skeleton.BatchSize*skeleton.BatchSize, w.total)
+		w.started = min(w.started+free/batch.Size*batch.Size, w.total)
 	}
 	return from, w.started
 }

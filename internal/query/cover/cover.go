@@ -89,7 +89,7 @@ type Through struct {
 	IDs                  []string
 }
 
-// Cover returns the cover at a snapshot, under whose schema the query must be valid. The cluster must have reached format.Level4.
+// Cover returns the cover at a snapshot, under whose schema the query must be valid.
 // The cover's memory stays charged to the context's grant.
 func (e *Engine) Cover(ctx context.Context, at *replica.Snapshot, q Query) (*Cover, error) {
 	c := e.newCall(ctx, at, q)

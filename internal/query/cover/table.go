@@ -68,7 +68,7 @@ func clonePayload(p tuple.Payload) *tuple.Payload {
 	if p == (tuple.Payload{}) {
 		return nil
 	}
-	return &tuple.Payload{Caveat: strings.Clone(p.Caveat), Context: strings.Clone(p.Context), Expires: p.Expires}
+	return new(p.ClonePayload())
 }
 
 func (t *table) name(n int) string { return t.text[t.nameEnds[n]:t.nameEnds[n+1]] }

@@ -45,7 +45,7 @@ func Assume(p *plan.Plan, cluster *ident.Cluster, keys []tuple.Key) *Assumed {
 		if kind == nil {
 			continue
 		}
-		resource, subject := cluster.Of(k.Resource), cluster.Of(k.Subject.Object)
+		resource, subject := cluster.OfBoth(&k.Resource, &k.Subject.Object)
 		adding := func(id ident.ID) list.Edit {
 			return list.Edit{Entry: list.Entry{Tag: kind.Tag, ID: id, Limit: math.MaxInt}}
 		}

@@ -35,8 +35,8 @@ type graph struct {
 	atHand func(list.Key) bool
 	gets   int
 	pass   eval.Pass
-	// If shapes is set, owners answer subproblems from the lists that they hold, up to resultBytes.
-	shapes      *subproblem.Shapes
+	// If solvedUnder is set, owners answer subproblems from the lists that they hold, up to resultBytes.
+	solvedUnder *plan.Plan
 	ownersHold  func(list.Key) bool
 	resultBytes int
 }
@@ -95,7 +95,7 @@ func (g *graph) parse(text string) *eval.Query {
 }
 
 func (g *graph) run(q *eval.Query, fetched *eval.Fetched, effort eval.Effort) eval.Outcome {
-	return g.pass.Run(q, eval.Graph{Lists: g, Schema: g.plan.Schema, Time: now, Shapes: g.shapes}, fetched, effort)
+	return g.pass.Run(q, eval.Graph{Lists: g, Schema: g.plan.Schema, Time: now, Plan: g.solvedUnder}, fetched, effort)
 }
 
 // decide gives each pass what the one before it wanted.
@@ -120,16 +120,21 @@ func (g *graph) decide(t *testing.T, q *eval.Query, paths map[string]int) (out e
 
 func (*graph) Holds(*plan.Kind) bool { return false }
 
-func (g *graph) List(set subproblem.Set, _ int) (list.List, tuple.Revision, bool) {
+func (*graph) Prefetch([]subproblem.Set) {}
+
+func (*graph) Union(subproblem.Set) (subproblem.Union, bool) { return nil, false }
+
+func (g *graph) List(set subproblem.Set) (list.List, tuple.Revision, bool) {
 	return g.lists[set.ID], 0, g.ownersHold(set.ID)
 }
 
 // solve plays the owner of a subproblem, and reports whether it has a result.
 func (g *graph) solve(t *testing.T, set subproblem.Set, into *eval.Fetched, paths map[string]int) bool {
-	body, _, ok := new(subproblem.Deriver).Derive(set, g.shapes, g, g.resultBytes)
-	r := subproblem.Result{Set: set, Body: body}
+	r, ok := subproblem.Result{Set: set}, false
+	at := subproblem.Graph{Plan: g.solvedUnder, Skeleton: g, Lists: g}
+	new(subproblem.Deriver).Derive(at, []subproblem.Set{set}, g.resultBytes, func(_ int, got subproblem.Result) { r, ok = got, true })
 	if ok != r.WellFormed(g.plan) {
-		t.Fatalf("a result was derived: %v, and is %x", ok, body)
+		t.Fatalf("a result was derived: %v, and is %x", ok, r.Body)
 	}
 	for part := range r.Parts(g.plan) {
 		paths[map[bool]string{true: "attached list", false: "union"}[part.Relation == nil]]++
@@ -191,13 +196,13 @@ func TestAPassEqualsTheReferenceWhateverIsAtHand(t *testing.T) {
 				out, _ := g.decide(t, q, paths)
 				expect("in rounds", out)
 			}
-			g.shapes, g.atHand = subproblem.ShapesOf(g.plan), func(k list.Key) bool { return k.Hi>>61 == 0 }
+			g.solvedUnder, g.atHand = g.plan, func(k list.Key) bool { return k.Hi>>61 == 0 }
 			for _, g.ownersHold = range []func(list.Key) bool{func(list.Key) bool { return true }, func(k list.Key) bool { return k.Lo%4 > 0 }} {
 				g.resultBytes = []int{subproblem.DefaultMaxBytes, 150}[seed/4%2]
 				out, _ := g.decide(t, q, paths)
 				expect("by subproblems", out)
 			}
-			g.shapes, g.atHand = nil, nil
+			g.solvedUnder, g.atHand = nil, nil
 			// A pass that is held back may leave the answer open, but never gives another.
 			if out := g.run(q, new(eval.Fetched), eval.Effort{Steps: 4, Spare: new(condition.Work)}); out.Verdict != eval.Open {
 				expect("short", out)

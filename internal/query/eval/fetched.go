@@ -82,6 +82,12 @@ func (f *Fetched) AddResult(r *subproblem.Result, p *plan.Plan) {
 	}
 }
 
+// AddUnion copies in a union that equals a set for the check's subject.
+func (f *Fetched) AddUnion(set subproblem.Set, union list.List) {
+	f.Add(set.Key(), union)
+	f.unions++
+}
+
 // Widen gives the check its subject's list with higher limits. The list must not change.
 func (f *Fetched) Widen(subject list.List, widening list.Widening) {
 	f.subject, f.widening = subject, widening

@@ -1,15 +1,13 @@
 package eval
 
 import (
-	"slices"
-
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
 const (
-	// A run is searched if the halo has one of its first sampledObjects.
+	// A run is searched if the halo has one of its first sampledObjects, and the check has no union for that.
 	sampledObjects = 16
 	// A search is forgotten, so each set at which it stops may lead to all of it again. A pass walks, which visits a set
 	// once, after it has spent maxOpenSteps on searches that stopped at some.
@@ -52,12 +50,13 @@ func (p *Pass) anyFar(ps *peers, target *plan.Relation) value {
 func (p *Pass) searchesHalo(objects list.Run, target *plan.Relation) bool {
 	hasFacts := p.query.Known != nil && p.query.Known.SizeBytes() > 0 // Only a walk stops at those.
 	maySearch := p.usable && !p.fetched.searchesRanOut && !p.subjectNumbered && !hasFacts && p.openSteps <= maxOpenSteps && !p.census.FavoursWalk()
-	if !maySearch || target == nil || p.view.Shapes == nil || !p.view.Shapes.IsSearched(target, &p.reader.View) {
+	if !maySearch || target == nil || p.view.Plan == nil || !subproblem.IsSearched(target, &p.reader.View) {
 		return false
 	}
 	reader, ok := p.view.Halo.Reader(p.view.Revision)
 	for i := 0; ok && i < min(objects.Len(), sampledObjects); i++ {
-		if reader.HasList(objects.ID(i)) {
+		set := subproblem.Set{ID: objects.ID(i), Relation: target}
+		if _, isSolved := p.fetched.Get(set.Key()); !isSolved && reader.HasList(set.ID) {
 			return true
 		}
 	}
@@ -66,7 +65,10 @@ func (p *Pass) searchesHalo(objects list.Run, target *plan.Relation) bool {
 
 func (p *Pass) searchHalo(objects list.Run, target *plan.Relation, held list.List) (subproblem.Union, bool) {
 	search := subproblem.Search{
-		Halo: p.view.Halo, Revision: p.view.Revision, Shapes: p.view.Shapes, Skeleton: &p.reader.View, Held: held, Fetched: p.fetched, Budget: &p.spending,
+		Halo: p.view.Halo, Revision: p.view.Revision, Plan: p.view.Plan, Skeleton: &p.reader.View, Held: held, Fetched: p.fetched, Budget: &p.spending,
+	}
+	if at := &p.memo.visits[p.current]; at.Relation.Type.Inner {
+		search.Origin = subproblem.Set{ID: at.ID, Relation: at.Relation}
 	}
 	if p.searchedHalo {
 		search.Census = &p.census
@@ -77,8 +79,7 @@ func (p *Pass) searchHalo(objects list.Run, target *plan.Relation, held list.Lis
 	for i := range objects.Len() {
 		p.searcher.From(subproblem.Set{ID: objects.ID(i), Relation: target})
 	}
-	union, ok := p.searcher.Finish()
-	return slices.Clone(union), ok
+	return p.searcher.Finish()
 }
 
 // SearchedHalo reports whether the last Run or Resume has.

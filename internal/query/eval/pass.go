@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/halo"
+	"quillhouse.example/pemba/internal/query/search"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/skeleton"
@@ -38,8 +39,8 @@ type Graph struct {
 	Time     tuple.Time
 	// A pass that lacks more than MaxProbes wants its subject's list widened instead. At zero it never does.
 	MaxProbes int
-	// Shapes is nil if the pass may want no subproblems.
-	Shapes *subproblem.Shapes
+	// Plan is nil if the pass may want no subproblems.
+	Plan *plan.Plan
 	// Halo, unless it is nil, is searched at Revision.
 	Halo     *halo.Halo
 	Revision tuple.Revision
@@ -137,6 +138,7 @@ type Pass struct {
 
 // Run evaluates the query.
 func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcome {
+	defer p.reader.Release()
 	for {
 		view.Skeleton, p.walksAll = view.Skeleton.Remaining(), q.Assumed.barsSearches() || q.Permission.DeadBan != nil
 		searches := p.reader.Counts.Searches
@@ -159,7 +161,6 @@ func (p *Pass) Run(q *Query, view Graph, fetched *Fetched, effort Effort) Outcom
 // Release lets go of the last pass's graph.
 func (p *Pass) Release() {
 	p.view, p.skeleton = Graph{}, skeleton.View{}
-	p.reader.Release()
 }
 
 // SizeBytes estimates the memory that the run in progress has filled, with the slack of slices that double.
@@ -170,12 +171,12 @@ func (p *Pass) SizeBytes() int {
 }
 
 // Searches counts what the skeleton has done for the passes so far.
-func (p *Pass) Searches() skeleton.Counts { return p.reader.Counts }
+func (p *Pass) Searches() search.Counts { return p.reader.Counts }
 
 // prepare forgets all but the visits and their gates.
 func (p *Pass) prepare(view Graph, effort Effort, maySearch bool) {
 	if p.view = view; p.walksAll {
-		p.view.Shapes = nil
+		p.view.Plan = nil
 	}
 	p.begin(effort, view.Skeleton)
 	q := p.query

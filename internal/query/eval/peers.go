@@ -31,30 +31,40 @@ func (ps *peers) index(i int) int {
 	return i
 }
 
-// peersOf reports false if the object's list is wanted.
-func (p *Pass) peersOf(o *object, kind *plan.Kind) (ps peers, ok bool) {
+// peersOf reports false if the object's list is wanted. Unless the target is nil, it may leave out peers on which that cannot hold.
+func (p *Pass) peersOf(o *object, kind *plan.Kind, target *plan.Relation) (ps peers, ok bool) {
 	if !p.reader.Holds(kind) {
 		ps.run, ok = p.resourceRun(o, kind)
 		return ps, ok
 	}
-	return peers{links: p.links(o, kind)}, true
+	if p.hasFewLinks(o) {
+		if ps.links = p.reader.Run(o.links, kind); ps.links.Len() > 0 && p.narrows(target) {
+			p.reader.Foresee(ps.links, target)
+		}
+		return ps, true
+	}
+	if !p.narrows(target) {
+		target = nil
+	}
+	return peers{links: p.reader.LongRun(o.vertex, kind, target)}, true
 }
 
-// links returns an object's relationships of a kind that the skeleton holds.
-func (p *Pass) links(o *object, kind *plan.Kind) skeleton.Links {
+// hasFewLinks reports whether an object has so few in the skeleton that they have all been read.
+func (p *Pass) hasFewLinks(o *object) bool {
 	if !o.read {
 		if o.vertex == 0 {
 			o.vertex = p.reader.Find(o.id)
 		}
-		o.links, o.read = p.reader.Links(o.vertex), true
+		o.links, o.few = p.reader.Few(o.vertex)
+		o.read = true
 	}
-	return p.reader.Run(o.links, kind)
+	return o.few
 }
 
-// lacks reports whether the skeleton shows that an object has no relationships of some kinds.
+// lacks reports whether the skeleton plainly shows that an object has no relationships of some kinds.
 func (p *Pass) lacks(o *object, kinds []*plan.Kind) bool {
 	for _, kind := range kinds {
-		if !p.reader.Holds(kind) || p.links(o, kind).Len() > 0 {
+		if !p.reader.Holds(kind) || !p.hasFewLinks(o) || p.reader.Run(o.links, kind).Len() > 0 {
 			return false
 		}
 	}

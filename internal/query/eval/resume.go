@@ -14,6 +14,7 @@ func (p *Pass) stall() {
 //
 // It never has a verdict, and may want lists that the answer does not need. If it wants none, the next Run is due.
 func (p *Pass) Resume(view Graph, effort Effort) Outcome {
+	defer p.reader.Release()
 	view.Skeleton = view.Skeleton.Remaining()
 	p.prepare(view, effort, p.usable)
 	for _, index := range p.stalled {

@@ -2,6 +2,7 @@ package eval
 
 import (
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/query/search"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
@@ -16,11 +17,11 @@ const maxUndecidedSteps = 1 << 12
 // searching is how a pass hands the skeleton the sets that are unions, such as groups and most folders. They
 // are most of what a check visits, and need no gate and no memory of the path.
 type searching struct {
-	reader skeleton.Reader
+	reader search.Reader
 	// usable is cleared if every set must be walked. Sought is set once the reader has the subject's list.
 	usable, sought bool
 	// ways is a stack of the ways that searches have left.
-	ways []skeleton.Way
+	ways []search.Way
 	// undecidedSteps counts the steps of the searches that left any.
 	undecidedSteps struct{ groups, others int }
 	// guided is set once a search has been made to guide the walk, and trail holds what is left of its way, the next last.
@@ -28,7 +29,7 @@ type searching struct {
 	trail  []skeleton.Vertex
 }
 
-// Allows implements skeleton.Budget.
+// Allows implements search.Budget.
 func (s *spending) Allows(links int) bool {
 	s.steps += links / LinksPerStep
 	return !s.exhausted()
@@ -55,22 +56,15 @@ func (p *Pass) seeks(r *plan.Relation) bool {
 			held, found = p.subjectList()
 		}
 		if p.sought = found; found {
-			p.reader.Seek(p.query.SubjectType, held)
+			p.reader.Seek(p.query.SubjectType, p.query.Subject, held)
 		}
 	}
 	return p.usable && p.reader.Knows(r)
 }
 
-// narrow leaves out peers on which target cannot hold, if they are many.
-func (p *Pass) narrow(ps *peers, target *plan.Relation) {
-	if (ps.run.Len() > 0 && !p.reader.Bounds(target)) || !p.seeks(target) || !p.sought {
-		return
-	}
-	if ps.run.Len() == 0 {
-		ps.links = p.reader.Narrow(ps.links, target)
-	} else {
-		ps.chosen, ps.narrowed = p.reader.NarrowList(ps.run)
-	}
+// narrows reports whether the reader may be asked on which peers a target cannot hold. It takes nil.
+func (p *Pass) narrows(target *plan.Relation) bool {
+	return target != nil && p.reader.Narrows(target) && p.seeks(target) && p.sought
 }
 
 // searchObject evaluates a relation that the pass searches.

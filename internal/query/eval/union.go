@@ -10,7 +10,7 @@ import (
 
 // enter notes that the walk has come to a set, and returns its union if the check has been given that.
 func (p *Pass) enter(o *object, r *plan.Relation) (subproblem.Union, bool) {
-	if p.view.Shapes == nil || !r.Type.Inner {
+	if p.view.Plan == nil || !r.Type.Inner {
 		return nil, false
 	}
 	if o.entry == nil {
@@ -26,7 +26,7 @@ func (p *Pass) enter(o *object, r *plan.Relation) (subproblem.Union, bool) {
 // wantObject asks for an object's owner to go on from the set that the walk came to it for.
 func (p *Pass) wantObject(o *object, t *plan.Type) {
 	want := Want{Name: list.Name{Side: list.Resource, Type: t, ID: o.id}}
-	if o.entry != nil && p.view.Shapes.GoesOn(o.entry, &p.reader.View) {
+	if o.entry != nil && subproblem.GoesOn(o.entry, &p.reader.View) {
 		want.Relation = o.entry
 	}
 	p.wants = append(p.wants, want)
@@ -38,10 +38,10 @@ func (p *Pass) union(u subproblem.Union, beyond func(*Pass, *peers, *plan.Relati
 	for _, role := range [...]subproblem.Role{subproblem.Within, subproblem.Beyond} {
 		for rest := u; len(rest) > 0 && v != yes; {
 			var term subproblem.Term
-			switch term, rest = rest.Next(p.view.Shapes.Plan); {
+			switch term, rest = rest.Next(p.view.Plan); {
 			case term.Role != role:
 			case role == subproblem.Within:
-				v = p.or(v, p.within(term.Objects, p.view.Shapes.Of(term.Relation)))
+				v = p.or(v, p.within(term.Objects, &term.Relation.Shape))
 			default:
 				v = p.or(v, beyond(p, &peers{run: term.Objects}, term.Relation))
 			}
@@ -51,7 +51,7 @@ func (p *Pass) union(u subproblem.Union, beyond func(*Pass, *peers, *plan.Relati
 }
 
 // within evaluates whether the subject is directly in the same set of any of some objects.
-func (p *Pass) within(objects list.Run, shape *subproblem.Shape) value {
+func (p *Pass) within(objects list.Run, shape *plan.Shape) value {
 	p.steps += objects.Len() / LinksPerStep
 	if p.query.SubjectRelation != nil {
 		if _, found := objects.Search(p.query.Subject); found && slices.Contains(shape.Relations, p.query.SubjectRelation) {
@@ -60,7 +60,7 @@ func (p *Pass) within(objects list.Run, shape *subproblem.Shape) value {
 		return no
 	}
 	v := no
-	for _, kind := range shape.Direct {
+	for _, kind := range shape.Held {
 		if kind.Subject == p.query.SubjectType && v != yes {
 			v = p.or(v, p.namedByAny(objects, kind))
 		}

@@ -24,10 +24,10 @@ type object struct {
 	lazyList
 	// tags has a bit for each run in the list, since most that are sought are absent.
 	tags uint64
-	// vertex is its number in the skeleton, if that is known. Links is what it has there, once read is set.
-	vertex skeleton.Vertex
-	read   bool
-	links  skeleton.Links
+	// vertex is its number in the skeleton, if that is known. Once read is set, links is what it has there, if those are few.
+	vertex    skeleton.Vertex
+	read, few bool
+	links     skeleton.Links
 }
 
 func (p *Pass) lookUp(ref list.Ref) lazyList {
@@ -211,7 +211,7 @@ func (p *Pass) any(o *object, kind *plan.Kind, target *plan.Relation) value {
 }
 
 func (p *Pass) anyStored(o *object, kind *plan.Kind, target *plan.Relation) value {
-	ps, ok := p.peersOf(o, kind)
+	ps, ok := p.peersOf(o, kind, target)
 	if !ok {
 		return wanted
 	}
@@ -219,8 +219,8 @@ func (p *Pass) anyStored(o *object, kind *plan.Kind, target *plan.Relation) valu
 }
 
 func (p *Pass) anyOf(ps *peers, target *plan.Relation) value {
-	if ps.len() > 1 {
-		p.narrow(ps, target)
+	if ps.run.Len() > 1 && p.narrows(target) {
+		ps.chosen, ps.narrowed = p.reader.NarrowList(ps.run, target)
 	}
 	switch {
 	case ps.len() == 0:
@@ -241,7 +241,7 @@ func (p *Pass) anyOf(ps *peers, target *plan.Relation) value {
 func (p *Pass) all(o *object, steps []plan.Step) value {
 	v, some := yes, false
 	for _, step := range steps {
-		ps, ok := p.peersOf(o, step.Kind)
+		ps, ok := p.peersOf(o, step.Kind, nil)
 		if !ok {
 			return wanted
 		}
@@ -263,7 +263,7 @@ func (p *Pass) all(o *object, steps []plan.Step) value {
 // follow evaluates target on the subject of one relationship. A type that lacks it has a nil target.
 func (p *Pass) follow(ps *peers, i int, target *plan.Relation) value {
 	p.steps++
-	if target == nil {
+	if target == nil || (ps.run.Len() == 0 && p.sought && p.reader.RulesOut(p.reader.Target(ps.edge(i)), target)) {
 		return no
 	}
 	guard := p.guard(ps, i)
@@ -296,7 +296,7 @@ func (p *Pass) names(o *object, kind *plan.Kind) value {
 	case p.query.Assumed.touches(o) && p.query.Assumed.names(o, kind, sought):
 		return yes
 	case kind.Wildcard:
-		ps, ok = p.peersOf(o, kind)
+		ps, ok = p.peersOf(o, kind, nil)
 	case kind.Held && p.subjectNumbered:
 		return p.membership(o, kind)
 	case kind.Held:

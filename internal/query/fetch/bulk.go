@@ -17,7 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// bulkMethod belongs to format.Level4. It keeps a halo's millions of lists off the links that checks use.
+// bulkMethod keeps a halo's millions of lists off the links that checks use.
 const bulkMethod = "lists.bulk"
 
 const (
@@ -46,7 +46,7 @@ type bulkReply struct{ Lists []byte }
 func (f *Fetcher) ReadMany(ctx context.Context, at *replica.Snapshot, readings []halo.Reading, maxListBytes int) {
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
-	replica.Errand[halo.Reading, bulkRequest, bulkReply]{
+	replica.Scatter[halo.Reading, bulkRequest, bulkReply]{
 		Method: bulkMethod, Local: f.serveBulk, Slot: func(r *halo.Reading) ident.Slot { return r.ID.Slot() }, Take: fill,
 		Request: func(readings []*halo.Reading) bulkRequest {
 			q := bulkRequest{Revision: at.Revision, Fingerprint: at.Plan.Fingerprint, MaxListBytes: maxListBytes}

@@ -9,16 +9,19 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/resident"
-	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/segment"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
 const (
-	// diskReaders is enough reads at once to keep a solid-state disk busy.
+	// Short lists are read in batches, by a reader for each core, and by at least so many that a slow disk has reads to overlap.
+	leastBatchReaders = 8
+	// diskReaders take the other lists one by one. That is enough reads at once to keep a solid-state disk busy.
 	diskReaders = 48
 	// costlyReaders serve a queue of their own, so that one check of many lists does not hold up the checks of few.
 	costlyReaders = 8
@@ -37,6 +40,8 @@ var (
 
 // diskJob is a read for this node or for a peer.
 type diskJob interface {
+	// addToBatch adds the job's blocks to the reader's batch, and reports whether the job will then be quick.
+	addToBatch(*diskReader) bool
 	// run answers the job, or reports false if its list is too long for the reader.
 	run(*diskReader) bool
 	refuse(*Fetcher)
@@ -50,12 +55,14 @@ type diskRead struct {
 	costly bool
 }
 
+func (job *diskRead) addToBatch(d *diskReader) bool { return d.addToBatch(&job.view, &job.name) }
+
 func (job *diskRead) run(d *diskReader) bool {
 	r, err := d.read(&job.view, &job.name)
 	if errors.Is(err, errLong) {
 		return false
 	}
-	d.fetcher.receive(&d.fetcher.dispatcher.disk, follows, []reply{{number: job.number, arrival: Arrival{Reading: r, Long: len(r.List) > d.fetcher.longListBytes()}, err: err}})
+	d.replies = append(d.replies, reply{number: job.number, arrival: Arrival{Reading: r, Long: len(r.List) > d.fetcher.longListBytes()}, err: err})
 	return true
 }
 
@@ -87,11 +94,21 @@ func (f *Fetcher) longListBytes() int {
 	return max(f.Replica.Store().ListBytes()/longShare, leastLongBytes)
 }
 
-func (f *Fetcher) queueDisk(job diskJob) {
-	if job.isCostly() {
-		f.queue(f.costlyJobs, job)
-	} else {
-		f.queue(f.diskJobs, job)
+// queueDisk wakes a reader only once all the jobs are queued, so that they make one batch.
+func (f *Fetcher) queueDisk(jobs ...diskJob) {
+	for _, job := range jobs {
+		if job.isCostly() {
+			f.queue(f.costlyJobs, job)
+		} else {
+			f.queue(f.newJobs, job)
+		}
+	}
+	f.wakeBatchReader()
+}
+
+func (f *Fetcher) wakeBatchReader() {
+	if len(f.newJobs) > 0 {
+		pause.Wake(f.batchWanted)
 	}
 }
 
@@ -101,6 +118,46 @@ func (f *Fetcher) queue(jobs chan<- diskJob, job diskJob) {
 	default:
 		job.refuse(f)
 	}
+}
+
+// readBatches takes the new jobs. It reads the short lists among them together, and resumes their checks together.
+func (f *Fetcher) readBatches() {
+	d := &diskReader{fetcher: f, mostBytes: f.longListBytes()}
+	defer d.lists.Batch.Close()
+	var jobs []diskJob
+	for {
+		select {
+		case <-f.batchWanted:
+		case <-f.ctx.Done():
+			return
+		}
+		jobs = d.takeBatch(jobs)
+		f.wakeBatchReader()
+		f.Replica.Store().ReadBatch(&d.lists.Batch)
+		for _, job := range jobs {
+			d.run(job)
+		}
+		d.lists.Batch.Reset()
+		d.deliver()
+		jobs = emptied(jobs)
+	}
+}
+
+// takeBatch appends the new jobs that suit the reader's batch, and leaves the others to readDisk.
+func (d *diskReader) takeBatch(jobs []diskJob) []diskJob {
+	for f := d.fetcher; d.lists.Batch.Len() < disk.MostGathered; {
+		select {
+		case job := <-f.newJobs:
+			if job.addToBatch(d) {
+				jobs = append(jobs, job)
+			} else {
+				f.queue(f.diskJobs, job)
+			}
+		default:
+			return jobs
+		}
+	}
+	return jobs
 }
 
 // readDisk takes a new pacer after each wait for a job, since the old one would charge for that wait.
@@ -113,9 +170,8 @@ func (f *Fetcher) readDisk(jobs <-chan diskJob, owner pace.Owner, mostBytes int)
 			if waits {
 				step = governor.Pacer(owner)
 			}
-			if !job.run(d) {
-				f.queue(f.longJobs, longJob{job, time.Now()})
-			}
+			d.run(job)
+			d.deliver()
 		case <-f.ctx.Done():
 			return
 		}
@@ -126,12 +182,32 @@ func (f *Fetcher) readDisk(jobs <-chan diskJob, owner pace.Owner, mostBytes int)
 type diskReader struct {
 	fetcher *Fetcher
 	lists   segment.ListReader
-	solving subproblem.Scratch
 	// mostBytes is the size of list past which it gives errLong.
 	mostBytes int
 	// grant pays for admittedBytes of the list that is being read. It is nil unless that is long.
 	grant         *budget.Grant
 	admittedBytes int
+	// replies holds the answers to this node's own jobs, until they are delivered.
+	replies []reply
+}
+
+func (d *diskReader) addToBatch(view *resident.View, name *list.Name) bool {
+	isOwnList := name.Widening == 0 && name.Side != list.Probe && view.Owns(name.ID)
+	return isOwnList && view.Layers.AddToBatch(&d.lists.Batch, name.Ref(), view.Revision)
+}
+
+// run leaves a list that is too long for the reader to the one that takes any.
+func (d *diskReader) run(job diskJob) {
+	if !job.run(d) {
+		d.fetcher.queue(d.fetcher.longJobs, longJob{job, time.Now()})
+	}
+}
+
+func (d *diskReader) deliver() {
+	if len(d.replies) > 0 {
+		d.fetcher.receive(&d.fetcher.dispatcher.disk, follows, d.replies)
+		d.replies = emptied(d.replies)
+	}
 }
 
 // read returns a list at the view's revision.

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/peers"
 )
 
 const (
@@ -61,7 +62,7 @@ type dispatcher struct {
 	// order holds the same as peers, in a fixed order.
 	peers map[peerID]*peer
 	order []*peer
-	usual usualWait
+	usual peers.Usual
 	// gathering holds the peers that have requests to be sent.
 	gathering []*peer
 	// shared holds the flights that later requests may join, and resting those that every source has refused.
@@ -90,7 +91,7 @@ type source struct {
 type work struct {
 	dials    []*peer
 	frames   []frame
-	reads    []*diskRead
+	reads    []diskJob
 	landings []landing
 	// ready is the caller's own.
 	ready []Waiter
@@ -233,7 +234,7 @@ func (d *dispatcher) ask(fl *flight) bool {
 	if try(near, 1, good, eagerOwners) || trySlow(near, 1) {
 		return true
 	}
-	if reachable && d.now.Sub(fl.started) < max(regionWait, slowFactor*d.usual.allowed()) {
+	if reachable && d.now.Sub(fl.started) < max(regionWait, time.Duration(patience.Factor)*d.usual.Allowed(patience)) {
 		return false
 	}
 	far := d.routes.Remote(slot)

@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/peers"
 	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -110,7 +111,7 @@ func (s *stage) expectSent(want string) {
 func TestALateRequestGoesToTheNextOwnerAndAtLastToAnotherRegion(t *testing.T) {
 	s := newStage(t)
 	s.request("")
-	s.wait(leastAllowed)
+	s.wait(patience.Least)
 	s.expectSent("a")
 	s.wait(2 * tickEvery)
 	s.expectSent("b")
@@ -225,26 +226,26 @@ func TestRequestsForAStalledPeerFitInAFrame(t *testing.T) {
 }
 
 func TestTheWaitThatIsAllowedFollowsMostPeersAndNotOne(t *testing.T) {
-	var u usualWait
+	var u peers.Usual
 	answer := func(waits ...time.Duration) time.Duration {
 		for range 200 {
 			for _, wait := range waits {
-				u.note(wait)
+				u.Note(patience, wait)
 			}
 		}
-		return u.allowed()
+		return u.Allowed(patience)
 	}
 	const quick, late = time.Millisecond, 50 * time.Millisecond
-	if got := answer(time.Second, quick, quick); got != leastAllowed {
+	if got := answer(time.Second, quick, quick); got != patience.Least {
 		t.Errorf("with one slow peer of three, %v is allowed", got)
 	}
 	if got := answer(late); got < 3*late || got > 5*late {
 		t.Errorf("with every peer at %v, %v is allowed", late, got)
 	}
-	if got := answer(time.Minute); got != mostAllowed {
+	if got := answer(time.Minute); got != patience.Most {
 		t.Errorf("with every peer at a minute, %v is allowed", got)
 	}
-	if got := answer(quick); got != leastAllowed {
+	if got := answer(quick); got != patience.Least {
 		t.Errorf("once the peers are quick again, %v is allowed", got)
 	}
 }

@@ -12,6 +12,7 @@ package fetch
 import (
 	"context"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/resident"
@@ -80,6 +82,8 @@ type Config struct {
 	HomeOf func(ident.ID) (ident.Slot, bool)
 	// Resume is given the waiters in batches, as they become ready.
 	Resume func([]Waiter)
+	// NotePacket, unless it is nil, is told of each frame in a region so wide that a frame seldom has more than one request.
+	NotePacket func()
 }
 
 // Fetcher fetches for this node's checks, and serves other nodes'.
@@ -90,7 +94,9 @@ type Fetcher struct {
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
 
-	diskJobs, costlyJobs, longJobs chan diskJob
+	// A job that is not costly goes to newJobs, and from there to diskJobs if it suits no batch.
+	newJobs, diskJobs, costlyJobs, longJobs chan diskJob
+	batchWanted                             chan struct{}
 	// These are parts of Counts.
 	diskReads, solved, stale atomic.Uint64
 
@@ -111,12 +117,15 @@ type Counts struct {
 // New starts a fetcher.
 func New(config Config) *Fetcher {
 	f := &Fetcher{
-		Config: config, dispatcher: newDispatcher(),
+		Config: config, dispatcher: newDispatcher(), newJobs: make(chan diskJob, diskQueue), batchWanted: make(chan struct{}, 1),
 		diskJobs: make(chan diskJob, diskQueue), costlyJobs: make(chan diskJob, diskQueue), longJobs: make(chan diskJob, diskQueue),
 	}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	f.ticker = time.AfterFunc(time.Hour, func() { f.step(func(d *dispatcher) { d.tick() }) })
 	f.ticker.Stop() // The dispatcher says when it wants a tick.
+	for range max(runtime.GOMAXPROCS(0), leastBatchReaders) {
+		f.tasks.Go(f.readBatches)
+	}
 	for range diskReaders {
 		f.tasks.Go(func() { f.readDisk(f.diskJobs, pace.Owner{Class: pace.Checks}, f.longListBytes()) })
 	}
@@ -166,6 +175,12 @@ func (f *Fetcher) health(member *placement.Member) health {
 	return good
 }
 
+func (f *Fetcher) noteFrame() {
+	if f.NotePacket != nil && len(f.Replica.Routes().Region()) > narrowRegion {
+		f.NotePacket()
+	}
+}
+
 // Start makes a batch of requests. Those for one peer go in one frame.
 func (f *Fetcher) Start(requests []Request) {
 	var room [4 * Batch]*flight
@@ -201,13 +216,11 @@ func (f *Fetcher) step(event func(*dispatcher)) {
 
 func (f *Fetcher) perform(w *work) {
 	f.write(w.frames)
-	for _, job := range w.reads {
-		f.queueDisk(job)
-	}
+	f.queueDisk(w.reads...)
 	for _, l := range w.landings {
 		w.ready = l.flight.land(w.ready, l.arrival)
-		// One goroutine could not keep up with all the checks that wait for a busy peer.
-		if len(w.ready) >= Batch {
+		// One goroutine could not keep up with all the checks that wait for a busy peer. A batch from the disk has its own.
+		if len(w.ready) >= Batch && len(w.landings) > disk.MostGathered {
 			go f.Resume(w.ready)
 			w.ready = make([]Waiter, 0, Batch)
 		}

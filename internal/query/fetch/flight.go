@@ -3,6 +3,7 @@ package fetch
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -69,6 +70,7 @@ func (f *Fetcher) newFlight(r *Request) *flight {
 		key:      flightKey{r.Key(), r.Widening, r.Relation}, view: r.View,
 		hot: r.Widening == 0 && f.Cache.Admits(&r.Name), waiters: append(fl.waiters, r.Waiter),
 	}
+	fl.SubjectName = strings.Clone(fl.SubjectName) // A source that is late reads it after the check has ended.
 	if fl.hot {
 		_, fl.outdated = fl.view.Outdated(fl.key.Key)
 	}
@@ -182,15 +184,15 @@ func judgeReferral(r *reply, from *peer) error {
 	return nil
 }
 
-// judgeResult asks for the object's list in place of a result that the log has overtaken, since a list can be brought up to date.
+// judgeResult asks for the object's list in place of a result that it cannot read, or that the log has overtaken, since a list can be brought up to date.
 func (f *Fetcher) judgeResult(r *reply) error {
 	q, a := r.question, &r.arrival
 	a.Result = subproblem.Result{Set: q.set(), From: a.From, Through: a.Through, Body: a.List}
 	a.Reading = resident.Reading{}
 	switch {
-	case q.relation == nil || !a.Result.WellFormed(q.at.Plan):
+	case q.relation == nil:
 		return errMalformed
-	case !f.Solver.Holds(&a.Result, q.at):
+	case !a.Result.WellFormed(q.at.Plan) || !f.Solver.Holds(&a.Result, q.at):
 		f.stale.Add(1)
 		r.again = &question{Name: q.Name, at: q.at, costly: q.costly, repeated: true}
 		return resident.ErrBehind

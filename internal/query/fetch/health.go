@@ -1,16 +1,13 @@
 package fetch
 
-import "time"
+import (
+	"time"
 
-const (
-	// A peer in this region is slow if it takes slowFactor times the usual to answer a frame, within these bounds.
-	// One in another region is allowed the most.
-	leastAllowed = 10 * time.Millisecond
-	mostAllowed  = 500 * time.Millisecond
-	slowFactor   = 4
-	// Each answer moves the estimate by this fraction of itself.
-	estimateStep = 16
+	"quillhouse.example/pemba/internal/platform/peers"
 )
+
+// A peer is slow if it takes longer than this allows to answer a frame. One in another region is allowed the most.
+var patience = peers.Patience{Factor: 4, Least: 10 * time.Millisecond, Most: 500 * time.Millisecond}
 
 type health uint8
 
@@ -50,25 +47,7 @@ func (p *peer) outage(now time.Time) time.Duration {
 // allowed returns how long a peer may take to answer a frame.
 func (d *dispatcher) allowed(p *peer) time.Duration {
 	if p.far {
-		return mostAllowed
+		return patience.Most
 	}
-	return d.usual.allowed()
+	return d.usual.Allowed(patience)
 }
-
-// usualWait estimates slowFactor times the median time in which this region's peers answer a frame.
-//
-// Going round a slow peer helps only if the others are faster. When all are slow, the cause is this node,
-// the network or general overload, and second requests and new connections would keep it so. A peer
-// that is paused or dead gives no answers, so it does not move the estimate.
-type usualWait time.Duration
-
-func (u *usualWait) note(wait time.Duration) {
-	old := u.allowed()
-	step := old / estimateStep
-	if wait*slowFactor < old {
-		step = -step
-	}
-	*u = usualWait(min(old+step, mostAllowed))
-}
-
-func (u *usualWait) allowed() time.Duration { return max(leastAllowed, time.Duration(*u)) }

@@ -37,6 +37,7 @@ func (f *Fetcher) readLink(p *peer) error {
 		if frame, err = stream.RecvInto(reusable(frame)); err != nil {
 			return err
 		}
+		f.noteFrame()
 		in := reader{rest: frame}
 		kind := in.byte()
 		var r response

@@ -202,7 +202,7 @@ func (d *dispatcher) acknowledged(p *peer, cold bool) {
 	}
 	wait := p.waited(d.now)
 	if !p.far {
-		d.usual.note(wait)
+		d.usual.Note(patience, wait)
 	}
 	p.last, p.failingSince = good, time.Time{}
 	if wait >= d.allowed(p) || cold {

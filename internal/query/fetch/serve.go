@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -59,7 +58,7 @@ func (f *Fetcher) serve(ctx context.Context, stream *mesh.Stream) {
 		if frame, err = stream.RecvInto(reusable(frame)); err != nil {
 			return
 		}
-		if f.Replica.Store().IsLoaded() {
+		if f.noteFrame(); f.Replica.Store().IsLoaded() {
 			out.frame.begin(acknowledges)
 		} else {
 			out.frame.begin(acknowledgesCold)
@@ -90,7 +89,9 @@ type responder struct {
 	refs []list.Ref
 
 	scratch store.Scratch
-	solving subproblem.Scratch
+	// posed holds subproblems of one moment, and problems the same. They are solved together.
+	posed    []*asking
+	problems []subproblem.Set
 
 	// lingers is set once the frame is to wait for the disk, and lingerAfter is when one may again.
 	lingers     bool
@@ -148,8 +149,48 @@ func (out *responder) answerAll(asked []asking) {
 	newest := out.fetcher.Cache.View(head)
 	newest.Prefetch(out.refs)
 	for i := range asked {
-		out.give(&asked[i], head)
+		if a := &asked[i]; !out.pose(a, head) {
+			out.give(a, head)
+		}
 	}
+	out.solvePosed(head)
+}
+
+// pose sets a request aside for solvePosed, if it is a subproblem that the node can read.
+func (out *responder) pose(a *asking, head *replica.Snapshot) bool {
+	if a.form != subproblemForm {
+		return false
+	}
+	if len(out.posed) > 0 && out.posed[0].moment != a.moment {
+		out.solvePosed(head)
+	}
+	view, ok := out.viewFor(a, head)
+	if ok {
+		_, ok = out.fetcher.resolve(a, view.Plan)
+	}
+	if ok {
+		out.posed, out.problems = append(out.posed, a), append(out.problems, a.problem(view.Plan))
+	}
+	return ok
+}
+
+// solvePosed answers the subproblems that have been set aside. One that has no result is given its list.
+func (out *responder) solvePosed(head *replica.Snapshot) {
+	if len(out.posed) == 0 {
+		return
+	}
+	f := out.fetcher
+	view, _ := out.viewFor(out.posed[0], head)
+	f.Solver.Solve(out.problems, &view, resident.Reading{}, func(i int, r subproblem.Result) {
+		out.add(f.answerWith(out.posed[i], &r, view.Plan))
+		out.posed[i] = nil
+	})
+	for _, a := range out.posed {
+		if a != nil {
+			out.give(a, head)
+		}
+	}
+	out.posed, out.problems = emptied(out.posed), emptied(out.problems)
 }
 
 // viewFor returns the cache at the request's snapshot, or at the head if that is older. It fails
@@ -173,7 +214,7 @@ func (out *responder) viewFor(a *asking, head *replica.Snapshot) (resident.View,
 func (out *responder) give(a *asking, head *replica.Snapshot) {
 	f := out.fetcher
 	if view, ok := out.viewFor(a, head); ok && a.form != wideForm {
-		if name, ok := f.resolve(a, view.Plan); ok && (out.giveResult(a, &view) || out.giveList(a, &name, &view)) {
+		if name, ok := f.resolve(a, view.Plan); ok && out.giveList(a, &name, &view) {
 			return
 		}
 	}
@@ -191,35 +232,20 @@ func (out *responder) give(a *asking, head *replica.Snapshot) {
 	f.queueDisk(job)
 }
 
-func (out *responder) giveResult(a *asking, view *resident.View) bool {
-	answer, ok := out.fetcher.solve(a, view, resident.Reading{}, &out.solving)
-	if ok {
-		out.add(answer)
-	}
-	return ok
+// problem is for a subproblem that has been resolved under the plan.
+func (a *asking) problem(p *plan.Plan) subproblem.Set {
+	return subproblem.Set{ID: a.object, Relation: p.Relations[a.index]}
 }
 
-// solve answers a request that has been resolved, if it is a subproblem that can be solved from a given list and those in memory.
-func (f *Fetcher) solve(a *asking, view *resident.View, given resident.Reading, scratch *subproblem.Scratch) (_ response, ok bool) {
-	if a.form != subproblemForm {
-		return response{}, false
-	}
-	defer func() {
-		if cause := recover(); cause != nil { // The peer is then given the list, and goes on by itself.
-			_, *scratch, ok = fault.Bug(cause), subproblem.Scratch{}, false
-		}
-	}()
-	r, ok := f.Solver.Solve(subproblem.Set{ID: a.object, Relation: view.Plan.Relations[a.index]}, view, given, scratch)
-	if !ok {
-		return response{}, false
-	}
+// answerWith gives a result, or names the home that can go further.
+func (f *Fetcher) answerWith(a *asking, r *subproblem.Result, p *plan.Plan) response {
 	answer := a.answer(resident.Reading{List: r.Body, From: r.From, Through: r.Through})
 	answer.instead = solved
-	if home, ok := f.HomeOf(a.object); ok && r.IsOpenUnion(view.Plan) {
+	if home, ok := f.HomeOf(a.object); ok && r.IsOpenUnion(p) {
 		answer.instead, answer.list = referred, le.AppendUint16(nil, uint16(home))
 	}
 	f.solved.Add(1)
-	return answer, true
+	return answer
 }
 
 func (out *responder) giveList(a *asking, name *list.Name, view *resident.View) bool {
@@ -280,6 +306,13 @@ func (p *peerRead) run(d *diskReader) bool {
 	return !isLong
 }
 
+// addToBatch goes by the head. A job that is then answered at an earlier snapshot nearly always needs the same blocks.
+func (p *peerRead) addToBatch(d *diskReader) bool {
+	view := p.fetcher.Cache.View(p.fetcher.Replica.Head())
+	name, ok := p.fetcher.resolve(&p.asking, view.Plan)
+	return ok && d.addToBatch(&view, &name)
+}
+
 func (p *peerRead) refuse(*Fetcher) { p.reply(response{number: p.number}) }
 
 func (p *peerRead) isCostly() bool { return p.costly }
@@ -305,11 +338,14 @@ func (p *peerRead) read(d *diskReader) (_ response, isLong bool) {
 	if name.Widening == 0 && f.Cache.Admits(&name) {
 		view.Adopt(r)
 	}
-	if answer, ok := f.solve(&p.asking, &view, r, &d.solving); ok {
-		answer.list = slices.Clone(answer.list)
-		return answer, false
+	answer := p.answer(r)
+	if p.form == subproblemForm {
+		f.Solver.Solve([]subproblem.Set{p.problem(view.Plan)}, &view, r, func(_ int, result subproblem.Result) {
+			answer = f.answerWith(&p.asking, &result, view.Plan)
+			answer.list = slices.Clone(answer.list)
+		})
 	}
-	return p.answer(r), false
+	return answer, false
 }
 
 func (p *peerRead) reply(answer response) {

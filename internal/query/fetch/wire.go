@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -20,7 +19,7 @@ import (
 //	list:     side u8 | index of type | ID
 //	probe:    side u8 | index of kind | ID | subject's name
 //
-// From format.Level4 it may also have
+// It may also have
 //
 //	costly:    form u8                                         those that follow are costly, or no longer
 //	wide list: form u8 | index of type | ID | widening u8
@@ -107,11 +106,10 @@ func (f *requestFrame) add(q *question) {
 	if at.revision != f.at.revision || at.time != f.at.time {
 		b = binary.AppendUvarint(binary.AppendUvarint(append(b, snapshotForm), uint64(at.revision)), uint64(at.time))
 	}
-	costly := q.costly && q.at.Format >= format.Level4
-	if costly != f.costly {
+	if q.costly != f.costly {
 		b = append(b, costlyForm)
 	}
-	f.at, f.costly = at, costly
+	f.at, f.costly = at, q.costly
 	begin := func(form byte, index uint32) []byte {
 		return appendID(binary.AppendUvarint(append(b, form), uint64(index)), q.ID)
 	}

@@ -53,14 +53,14 @@ func encode(a *asking) []byte {
 	return frame.bytes
 }
 
-func TestRequestsAreMarkedCostlyOnlyOnceEveryPeerReadsTheMark(t *testing.T) {
-	for level, want := range map[format.Level]bool{format.Level3: false, format.Level4: true} {
+func TestACostlyRequestIsMarked(t *testing.T) {
+	for _, costly := range []bool{false, true} {
 		var frame requestFrame
-		frame.add(&question{Name: list.Name{Type: new(plan.Type)}, at: &replica.Snapshot{Plan: new(plan.Plan), Format: level}, costly: true})
+		frame.add(&question{Name: list.Name{Type: new(plan.Type)}, at: &replica.Snapshot{Plan: new(plan.Plan)}, costly: costly})
 		var got asking
 		in := reader{rest: frame.bytes}
-		if in.request(&got); in.failed || got.costly != want {
-			t.Errorf("at format %d, a costly request was read as %+v", level, got)
+		if in.request(&got); in.failed || got.costly != costly {
+			t.Errorf("a request whose mark is %v was read as %+v", costly, got)
 		}
 	}
 }

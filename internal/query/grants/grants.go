@@ -2,6 +2,7 @@
 // share dialog (grants.go), and those that one subject's having it rests on, for a write that requires it (grounds.go).
 //
 // Neither decides a check. Both go down from the resource a level at a time, and read relationships by name.
+// If that is a long way to few grants, a list finds them from below (survey.go).
 package grants
 
 import (
@@ -116,19 +117,69 @@ type listing struct {
 	// found holds the places in the order in which they were found, and pending those that are to be visited.
 	found, pending []place
 	rows           map[tuple.Subject][]tuple.Tuple
-	more           bool
+	// hasAllRows is set if those come from a survey.
+	more, hasAllRows bool
 }
 
 // List returns up to the limit of grants, with bans first and otherwise the nearest first. It reports whether there may be more.
 // The query must be valid under the snapshot's schema. The memory of the result stays charged to the context's grant.
 func List(ctx context.Context, graph Graph, at *replica.Snapshot, q Query) (grants []Grant, more bool, _ error) {
-	l := &listing{reader: newReader(ctx, graph, at), Query: q, ways: map[place]ways{}, rows: map[tuple.Subject][]tuple.Tuple{}}
+	l, err := walkOrSurvey(ctx, graph, at, q)
+	if err != nil {
+		return nil, false, err
+	}
+	grants, more = l.grants()
+	return grants, more, nil
+}
+
+func (l *listing) grants() (grants []Grant, more bool) {
+	for _, bans := range [...]bool{true, false} {
+		for _, p := range l.found {
+			if isBan := p.role.Effect == Ban; isBan == bans && len(grants) <= l.Limit {
+				grants = l.appendGrants(grants, p)
+			}
+		}
+	}
+	return grants[:min(len(grants), l.Limit)], l.more || len(l.pending) > 0 || len(grants) > l.Limit
+}
+
+// A walk is followed by a survey of half its cost once it has taken firstSurveySteps, and whenever those have grown by surveyGrowth.
+const firstSurveySteps, surveyGrowth = 2048, 4
+
+// walkOrSurvey returns a listing that has been to all the places that matter, or to as many as it may.
+func walkOrSurvey(ctx context.Context, graph Graph, at *replica.Snapshot, q Query) (*listing, error) {
+	l := newListing(newReader(ctx, graph, at), q)
+	for steps := firstSurveySteps; ; steps *= surveyGrowth {
+		if err := l.walk(ctx, steps); err != nil || l.steps <= steps || (len(l.pending) == 0 && !l.more) {
+			return l, err
+		}
+		s := survey{reader: newReader(ctx, graph, at), maxSteps: l.steps / 2}
+		rows, err := s.run(ctx, q)
+		if rows != nil {
+			l.memory.Release()
+			l = newListing(s.reader, q)
+			l.rows, l.hasAllRows = rows, true
+			return l, l.walk(ctx, maxSteps)
+		}
+		if s.memory.Release(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func newListing(r reader, q Query) *listing {
+	l := &listing{reader: r, Query: q, ways: map[place]ways{}, rows: map[tuple.Subject][]tuple.Tuple{}}
 	l.reach(place{set: q.Set}, &way{to: q.Set.Object})
-	for len(l.pending) > 0 && !l.exhausted() {
+	return l
+}
+
+// walk visits the pending places, until it has taken more than so many steps in all.
+func (l *listing) walk(ctx context.Context, steps int) error {
+	for len(l.pending) > 0 && !l.exhausted() && l.steps <= steps {
 		some := l.pending[:min(len(l.pending), concurrentReads)]
 		l.pending = l.pending[len(some):]
 		if err := l.readAll(ctx, some); err != nil {
-			return nil, false, err
+			return err
 		}
 		for _, p := range some {
 			ws := l.ways[p]
@@ -137,14 +188,7 @@ func List(ctx context.Context, graph Graph, at *replica.Snapshot, q Query) (gran
 			}
 		}
 	}
-	for _, bans := range [...]bool{true, false} {
-		for _, p := range l.found {
-			if isBan := p.role.Effect == Ban; isBan == bans && len(grants) <= q.Limit {
-				grants = l.appendGrants(grants, p)
-			}
-		}
-	}
-	return grants[:min(len(grants), q.Limit)], l.more || len(l.pending) > 0 || len(grants) > q.Limit, nil
+	return nil
 }
 
 func (l *listing) reach(p place, w *way) {
@@ -169,7 +213,7 @@ func (l *listing) readAll(ctx context.Context, places []place) error {
 	var sets []tuple.Subject
 	var filters []tuple.Filter
 	for _, p := range places {
-		if _, isRead := l.rows[p.set]; !isRead && l.definitionOf(p.set).Expr == nil {
+		if _, isRead := l.rows[p.set]; !isRead && !l.hasAllRows && l.definitionOf(p.set).Expr == nil {
 			l.rows[p.set], sets, filters = nil, append(sets, p.set), append(filters, rowsOf(p.set.Object, p.set.Relation))
 		}
 	}

@@ -14,11 +14,12 @@ import (
 	"quillhouse.example/pemba/internal/storage/saved"
 )
 
-// FileName is that of the saved halo, in a node's directory.
+// FileName is that of the saved halo, in a node's directory. The changes since are in a directory beside it.
 const FileName = "halo"
 
-// A save is due at once if a part in grownShare of the lists have been read since the last.
-const grownShare = 8
+// A save is due at once if a part in grownShare of the lists have been read since the last. It is due too after a change for
+// each listsPerChange lists, since a start has to read again each list of the halo that has changed.
+const grownShare, listsPerChange = 8, 16
 
 // saving is when the halo was last saved.
 type saving struct {
@@ -29,16 +30,19 @@ type saving struct {
 	savedReads uint64
 }
 
-func (h *Halo) staleness(t *table) saved.Staleness {
+// isSaveDue reports false while the file and the changes since are all that a start needs.
+func (h *Halo) isSaveDue(t *table) bool {
+	changes, areRecorded := h.unsaved.Backlog(h.savedRevision)
+	if !areRecorded {
+		changes = int(h.head.Revision - h.savedRevision)
+	}
 	switch {
-	case h.head.Revision-h.savedRevision >= saved.MostRevisions:
-		return saved.Expiring
 	case h.savedRevision < h.head.SchemaRevision, int(h.counts.Read-h.savedReads)*grownShare > t.lists():
-		return saved.Outdated
-	case h.head.Revision-h.savedRevision >= saved.ManyRevisions, h.lastImport.After(h.lastSave.Ended):
-		return saved.Behind
+		return h.lastSave.IsDue(saved.Outdated)
+	case changes >= max(saved.ManyRevisions, t.lists()/listsPerChange), h.lastImport.After(h.lastSave.Ended):
+		return h.lastSave.IsDue(saved.Behind)
 	default:
-		return saved.Slight
+		return !areRecorded && h.lastSave.IsDue(saved.Slight)
 	}
 }
 
@@ -52,10 +56,11 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	isWhole := h.filled && len(h.gaps) == 0 && len(h.imports) == 0 && t.marks == nil
-	if h.config.FS == nil || !isWhole || t.lists() == 0 || t.tangled != nil || h.isSaving || !h.lastSave.IsDue(h.staleness(t)) {
+	if h.config.FS == nil || !isWhole || t.lists() == 0 || t.tangled != nil || h.isSaving || !h.isSaveDue(t) {
 		return
 	}
 	at := h.head
+	h.unsaved.Mark()
 	d := description{
 		Buckets: len(t.buckets), Bytes: int(t.sizeBytes.Load()), Types: slices.Clone(t.types), Layouts: maps.Clone(t.layouts), Cut: t.cut,
 		Scope: h.scope.Types, Rooted: h.rooted, Loosened: h.loosened,
@@ -75,6 +80,9 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 			h.isSaving, h.lastSave = false, attempt.End()
 			if err == nil {
 				h.counts.Saves++
+				h.unsaved.Forget(at.Revision)
+			} else if ctx.Err() == nil {
+				h.unsaved.Stop()
 			}
 		})
 	})
@@ -89,24 +97,39 @@ func (h *Halo) writeFile(ctx context.Context, attempt *saved.Attempt, at *replic
 	return file.Write(int64(d.Bytes), func(w io.Writer) error { return encode(ctx, w, d, buckets, func() { attempt.Rest(pace) }) })
 }
 
-// giveWay removes the file if the data may soon need its space.
+// giveWay removes the file if the data may soon need its space, and the changes if the file has gone.
 func (h *Halo) giveWay() {
-	if h.config.FS != nil && h.file().GiveWay() {
+	if h.config.FS == nil {
+		return
+	}
+	if h.file().GiveWay() {
 		h.config.Logger.Warn("the saved halo is removed because the disk is short of space, so the next start will take longer to warm")
+	}
+	var hasFile bool
+	h.locked(func() { hasFile = h.isSaving }) // Only this goroutine begins a save.
+	if !hasFile && !h.file().Exists() {
+		h.unsaved.Stop()
 	}
 }
 
 func (h *Halo) removeFile() {
 	if h.config.FS != nil {
 		h.file().Remove()
+		h.unsaved.Stop()
 	}
 }
 
 // readFile returns the saved halo, or nil if there is none that is beyond doubt.
-func (h *Halo) readFile(ctx context.Context, scope Scope) (found *savedHalo) {
+func (h *Halo) readFile(ctx context.Context, scope Scope, background *sync.WaitGroup) (found *savedHalo) {
 	if h.config.FS == nil {
 		return nil
 	}
+	h.keepRecording.Do(func() {
+		if h.file().Exists() {
+			h.unsaved.Recover(ctx)
+		}
+		background.Go(func() { h.unsaved.Run(ctx) })
+	})
 	err := h.file().Read(func(r io.Reader) (err error) {
 		found, err = decode(ctx, r, scope.MaxBytes+scope.MaxBytes/batchShare, func(d *description) error {
 			err := h.judge(ctx, d)
@@ -131,7 +154,7 @@ func (h *Halo) judge(ctx context.Context, d *description) error {
 	if best := 1 << indexBitsFor(h.config.MemoryBytes); d.Buckets < best/2 || d.Buckets > 2*best {
 		return errors.New("it was made for a very different size of memory")
 	}
-	if err := d.Confirm(ctx, h.config.Source); err != nil {
+	if err := h.unsaved.Chain().Confirm(ctx, d.Stamp); err != nil {
 		return err
 	}
 	h.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,5 +87,45 @@ func TestASavedHaloNeedsLittleMoreThanItsSizeAndGivesWayToTheData(t *testing.T) 
 		if _, err := files.Stat(FileName); err == nil {
 			t.Error("the file stays on a disk that is nearly full")
 		}
+	})
+}
+
+func TestAHaloSavesOnlyItsChangesAndOutlastsTheLogWithThem(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.grow()
+		time.Sleep(saved.IdlePause)
+		saves := w.State().Saves
+		for range 3 {
+			w.write(w.moves(2))
+			time.Sleep(saved.IdlePause + 2*tick)
+		}
+		if s := w.State(); saves == 0 || s.Saves != saves {
+			t.Errorf("after %d saves, three writes led to %d more", saves, s.Saves-saves)
+		}
+		w.stop()
+		w.trimmed, w.forgotten = w.newest().Revision, w.newest().Revision
+		w.write(w.moves(2))
+		w.start()
+		if needed, s := w.expectComplete(), w.State(); s.Restored == 0 || int(s.Read) > needed/3 || s.Saves > 0 {
+			t.Errorf("a halo that needs %d lists is %+v", needed, s)
+		}
+		w.probe(10 * folders)
+	})
+}
+
+func TestASavedHaloDoesNotRelyOnChangesThatASchemaLeftOut(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.grow()
+		time.Sleep(saved.IdlePause)
+		w.setSchema(strings.Replace(folderSchema, "parent->view", "parent", 1))
+		w.write(w.moves(folders))
+		w.setSchema(folderSchema)
+		w.stop()
+		must.Get(w.unsaved.Flush(w.Context()))
+		w.start()
+		if w.expectComplete(); w.State().Restored == 0 {
+			t.Error("the saved halo was thrown away")
+		}
+		w.probe(10 * folders)
 	})
 }

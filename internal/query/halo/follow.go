@@ -21,6 +21,7 @@ const bytesPerEdit, mostEdits = 256, 256
 func (h *Halo) Reset(head *replica.Snapshot) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.unsaved.Reset(head)
 	h.addGap(gap{last: head.Revision, cause: lostRecords})
 	if t := h.table.Load(); t != nil {
 		t.layouts.update(head.Plan)
@@ -33,6 +34,7 @@ func (h *Halo) Reset(head *replica.Snapshot) {
 func (h *Halo) Apply(records []list.Resolved, head *replica.Snapshot) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.unsaved.Apply(records, head)
 	h.stampOldImports()
 	t := h.table.Load()
 	for i := range records {
@@ -138,7 +140,7 @@ func (h *Halo) applyImport(t *table, record *change.Record, p *plan.Plan) {
 		h.addGap(gap{first: record.Revision, last: record.Revision, cause: largeImport, plan: p})
 	default:
 		for _, key := range touched.Keys() {
-			h.stamps.markExcerpts(key)
+			h.stamps.markSubgraphs(key)
 			t.doubt(key)
 		}
 		h.stampLater(record.Revision, touched.Keys())

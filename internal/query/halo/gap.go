@@ -36,6 +36,7 @@ type gap struct {
 	plan  *plan.Plan
 	types map[string]bool
 	saved tuple.Revision
+	chain saved.Chain
 }
 
 type cause uint8
@@ -47,7 +48,7 @@ const (
 	largeImport
 	// A newLayout has changed all the lists of the gap's types.
 	newLayout
-	// For a restart, the log is read from the revision that was saved, through the snapshot before.
+	// For a restart, the gap's chain and then the log are read from the revision that was saved, through the snapshot before.
 	restart
 )
 
@@ -165,7 +166,7 @@ func kindsByType(p *plan.Plan, selects func(*plan.Kind) bool) [][]*plan.Kind {
 // replay cannot edit lists, since later records may already have.
 func (h *Halo) replay(ctx context.Context, t *table, g gap) error {
 	allowed := h.allowedEdges(t) + saved.ManyRevisions
-	err := h.config.Source.Replay(ctx, g.saved, g.before, func(record *list.Resolved) error {
+	err := g.chain.Replay(ctx, g.saved, g.before, func(record *list.Resolved) error {
 		const touchedBytesPerEdge = 16
 		if allowed -= len(record.Changes) + len(record.Data)/touchedBytesPerEdge; allowed < 0 {
 			return errLargerThanHalo

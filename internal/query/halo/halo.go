@@ -16,6 +16,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -107,9 +108,14 @@ type Config struct {
 // Halo is a replica.Observer. It holds no list until it runs.
 type Halo struct {
 	config Config
-	// These wake the loops of survey.go, gap.go and excerpt.go.
-	wakeSurvey, wakeGaps, wakeExcerpts chan struct{}
-	demand                             demand
+	// These wake the loops of survey.go, gap.go and subgraph.go.
+	wakeSurvey, wakeGaps, wakeSubgraphs chan struct{}
+	demand                              demand
+	// yield lets other goroutines run.
+	yield func()
+	// unsaved records the changes of inner objects since the last save, and keepRecording has it written from then on.
+	unsaved       *saved.Changes
+	keepRecording sync.Once
 
 	stamps stamps
 	// unstamped is never nil. It is replaced, and never changed.
@@ -136,16 +142,17 @@ type Halo struct {
 // Counts is what a halo has done.
 type Counts struct {
 	// Read counts the lists that have come from their owners, and Restored those from the saved file.
-	Read, Restored          uint64
-	Saves, Sweeps, Excerpts uint64
+	Read, Restored           uint64
+	Saves, Sweeps, Subgraphs uint64
 	// Extended counts the objects that Extend has added.
 	Extended uint64
 }
 
 // New returns an empty halo.
 func New(config Config) *Halo {
-	h := &Halo{config: config, wakeSurvey: make(chan struct{}, 1), wakeGaps: make(chan struct{}, 1), wakeExcerpts: make(chan struct{}, 1)}
+	h := &Halo{config: config, wakeSurvey: make(chan struct{}, 1), wakeGaps: make(chan struct{}, 1), wakeSubgraphs: make(chan struct{}, 1)}
 	h.stamps.cells, h.former = newStampCells(config.MemoryBytes), arena.New(min(config.MemoryBytes/formerShare, mostFormerBytes))
+	h.yield, h.unsaved = runtime.Gosched, h.file().Changes(config.Source, isStamped, config.MemoryBytes, config.Logger)
 	h.unstamped.Store(new([]unstampedImport))
 	h.gapsFrom.Store(math.MaxUint64)
 	return h
@@ -155,7 +162,7 @@ func New(config Config) *Halo {
 func (h *Halo) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { h.keepClosingGaps(ctx) })
-	loops.Go(func() { h.keepExcerpting(ctx) })
+	loops.Go(func() { h.keepSubgraphFresh(ctx) })
 	h.keepSurveying(ctx, &loops)
 	loops.Wait()
 }
@@ -249,7 +256,7 @@ func (h *Halo) State() State {
 	s := State{Counts: h.counts}
 	if t := h.table.Load(); t != nil {
 		s.Bytes, s.Lists, s.Wanted = int(t.sizeBytes.Load())+t.marks.sizeBytes()+h.former.Usage().Bytes, t.lists(), h.countWanted(t)
-		s.Bytes += h.stamps.excerpt.Load().sizeBytes()
+		s.Bytes += h.stamps.subgraph.Load().sizeBytes()
 		s.Filled, s.Behind, s.Cut = h.filled, len(h.gaps) > 0, t.cut
 	}
 	return s

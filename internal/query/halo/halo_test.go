@@ -193,7 +193,7 @@ func TestASavedHaloIsUsedOnlyIfItIsBeyondDoubt(t *testing.T) {
 		restored, readsAll bool
 	}{
 		"stale":           {func(w *world) { w.write(w.moves(10)); w.load(w.moves(10), false); w.load(w.moves(10), true) }, true, false},
-		"past the log":    {func(w *world) { w.write(w.moves(30)); w.trimmed = true }, true, true},
+		"past the log":    {func(w *world) { w.write(w.moves(30)); w.trimmed = w.newest().Revision }, true, true},
 		"another history": {func(w *world) { w.write(w.moves(30)); w.records[len(w.records)-1].Updates, w.history = nil, "other" }, false, true},
 		"a later schema": {func(w *world) {
 			w.load(w.moves(10), false)

@@ -1,6 +1,12 @@
 package halo
 
-import "quillhouse.example/pemba/internal/model/plan"
+import (
+	"maps"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/storage/saved"
+)
 
 // layouts says, by the name of each kind of inner object's relationship, how a table's lists hold it. A kind stays when a
 // schema drops it, since lists may still have its expired relationships.
@@ -35,12 +41,17 @@ func (ls layouts) update(p *plan.Plan) (changed map[string]bool) {
 	return changed
 }
 
-// skipTo is update for lists whose changes are to be found by replaying the log under the plan. That cannot see the
-// deletions of a kind which the plan lacks, so such a kind's type counts as changed too.
-func (ls layouts) skipTo(p *plan.Plan) (changed map[string]bool) {
-	kept := layouts{}
+// skipTo is update for lists whose changes are to be found by replaying a chain and the log under the plan. That cannot see
+// the deletions of a kind which the plan lacks, or the changes that the chain has missed. Such a kind's type counts as changed too.
+func (ls layouts) skipTo(p *plan.Plan, chain saved.Chain) (changed map[string]bool) {
+	kept, missed := layouts{}, chain.Missed(slices.Collect(maps.Keys(ls)))
 	kept.update(p)
 	changed = ls.update(p)
+	for name, is := range kept {
+		if is.Listed && missed[name] {
+			changed[is.Type] = true
+		}
+	}
 	for name, was := range ls {
 		if _, stays := kept[name]; !stays {
 			changed[was.Type] = true

@@ -12,7 +12,7 @@ import (
 type Number = number
 
 // Reader reads the halo by numbers, at one revision, and so follows a link without looking anything up.
-// All that it gives is right only if it IsExact afterwards.
+// All that it gives is right only if it IsExact afterwards. The zero value has no object.
 type Reader struct {
 	halo  *Halo
 	table *table
@@ -30,10 +30,19 @@ func (h *Halo) Reader(at tuple.Revision) (Reader, bool) {
 }
 
 // IsExact reports whether every number has named the same object throughout.
-func (r *Reader) IsExact() bool { return r.table.epoch.Load() == r.epoch }
+func (r *Reader) IsExact() bool { return r.table == nil || r.table.epoch.Load() == r.epoch }
+
+// Revision returns the one that it reads at.
+func (r *Reader) Revision() tuple.Revision { return r.at }
+
+// IsClosed reports whether the halo is likely to have all that its objects, and the node's own, lead to.
+func (r *Reader) IsClosed() bool { return r.table != nil && r.table.isClosed.Load() }
 
 // Find returns an object's number, if it has one.
 func (r *Reader) Find(id ident.ID) (Number, bool) {
+	if r.table == nil {
+		return 0, false
+	}
 	n, _, ok := r.table.find(id)
 	return n, ok
 }
@@ -44,37 +53,50 @@ func (r *Reader) HasList(id ident.ID) bool {
 	return ok && b.form(n.position()).hasList()
 }
 
+// AppendList is Halo.AppendList at the reader's revision.
+func (r *Reader) AppendList(dst list.List, id ident.ID, maxBytes int) (_ list.List, from tuple.Revision, ok bool) {
+	if r.table == nil {
+		return dst, 0, false
+	}
+	return r.halo.AppendList(dst, id, r.at, maxBytes)
+}
+
 // Overlap is how many objects are worth prefetching together.
-const Overlap = 16
+const Overlap = 32
+
+// PrefetchIDs makes Find of some objects quicker.
+func (r *Reader) PrefetchIDs(ids []ident.ID) {
+	if r.table != nil {
+		r.table.prefetch(ids)
+	}
+}
 
 // Prefetch makes Open of up to Overlap objects quicker. Each would wait for memory four times, and here those waits overlap.
 func (r *Reader) Prefetch(numbers []Number) {
-	t := r.table
+	t, burst := r.table, make(prefetch.Burst, 0, 4*Overlap)
 	for _, n := range numbers {
-		prefetch.One(&t.buckets[n.index()])
+		burst = prefetch.Append(burst, &t.buckets[n.index()])
 	}
+	burst = burst.Start()
 	for _, n := range numbers {
-		if h := t.buckets[n.index()].Load(); h != nil {
-			prefetch.One(h)
-		}
+		burst = prefetch.Append(burst, t.buckets[n.index()].Load())
 	}
-	var holders [Overlap]bucket
-	for i, n := range numbers {
+	burst = burst.Start()
+	for _, n := range numbers {
 		if b, ok := t.holder(n); ok {
-			holders[i] = b
-			prefetch.Two(&b.fingerprints()[n.position()], &b.forms()[n.position()])
-			prefetch.Two(&b.rows()[n.position()*rowBytes], &b.rows()[max(n.position()*rowBytes-1, 0)])
+			rows, at := b.rows(), n.position()
+			burst = prefetch.Append(prefetch.Append(burst, &b.fingerprints()[at]), &b.forms()[at])
+			burst = prefetch.Append(prefetch.Append(burst, &rows[(at+1)*rowBytes-1]), &rows[max(at*rowBytes-rowBytes/2, 0)])
 		}
 	}
-	for i, n := range numbers {
-		if b := &holders[i]; b.count > 0 {
+	burst = burst.Start()
+	for _, n := range numbers {
+		if b, ok := t.holder(n); ok {
 			cell, _ := r.halo.stamps.cell(b.id(n).Lo)
-			prefetch.One(cell)
-			if l := b.list(n.position()); len(l) > 0 {
-				prefetch.One(&l[0])
-			}
+			burst = prefetch.AppendSlice(prefetch.Append(burst, cell), b.list(n.position()), 1)
 		}
 	}
+	burst.Start()
 }
 
 // Object is what a number stands for.
@@ -82,25 +104,45 @@ type Object struct {
 	ID ident.ID
 	// IsWanted is set if the halo is about to read its list.
 	IsWanted bool
-	// IsPlain is set if its list has only links to numbered objects, with no conditions or expiry. Otherwise Halo.AppendList may have it.
+	// IsPlain is set if its list has only links to numbered objects, with no conditions or expiry. Otherwise AppendList may have it.
 	IsPlain bool
-	links   packed
+	// A plain object has had its runs, with LinkCount links in all, since the revision From.
+	Runs      []Run
+	LinkCount int
+	From      tuple.Revision
 }
 
-// Open returns the object that has a number.
-func (r *Reader) Open(n Number) Object {
+// Run is an object's links of one kind.
+type Run struct {
+	Tag plan.Tag
+	Links
+}
+
+// ID returns that of the object which has a number. A position that has been freed keeps its ID until it is used again.
+func (r *Reader) ID(n Number) ident.ID {
+	if b, ok := r.table.holder(n); ok {
+		return b.id(n)
+	}
+	return ident.ID{}
+}
+
+// Open overwrites an object with the one that has a number, and reuses its memory.
+func (r *Reader) Open(n Number, o *Object) {
+	*o = Object{Runs: o.Runs[:0]}
 	b, ok := r.table.holder(n)
 	if !ok {
-		return Object{}
+		return
 	}
-	f := b.form(n.position()) // A position that has been freed keeps its ID until it is used again.
-	o := Object{ID: b.id(n), IsWanted: f != 0 && f.state() == wanted}
+	f := b.form(n.position())
+	o.ID, o.IsWanted = b.id(n), f != 0 && f.state() == wanted
 	l, ok := r.table.stored(&b, n)
-	o.links, o.IsPlain = l.packed, ok && len(l.edits) == 0 && r.halo.stamps.get(list.Shorten(o.ID)) <= r.at
-	for run, rest, ok := l.packed.next(); ok; run, rest, ok = rest.next() {
-		o.IsPlain = o.IsPlain && len(run.verbatim) == 0
+	o.From = r.halo.stamps.get(list.Shorten(o.ID))
+	o.IsPlain = ok && len(l.edits) == 0 && o.From <= r.at
+	for rest := l.packed; len(rest) > 0 && o.IsPlain; {
+		var run packedRun
+		run, rest, _ = rest.next()
+		o.IsPlain, o.LinkCount, o.Runs = run.links != nil, o.LinkCount+run.links.Len(), append(o.Runs, Run{run.tag, run.links})
 	}
-	return o
 }
 
 // Links holds the numbers of the objects that some relationships lead to.
@@ -111,13 +153,3 @@ func (l Links) Len() int { return len(l) / numberBytes }
 
 // At returns one of them.
 func (l Links) At(i int) Number { return number(le.Uint32(l[i*numberBytes:])) }
-
-// Links returns a plain object's links of one kind.
-func (o *Object) Links(tag plan.Tag) Links {
-	for run, rest, ok := o.links.next(); ok; run, rest, ok = rest.next() {
-		if run.tag == tag {
-			return run.links
-		}
-	}
-	return nil
-}

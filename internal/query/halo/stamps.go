@@ -27,8 +27,8 @@ type stamps struct {
 	floor atomic.Uint64
 	cells []stampCell
 	// These two are told of every change, and may be nil. The second is about to replace the first.
-	excerpt     atomic.Pointer[Excerpt]
-	nextExcerpt *Excerpt
+	subgraph     atomic.Pointer[Subgraph]
+	nextSubgraph *Subgraph
 }
 
 // stampCell has the revision of its last change above that change's check bits. Invariant: earlier <= last>>checkBits.
@@ -52,13 +52,13 @@ func (s *stamps) get(key list.ShortKey) tuple.Revision {
 	return tuple.Revision(max(stamp, s.floor.Load()))
 }
 
-func (s *stamps) markExcerpts(key list.ShortKey) {
-	s.excerpt.Load().mark(key)
-	s.nextExcerpt.mark(key)
+func (s *stamps) markSubgraphs(key list.ShortKey) {
+	s.subgraph.Load().mark(key)
+	s.nextSubgraph.mark(key)
 }
 
 func (s *stamps) raise(key list.ShortKey, to tuple.Revision) {
-	if s.markExcerpts(key); s.get(key) >= to {
+	if s.markSubgraphs(key); s.get(key) >= to {
 		return
 	}
 	c, check := s.cell(key)
@@ -73,6 +73,6 @@ func (s *stamps) raise(key list.ShortKey, to tuple.Revision) {
 
 func (s *stamps) raiseAll(to tuple.Revision) {
 	s.floor.Store(max(s.floor.Load(), uint64(to)))
-	s.excerpt.Store(nil)
-	s.nextExcerpt = nil
+	s.subgraph.Store(nil)
+	s.nextSubgraph = nil
 }

@@ -59,7 +59,7 @@ func (h *Halo) keepSurveying(ctx context.Context, background *sync.WaitGroup) {
 	timer := time.NewTimer(tick)
 	defer timer.Stop()
 	for pause.For(ctx, gatherTime) {
-		t, known := h.rescope(ctx)
+		t, known := h.rescope(ctx, background)
 		wait := tick
 		if !known || (t != nil && !h.survey(ctx, t)) {
 			wait = retryTime
@@ -80,7 +80,7 @@ func (h *Halo) keepSurveying(ctx context.Context, background *sync.WaitGroup) {
 }
 
 // rescope takes the present scope if that is known, and returns the table, which is nil for an empty scope.
-func (h *Halo) rescope(ctx context.Context) (_ *table, known bool) {
+func (h *Halo) rescope(ctx context.Context, background *sync.WaitGroup) (_ *table, known bool) {
 	var head *replica.Snapshot
 	h.locked(func() { head = h.head })
 	t := h.table.Load()
@@ -101,7 +101,7 @@ func (h *Halo) rescope(ctx context.Context) (_ *table, known bool) {
 		})
 		h.removeFile()
 	case t == nil:
-		saved := h.readFile(ctx, scope)
+		saved := h.readFile(ctx, scope, background)
 		h.locked(func() { h.begin(scope, saved) })
 	default:
 		h.locked(func() { h.changeScope(t, scope) })
@@ -117,11 +117,11 @@ func (h *Halo) begin(scope Scope, saved *savedHalo) {
 		t, h.scope.Types, h.rooted, h.loosened = saved.table, saved.Scope, saved.Rooted, saved.Loosened
 		h.counts.Restored += uint64(t.lists())
 		h.stamps.raiseAll(h.head.Revision)
-		h.gaps = []gap{{last: h.head.Revision, cause: restart, before: h.head, saved: saved.Revision}}
-		if saved.SchemaRevision != h.head.SchemaRevision {
-			if changed := t.layouts.skipTo(h.head.Plan); len(changed) > 0 {
-				h.gaps = append(h.gaps, gap{last: h.head.Revision, cause: newLayout, before: h.head, types: changed})
-			}
+		chain := h.unsaved.Chain().Since(saved.Revision)
+		h.gaps = []gap{{last: h.head.Revision, cause: restart, before: h.head, saved: saved.Revision, chain: chain}}
+		h.savedRevision, h.savedReads = saved.Revision, h.counts.Read
+		if changed := t.layouts.skipTo(h.head.Plan, chain); len(changed) > 0 {
+			h.gaps = append(h.gaps, gap{last: h.head.Revision, cause: newLayout, before: h.head, types: changed})
 		}
 		h.publishGaps()
 	} else {
@@ -178,6 +178,7 @@ func (h *Halo) survey(ctx context.Context, t *table) bool {
 		h.failingSince = time.Now()
 	}
 	isComplete := ok && !stoppedEarly && len(h.gaps) == 0 && h.rooted == h.scope.Slots
+	t.isClosed.Store(isComplete && !t.cut && t.tangled == nil)
 	switch {
 	case isComplete && t.cut && !h.warned:
 		h.warned = true

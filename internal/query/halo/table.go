@@ -68,6 +68,8 @@ type table struct {
 	long      sync.Map
 	epoch     atomic.Uint64
 	sizeBytes atomic.Int64
+	// isClosed is set if the last survey left it with all that its objects lead to.
+	isClosed atomic.Bool
 
 	// The rest is the writer's.
 	maxBytes int
@@ -272,27 +274,30 @@ func (t *table) doubt(key list.ShortKey) {
 }
 
 // prefetch makes it quicker to find some objects, if that follows soon. Any goroutine may call it.
-func (t *table) prefetch(ids []ident.ID) {
-	for _, id := range ids {
-		prefetch.One(&t.buckets[t.indexOf(id.Lo)])
-	}
-	for _, id := range ids {
-		if h := t.buckets[t.indexOf(id.Lo)].Load(); h != nil {
-			prefetch.One(h)
+func (t *table) prefetch(all []ident.ID) {
+	burst := make(prefetch.Burst, 0, 8*Overlap)
+	for ids := range slices.Chunk(all, Overlap) {
+		for _, id := range ids {
+			burst = prefetch.Append(burst, &t.buckets[t.indexOf(id.Lo)])
 		}
-	}
-	for _, id := range ids {
-		if b := t.bucket(t.indexOf(id.Lo)); b.count > 0 {
-			prefetch.Slice(b.fingerprints(), maxEntries)
-			prefetch.Slice(b.forms(), maxEntries)
-			prefetch.One(&b.rows()[b.count*rowBytes-1])
+		burst = burst.Start()
+		for _, id := range ids {
+			burst = prefetch.Append(burst, t.buckets[t.indexOf(id.Lo)].Load())
 		}
-	}
-	for _, id := range ids {
-		b := t.bucket(t.indexOf(id.Lo))
-		if position := b.next(id.Lo, 0); position >= 0 {
-			prefetch.Slice(b.rows()[position*rowBytes:], rowBytes)
+		burst = burst.Start()
+		for _, id := range ids {
+			if b := t.bucket(t.indexOf(id.Lo)); b.count > 0 {
+				burst = prefetch.AppendSlice(prefetch.AppendSlice(burst, b.fingerprints(), maxEntries), b.forms(), maxEntries)
+			}
 		}
+		burst = burst.Start()
+		for _, id := range ids {
+			b := t.bucket(t.indexOf(id.Lo))
+			if position := b.next(id.Lo, 0); position >= 0 {
+				burst = prefetch.AppendSlice(burst, b.rows()[position*rowBytes:], rowBytes)
+			}
+		}
+		burst = burst.Start()
 	}
 }
 

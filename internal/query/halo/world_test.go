@@ -55,7 +55,8 @@ type world struct {
 	history        string
 	maxBytes       int
 	failing        bool
-	trimmed        bool
+	// The log has no records before trimmed, and the node no history before forgotten.
+	trimmed, forgotten tuple.Revision
 }
 
 func inWorld(t *testing.T, test func(*world)) {
@@ -81,6 +82,7 @@ func slotRange(first, end ident.Slot) (slots ident.SlotSet) {
 func (w *world) start() {
 	step := func() { time.Sleep(w.stepTime) }
 	h := New(Config{Source: w, MemoryBytes: 16 << 20, FS: w.files, Pacer: func() func() { return step }, Logger: slog.New(slog.DiscardHandler)})
+	h.yield = func() { time.Sleep(sliceEdges * w.stepTime) }
 	h.Reset(w.newest())
 	ctx, cancel := context.WithCancel(w.Context())
 	var running sync.WaitGroup
@@ -151,7 +153,7 @@ func (w *world) Replay(_ context.Context, after tuple.Revision, through *replica
 	time.Sleep(25 * time.Millisecond)
 	var records []*change.Record
 	w.set(func() {
-		if records = w.records[after+1 : through.Revision+1]; w.trimmed {
+		if records = w.records[after+1 : through.Revision+1]; after < w.trimmed {
 			records, err = nil, change.ErrTrimmed
 		}
 	})
@@ -164,7 +166,7 @@ func (w *world) Replay(_ context.Context, after tuple.Revision, through *replica
 func (w *world) Identify(_ context.Context, revision tuple.Revision) (string, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if int(revision) >= len(w.lists) {
+	if int(revision) >= len(w.lists) || revision < w.forgotten {
 		return "", errors.New("the log has no such record")
 	}
 	return fmt.Sprint(w.history, revision), nil

@@ -85,7 +85,7 @@ func (h *Homes) ask(ctx context.Context, home ident.Slot, q searchRequest, stand
 	for {
 		var isFull, standsIn atomic.Bool
 		try, giveUp := context.WithCancel(ctx)
-		replica.Errand[ident.Slot, searchRequest, searchReply]{
+		replica.Scatter[ident.Slot, searchRequest, searchReply]{
 			Method: searchMethod, Local: h.serveSearch, Slot: func(slot *ident.Slot) ident.Slot { return *slot },
 			Request: func([]*ident.Slot) searchRequest { return q },
 			Take:    func(_ []*ident.Slot, given searchReply) { reply, ok = given, true },

@@ -46,7 +46,6 @@ type Config struct {
 	Replica  *replica.Replica
 	Endpoint *mesh.Endpoint
 	Halo     *halo.Halo
-	Solver   *subproblem.Solver
 	Skeleton *skeleton.Keeper
 	// MemoryBytes is the node's memory for all lists.
 	MemoryBytes int
@@ -152,11 +151,11 @@ func (h *Homes) Run(ctx context.Context) {
 // findTangled returns some of the halo's types, from samples of the node's own relationships.
 func (h *Homes) findTangled(ctx context.Context) (tangled []string) {
 	head := h.config.Replica.Head()
-	shapes, view := h.config.Solver.Shapes(head), h.config.Skeleton.View(head)
+	view := h.config.Skeleton.View(head)
 	for _, name := range h.config.Halo.Types() {
 		kinds := linksAmong(head.Plan, []string{name})
 		isSearched := func(k *plan.Kind) bool {
-			return k.Userset != nil && shapes != nil && shapes.IsSearched(k.Userset, &view)
+			return k.Userset != nil && subproblem.IsSearched(k.Userset, &view)
 		}
 		if !slices.ContainsFunc(kinds, isSearched) {
 			continue

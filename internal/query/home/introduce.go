@@ -8,7 +8,6 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// introduceMethod belongs to format.Level4.
 const introduceMethod = "homes.introduce"
 
 // introduction names objects of one type to their home, by their IDs. A home would also read each when it was first asked
@@ -32,7 +31,7 @@ func (h *Homes) introduce(ctx context.Context, typeName string, links []link) {
 	defer cancel()
 	guests := make([]guest, len(links))
 	h.inSlices(len(links), func(i int) { guests[i] = guest{links[i].from, h.ownLabel(links[i].from).home()} })
-	replica.Errand[guest, introduction, struct{}]{
+	replica.Scatter[guest, introduction, struct{}]{
 		Method: introduceMethod, Local: h.serveIntroductions, Slot: func(g *guest) ident.Slot { return g.home }, Take: func([]*guest, struct{}) {},
 		Request: func(guests []*guest) introduction {
 			q := introduction{Type: typeName}

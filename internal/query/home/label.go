@@ -12,7 +12,6 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// labelMethod belongs to format.Level4.
 const labelMethod = "homes.labels"
 
 const (
@@ -114,7 +113,7 @@ func (h *Homes) round(ctx context.Context, tangled []string, settled bool) error
 func (h *Homes) exchange(ctx context.Context, tangled []string, links []link) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	replica.Errand[link, labelRequest, labelReply]{
+	replica.Scatter[link, labelRequest, labelReply]{
 		Method: labelMethod, Local: h.serveLabels, Slot: func(l *link) ident.Slot { return l.to.Slot() },
 		Request: func(links []*link) labelRequest {
 			q := labelRequest{Tangled: tangled, Cell: h.ownCell(), Offers: make([]byte, 0, len(links)*offerBytes)}

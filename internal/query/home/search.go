@@ -14,7 +14,6 @@ import (
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
-// searchMethod belongs to format.Level4.
 const searchMethod = "homes.search"
 
 // MaxHeldBytes bounds the subject's list that a search may carry.
@@ -82,8 +81,8 @@ func (h *Homes) answer(ctx context.Context, q *searchRequest) (searchReply, erro
 	if err != nil {
 		return nil, err
 	}
-	shapes, view := h.config.Solver.Shapes(head), h.config.Skeleton.View(head)
-	if head.SchemaRevision != q.SchemaRevision || head.Plan.Fingerprint != q.Fingerprint || shapes == nil {
+	view := h.config.Skeleton.View(head)
+	if head.SchemaRevision != q.SchemaRevision || head.Plan.Fingerprint != q.Fingerprint {
 		return nil, nil
 	}
 	if int(q.Relation) >= len(head.Plan.Relations) || !q.Held.WellFormed() || q.Held.HasOverflowed() {
@@ -99,7 +98,7 @@ func (h *Homes) answer(ctx context.Context, q *searchRequest) (searchReply, erro
 	for began := time.Now(); ; {
 		h.config.Halo.Invite(set.Relation.Type, set.ID)
 		budget := &searchBudget{ctx: ctx, governor: h.config.Replica.Store().Governor(), key: q.Key}
-		search := subproblem.Search{Halo: h.config.Halo, Revision: q.Revision, Shapes: shapes, Skeleton: &view, Held: q.Held, Budget: budget}
+		search := subproblem.Search{Halo: h.config.Halo, Revision: q.Revision, Plan: head.Plan, Skeleton: &view, Held: q.Held, Budget: budget}
 		reply, mayImprove := searchReply(nil), true
 		h.searchers.run(budget, func(s *subproblem.Searcher) { reply, mayImprove = searchFrom(s, search, set) })
 		waited := time.Since(began)

@@ -20,10 +20,12 @@ type ascent struct {
 	frontier
 	levels
 	judge
+	strategy
+	order walkOrder
 	// seen holds the usersets whose probes are queued, and how the walk came to each. Objects that nothing points to, which most
 	// documents are, are never in it.
 	seen     map[tuple.Subject]*origin
-	distinct firsts
+	distinct *stretches
 	// doubtful holds the usersets that await their checks.
 	doubtful []question
 
@@ -38,35 +40,24 @@ type candidate struct {
 	// held is as in question.
 	held   operand
 	origin *origin
+	// denied is set if it only holds a place in the order.
+	denied bool
 }
 
-// order is a way to walk. It starts every position among resources.
-type order byte
+// walkOrder begins every position among resources, and must change with the order of the walk. Earlier releases had 1 to 4.
+type walkOrder byte
 
 const (
-	// unpruned checks only the resources. It is for snapshots that nodes of format.Level1 may walk too.
-	unpruned order = iota + 1
-	pruned
-	// byLevel is pruned too, and reads all that is nearer before anything farther.
-	byLevel
-	// byCounts goes by level too, and judges a relation public by the wildcards that it has, not by those that it allows.
-	byCounts
-	// throughout is byCounts, and stays nearest first past the ids that are remembered.
-	throughout
+	// In strictOrder, an ascent never hurries, and reads each list by itself. A node of version 6 can go on from there.
+	strictOrder walkOrder = 5 + iota
+	quickOrder
 )
 
-func orderAt(s *replica.Snapshot) order {
-	switch {
-	case s.Format < format.Level2:
-		return unpruned
-	case s.Format < format.Level3:
-		return pruned
-	case s.Format < format.Level4:
-		return byLevel
-	case s.Format < format.Level5:
-		return byCounts
+func orderAt(at *replica.Snapshot) walkOrder {
+	if at.Format < format.Level6 {
+		return strictOrder
 	}
-	return throughout
+	return quickOrder
 }
 
 func memberOf(set tuple.Subject) schema.Member {
@@ -74,17 +65,15 @@ func memberOf(set tuple.Subject) schema.Member {
 }
 
 func (c *call) newAscent(q ResourcesQuery) *ascent {
-	p := newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}, orderAt(c.snapshot), c.hasMany)
-	a := &ascent{judge: newJudge(p, q, c.graph.Cluster()), distinct: newStretches(c.sizes.distinct)}
-	if p.order < throughout {
-		a.distinct = newDistinct(c.sizes.distinct)
-	}
+	p := newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}, c.hasMany)
+	a := &ascent{judge: newJudge(p, q, c.graph.Cluster()), order: orderAt(c.snapshot), distinct: newStretches(c.sizes.distinct)}
 	a.start()
 	return a
 }
 
 func (a *ascent) start() {
 	a.frontier, a.levels, a.seen, a.doubtful = frontier{}, levels{}, map[tuple.Subject]*origin{}, nil
+	a.restart(a.query.Type)
 	subject := a.query.Subject
 	a.reach(subject.Object, subject.Relation, wholeAnswer, operand{}, nil)
 	a.refill(1)
@@ -107,8 +96,8 @@ func (a *ascent) reach(object tuple.Object, name string, r role, held operand, o
 	var onward []reached
 	for _, implied := range a.plan.closure(schema.Member{Type: object.Type, Name: name}) {
 		member, r := schema.Member{Type: object.Type, Name: implied.leads}, r&implied.role
-		if member == a.plan.goal && a.distinct.first(object.ID) {
-			a.pending = append(a.pending, candidate{object.ID, r, held, o})
+		if member == a.plan.goal {
+			a.offer(candidate{id: object.ID, role: r, held: held, origin: o})
 		}
 		if a.plan.probes[member] == nil {
 			continue
@@ -118,7 +107,7 @@ func (a *ascent) reach(object tuple.Object, name string, r role, held operand, o
 			continue
 		}
 		a.seen[set] = o
-		if a.heldBytes += seenBytes + len(object.ID); r&sufficient == 0 && a.plan.order >= pruned {
+		if a.heldBytes += seenBytes + len(object.ID); r&sufficient == 0 {
 			a.doubtful = append(a.doubtful, question{set, held})
 		} else {
 			onward = append(onward, reached{set, r})
@@ -140,26 +129,32 @@ func appendLists(lists []*list, probes []rule, subjectID string, r role) []*list
 }
 
 func (a *ascent) read(ctx context.Context, c *call, l *list) error {
-	o, seen := a.originOf(l), len(a.seen)
-	defer func() {
-		if len(a.seen) > seen {
-			a.heldBytes += originBytes
-		}
-	}()
-	return a.follow(l, func(far tuple.Object, conditional bool) error {
-		if conditional {
-			a.reach(far, l.leads, l.role&^sufficient, operand{}, o)
-		} else {
-			a.reach(far, l.leads, l.role, l.held, o)
+	twins := append([]*list{l}, l.twins...)
+	origins, seen := make([]*origin, len(twins)), len(a.seen)
+	for i := 0; i < len(twins) && len(l.rows) > 0; i++ {
+		origins[i] = a.originOf(twins[i])
+	}
+	a.work += len(l.rows) * len(twins)
+	err := a.follow(l, func(far tuple.Object, conditional bool) error {
+		for i, twin := range twins {
+			if conditional {
+				a.reach(far, twin.leads, twin.role&^sufficient, operand{}, origins[i])
+			} else {
+				a.reach(far, twin.leads, twin.role, twin.held, origins[i])
+			}
 		}
 		return c.keepUp(ctx, a.sizeBytes())
 	})
+	if len(a.seen) > seen {
+		a.heldBytes += len(twins) * originBytes
+	}
+	return err
 }
 
 // settle checks some doubtful usersets, and goes on from those that the subject may be in.
 func (a *ascent) settle(ctx context.Context, c *call) error {
 	questions := a.doubtful[:min(len(a.doubtful), c.sizes.chunk)]
-	a.doubtful = a.doubtful[len(questions):]
+	a.doubtful, a.work = a.doubtful[len(questions):], a.work+len(questions)*readWork
 	outcomes, err := a.answer(ctx, c, questions)
 	if err != nil {
 		return err
@@ -184,26 +179,18 @@ func (a *ascent) settle(ctx context.Context, c *call) error {
 // advance reads until some candidate is pending, or none is left.
 func (a *ascent) advance(ctx context.Context, c *call) error {
 	for len(a.pending) == 0 {
-		if len(a.queue)+len(a.doubtful)+len(a.present)+len(a.next) == 0 || a.distinct.isDone() {
+		if len(a.queue)+len(a.doubtful)+len(a.waiting)+len(a.deep) == 0 || a.distinct.isDone() {
+			if a.census.hasBegunChecks() {
+				a.endCensus()
+				continue
+			}
 			if !a.distinct.nextPass() {
 				return nil
 			}
 			a.start()
 			continue
 		}
-		err := c.page(ctx, func() error {
-			if len(a.doubtful) > 0 {
-				return a.settle(ctx, c)
-			}
-			for width := range c.sizes.chunk {
-				a.refill(width + 1)
-				if err := c.keepUp(ctx, a.sizeBytes()); err != nil {
-					return err
-				}
-			}
-			return a.step(ctx, c, a.read)
-		})
-		if err != nil {
+		if err := c.page(ctx, func() error { return a.takeTurn(ctx, c) }); err != nil {
 			return err
 		}
 		if err := c.charge(ctx, a.sizeBytes()); err != nil {
@@ -214,7 +201,7 @@ func (a *ascent) advance(ctx context.Context, c *call) error {
 }
 
 func (a *ascent) sizeBytes() int {
-	return a.heldBytes + a.distinct.sizeBytes() + len(a.pending)*seenBytes + a.plan.closureRules*ruleBytes + a.known.SizeBytes()
+	return a.heldBytes + a.census.sizeBytes + a.distinct.sizeBytes() + len(a.pending)*seenBytes + a.plan.closureRules*ruleBytes + a.known.SizeBytes()
 }
 
 // take drops the first n pending candidates.

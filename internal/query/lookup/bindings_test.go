@@ -106,7 +106,7 @@ func TestBindingsAgreeWithTheReferenceOnEveryPath(t *testing.T) {
 				taken[permission+" needs checks"] = taken[permission+" needs checks"] || checks > 0
 			}
 			for _, ofResources := range []bool{true, false} {
-				_, paging := worlds.page(t, q, ofResources)
+				_, paging := worlds.page(t, q, ofResources, tiny)
 				err = errors.Join(err, paging)
 			}
 			if err != nil {

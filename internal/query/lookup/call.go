@@ -31,6 +31,8 @@ type call struct {
 	snapshot *replica.Snapshot
 	// hasMany is as in Publicity.
 	hasMany func(tuple.Filter) bool
+	// decide, unless it is nil, evaluates the conditions of the rows that are read.
+	decide func(*tuple.Payload) Truth
 }
 
 // page does a bounded amount of work. Pages do not nest.
@@ -41,8 +43,9 @@ func (c *call) page(ctx context.Context, work func() error) error {
 
 // read is one scan, whose relationships go to one list, or to several unopened ones that share an anchor.
 type read struct {
-	lists []*list
-	limit int
+	lists  []*list
+	limit  int
+	decide func(*tuple.Payload) Truth
 
 	count int
 	// last is set if count has reached the limit.
@@ -61,7 +64,7 @@ func (r *read) filter() tuple.Filter {
 func (r *read) take(t *tuple.Tuple) bool {
 	for _, l := range r.lists {
 		if len(r.lists) == 1 || (l.filter.Relation == t.Relation && l.filter.Matches(t.Key)) {
-			l.add(t)
+			l.add(t, r.decide)
 		}
 	}
 	if r.count++; r.count == r.limit {

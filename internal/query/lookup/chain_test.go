@@ -50,7 +50,7 @@ func TestALookupOnALongChainOfPermissionsTakesLittleMemory(t *testing.T) {
 }
 
 func TestAPlanKeepsFewClosures(t *testing.T) {
-	p := newPlan(chain(touch(nil, 0)).Schema, schema.Member{Type: "doc", Name: "p_1000"}, byLevel, nil)
+	p := newPlan(chain(touch(nil, 0)).Schema, schema.Member{Type: "doc", Name: "p_1000"}, nil)
 	for i := range 100 {
 		p.closure(schema.Member{Type: "doc", Name: fmt.Sprint("p_", i)})
 	}

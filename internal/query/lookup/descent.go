@@ -21,17 +21,37 @@ type descent struct {
 }
 
 // descend returns the leaves that can matter, each with its role and with its region as its gate, and the circuit that they feed.
+// If the walk is long and the subjects that could be in the answer are few, it returns those instead, as if one leaf held them.
 func (c *call) descend(ctx context.Context, q SubjectsQuery) (leaves []*list, _ *circuit, _ error) {
-	d := &descent{
-		circuit: circuit{gates: []gate{{operator: union}}}, gateOf: map[tuple.Subject]gateID{},
-		schema: c.snapshot.Schema, wanted: schema.Member{Type: q.SubjectType, Name: q.SubjectRelation},
-	}
+	d := newDescent(c.snapshot.Schema, q)
 	d.push(d.visit(nil, q.Resource, q.Permission, 0)...)
-	for len(d.queue) > 0 {
-		if err := c.page(ctx, func() error { return d.step(ctx, c, d.read) }); err != nil {
+	counted, counts := census{}, false
+	for isPatient := true; len(d.queue) > 0; {
+		if isPatient && d.work > c.sizes.patience {
+			counted, counts = censusOfSubjects(d.schema, q)
+			isPatient = false
+		}
+		err := c.page(ctx, func() error {
+			switch {
+			case !counts:
+			case counted.isDue(d.work):
+				return counted.read(ctx, c)
+			case counted.isWorthChecking(d.work):
+				counted.ids = append(counted.ids, unnamedID)
+				counted.beginChecks(func(id string) bool { return id == tuple.Wildcard })
+				return nil
+			case counted.mayCheck(d.work):
+				return counted.check(ctx, c, q.request)
+			case counted.isChecked() && counted.truths[unnamedID] == False: // Only a walk can tell whom to list beside a wildcard.
+				d.adopt(q, &counted)
+				return nil
+			}
+			return d.step(ctx, c, d.read)
+		})
+		if err != nil {
 			return nil, nil, err
 		}
-		if err := c.charge(ctx, d.sizeBytes()); err != nil {
+		if err := c.charge(ctx, d.sizeBytes()+counted.sizeBytes); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -42,10 +62,33 @@ func (c *call) descend(ctx context.Context, q SubjectsQuery) (leaves []*list, _ 
 	return slices.DeleteFunc(d.leaves, func(l *list) bool { return l.role == 0 }), new(d.circuit), nil
 }
 
+func newDescent(s *schema.Schema, q SubjectsQuery) *descent {
+	return &descent{
+		circuit: circuit{gates: []gate{{operator: union}}}, gateOf: map[tuple.Subject]gateID{},
+		schema: s, wanted: schema.Member{Type: q.SubjectType, Name: q.SubjectRelation},
+	}
+}
+
+// adopt ends the walk, and takes the subjects that a census has checked in place of its leaves.
+func (d *descent) adopt(q SubjectsQuery, checked *census) {
+	leaf := &list{opened: true}
+	for _, id := range checked.ids {
+		switch checked.truths[id] {
+		case True:
+			leaf.rows = append(leaf.rows, row{id: id})
+		case Unknown:
+			leaf.rows = append(leaf.rows, row{id: id, condition: "of " + id}) // So it is a class of its own, and takes a whole check.
+		case False:
+		}
+	}
+	*d = *newDescent(d.schema, q)
+	d.addLeaf(leaf)
+}
+
 func (d *descent) sizeBytes() int { return d.heldBytes + len(d.gates)*gateBytes }
 
 func (d *descent) read(ctx context.Context, c *call, l *list) error {
-	if l.leads == "" {
+	if d.work += len(l.rows); l.leads == "" {
 		d.addLeaf(l)
 		return nil
 	}

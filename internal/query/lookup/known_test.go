@@ -181,7 +181,7 @@ func TestChecksThatEndAtWhatAWalkKnowsAgreeWithTheReference(t *testing.T) {
 		for _, asked := range strings.Fields("folder:x#view folder:x#every folder:x#guarded folder:x#both folder:x#unless doc:x#view doc:x#guarded") {
 			q := query(asked + []string{"@user:u0", "@user:u0", "@user:u0", "@group:g0#member", "@folder:e0#guarded"}[seed%5])
 			q.Context = []map[string]any{nil, nil, {"door": true}, {"door": false, "by": 1.0}}[seed%4]
-			_, paging := worlds.page(t, q, true)
+			_, paging := worlds.page(t, q, true, tiny)
 			if err := errors.Join(paging, w.verifyResources(t, w.engine(), q)); err != nil {
 				t.Fatalf("seed %d, %v: %v\n%s", seed, q, err, c.Describe(len(c.Steps)))
 			}

@@ -151,3 +151,18 @@ func TestAUsersetIsInItselfWhateverItsPermissionSays(t *testing.T) {
 		}
 	}
 }
+
+func TestSubjectsBehindDecidedConditionsTakeNoChecks(t *testing.T) {
+	const n = 200
+	var rows []string
+	for i := range n {
+		condition := fmt.Sprintf(`[ratio:{"n":%d}]`, i%2*(i+1))
+		rows = append(rows, fmt.Sprintf("group:all#direct@group:g%d#member%s", i, condition), fmt.Sprintf("group:g%d#direct@user:u%[1]d", i),
+			fmt.Sprintf("group:all#direct@user:v%d%s", i, condition))
+	}
+	w, q := tangled(touch(rows, 0)), query("group:all#member@user:any")
+	q.Context = map[string]any{"by": 1.0}
+	if found, err := w.subjects(t, q).all(0, w.engine()); err != nil || len(found) != n || w.checks.Load() > 0 {
+		t.Errorf("%d ids, %v, after %d checks; want %d ids", len(found), err, w.checks.Load(), n)
+	}
+}

@@ -21,10 +21,14 @@ type list struct {
 	from string
 	// held is the arrow that holds at the far end of each unconditional row, or zero.
 	held operand
+	// twins are lists of an ascent that have the same filter, and take its rows in place of reading their own.
+	twins []*list
 	// gate is what the list feeds in a descent.
 	gate gateID
 	// bare is set if its rows need only their ids.
 	bare bool
+	// ofSubjects is set if its rows are subjects, although it fixes no resource.
+	ofSubjects bool
 
 	rows   []row
 	opened bool
@@ -39,6 +43,9 @@ type row struct {
 	// reads thousands of rows before it is charged, and each may have a context of 25 KB.
 	condition string
 }
+
+// unmet stands for a condition that is known not to hold.
+const unmet = "unmet"
 
 // Estimates for the memory budget, without ids.
 const (
@@ -64,13 +71,24 @@ func (l *list) anchor() tuple.Filter {
 	return tuple.Filter{SubjectType: l.filter.SubjectType, SubjectID: l.filter.SubjectID}
 }
 
-func (l *list) add(t *tuple.Tuple) {
+// add takes what decides a condition, or nil.
+func (l *list) add(t *tuple.Tuple, decide func(*tuple.Payload) Truth) {
 	r := row{id: t.Resource.ID}
-	if l.forward() {
+	if l.forward() || l.ofSubjects {
 		r.id = t.Subject.ID
 	}
 	r.id = strings.Clone(r.id) // It would keep its whole page in memory.
+	holds := True
 	if !l.bare && t.Caveat != "" {
+		if holds = Unknown; decide != nil {
+			holds = decide(&t.Payload)
+		}
+	}
+	switch holds {
+	case True:
+	case False:
+		r.condition = unmet
+	case Unknown:
 		digest := sha256.Sum256([]byte(t.Caveat + ":" + t.Context))
 		r.condition = string(digest[:])
 	}
@@ -101,7 +119,7 @@ func (c *call) pageRows(l *list) int {
 func (c *call) advance(ctx context.Context, groups [][]*list, limit func(*list) int) error {
 	reads := make([]read, len(groups))
 	for i, group := range groups {
-		reads[i] = read{lists: group, limit: limit(group[0])}
+		reads[i] = read{lists: group, limit: limit(group[0]), decide: c.decide}
 		if l := group[0]; l.opened {
 			// A merge shares the first page with the descent.
 			l.rows = slices.Grow(slices.Clip(l.rows), reads[i].limit)
@@ -140,33 +158,63 @@ type frontier struct {
 	// heldBytes estimates the memory of the whole walk, which adds its own share.
 	heldBytes int
 	steps     int
+	// work counts what the walk has cost, in rows.
+	work int
 }
 
 func (f *frontier) push(lists ...*list) {
 	if len(lists) > 0 {
 		f.queue = append(f.queue, lists)
-		f.heldBytes += len(lists) * listBytes
+		f.heldBytes += groupBytes(lists)
 	}
 }
 
-// step reads the next pages and hands each list to visit, which pushes it again if it wants more.
+func groupBytes(group []*list) int { return (len(group) + twinsOf(group)) * listBytes }
+
+func twinsOf(group []*list) (count int) {
+	for _, l := range group {
+		count += len(l.twins)
+	}
+	return count
+}
+
+// stepRows begins a step, and returns the most rows that it is to read.
 // Steps start narrow, so that the first results do not wait for reads that they do not need.
-func (f *frontier) step(ctx context.Context, c *call, visit func(context.Context, *call, *list) error) error {
+func (f *frontier) stepRows(c *call) int {
 	f.steps++
+	return min(c.sizes.chunk, 16*f.steps) * c.sizes.firstRows
+}
+
+// groupRows returns what a group's next page counts for in a step. A twin costs a part of what a list does.
+func (c *call) groupRows(group []*list) int {
+	const twinsPerList = 4
+	rows := c.sizes.firstRows
+	if group[0].opened {
+		rows += c.sizes.laterRows
+	}
+	return rows * (1 + twinsOf(group)/twinsPerList)
+}
+
+// step reads the next pages of the queue.
+func (f *frontier) step(ctx context.Context, c *call, visit func(context.Context, *call, *list) error) error {
 	width := 0
-	for rows := min(c.sizes.chunk, 16*f.steps) * c.sizes.firstRows; rows > 0 && width < len(f.queue); width++ {
-		if rows -= c.sizes.firstRows; f.queue[width][0].opened {
-			rows -= c.sizes.laterRows
-		}
+	for rows := f.stepRows(c); rows > 0 && width < len(f.queue); width++ {
+		rows -= c.groupRows(f.queue[width])
 	}
 	groups := f.queue[:width]
 	f.queue = f.queue[width:]
+	return f.readGroups(ctx, c, groups, visit)
+}
+
+// readGroups reads the next page of each list and hands it to visit, which pushes it again if it wants more.
+func (f *frontier) readGroups(ctx context.Context, c *call, groups [][]*list, visit func(context.Context, *call, *list) error) error {
+	f.work += len(groups) * readWork
 	if err := c.advance(ctx, groups, c.pageRows); err != nil {
 		return err
 	}
 	for i, group := range groups {
 		groups[i] = nil
-		f.heldBytes -= len(group) * listBytes
+		f.heldBytes -= groupBytes(group)
 		for _, l := range group {
 			if err := visit(ctx, c, l); err != nil {
 				return err
@@ -179,6 +227,9 @@ func (f *frontier) step(ctx context.Context, c *call, visit func(context.Context
 // follow calls visit for each row that the list has read, and queues the list for the rest.
 func (f *frontier) follow(l *list, visit func(far tuple.Object, conditional bool) error) error {
 	for _, r := range l.rows {
+		if r.condition == unmet {
+			continue
+		}
 		if err := visit(l.far(r), r.condition != ""); err != nil {
 			return err
 		}

@@ -4,7 +4,7 @@
 // A lookup decides almost nothing by itself. It reads relationships to find candidates, a superset
 // of the answer. A candidate found by way of unions and unconditional relationships alone is in the
 // answer. For any other, a resource's remainder or a subject's bounds give a sure yes, a sure no, or nothing, and what
-// they leave is put to the check engine. So only that judges conditions, and cycles through exclusions.
+// they leave is put to the check engine. So only that judges cycles through exclusions, and conditions that are not plainly decided.
 package lookup
 
 import (
@@ -17,7 +17,7 @@ import (
 )
 
 // Graph reads relationships. A filter that fixes all but the id at one end must yield them in order
-// of that id. *replica.Replica implements it.
+// of that id, and one that names only a type of resource must yield each object's together. *replica.Replica implements it.
 type Graph interface {
 	Scan(ctx context.Context, at *replica.Snapshot, filter tuple.Filter, after replica.Cursor, limit int) ([]tuple.Tuple, replica.Cursor, error)
 	Cluster() *ident.Cluster
@@ -43,14 +43,16 @@ type Engine struct {
 	assumed string
 }
 
-// sizes are the engine's tuning, which tests shrink. The first three decide the order of resources,
+// sizes are the engine's tuning, which tests shrink. All but the last two decide the order of resources,
 // so changing one takes a new order.
 type sizes struct {
 	firstRows int // in the first read of an object or a list
 	laterRows int // in each later read of a list
 	distinct  int // ids remembered in order to drop duplicates
 	chunk     int // reads or checks in flight
-	shortPath int // relationships on a path that is not worth retracing
+	// A walk hurries once its work is patience more than candidateWork for each candidate.
+	patience, candidateWork int
+	shortPath               int // relationships on a path that is not worth retracing
 	// memoryBytes bounds what one lookup holds.
 	memoryBytes int
 }
@@ -59,7 +61,9 @@ type sizes struct {
 func New(graph Graph, checker Checker, busy func() bool) *Engine {
 	return &Engine{
 		graph: graph, checker: checker, busy: busy, parking: new(parking),
-		sizes: sizes{firstRows: 128, laterRows: 1024, distinct: 1 << 20, chunk: 128, shortPath: 32, memoryBytes: 512 << 20},
+		sizes: sizes{
+			firstRows: 128, laterRows: 1024, distinct: 1 << 20, chunk: 128, patience: 1 << 14, candidateWork: 64, shortPath: 32, memoryBytes: 512 << 20,
+		},
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
 )
@@ -69,7 +68,6 @@ func TestLookupsAgreeWithTheReference(t *testing.T) {
 		w := worldOf(c, len(c.Steps))
 		for i, q := range c.Queries[:min(30, len(c.Queries))] {
 			e := []*Engine{w.engine(), w.tinyEngine()}[i%2]
-			w.snapshot.Format = []format.Level{format.Level1, format.Level2, format.Newest}[i%3]
 			if err := errors.Join(w.verifyResources(t, e, q), w.verifySubjects(t, e, q)); err != nil {
 				t.Fatalf("%v: %v\n%s", q, err, c.Describe(len(c.Steps)))
 			}
@@ -180,7 +178,7 @@ func TestPagesFollowChangingData(t *testing.T) {
 		}
 		for _, q := range c.Queries[:20] {
 			for _, ofResources := range []bool{true, false} {
-				p, err := worlds.page(t, q, ofResources)
+				p, err := worlds.page(t, q, ofResources, tiny)
 				if err != nil {
 					t.Fatalf("%v: %v\n%s", q, err, c.Describe(len(c.Steps)))
 				}
@@ -196,7 +194,7 @@ func TestPagesFollowChangingData(t *testing.T) {
 type paged struct{ dropped, lateWildcards int }
 
 // page reads a lookup an id at a time. Each must be right at its own snapshot, and none be missed that is allowed at all.
-func (worlds timeline) page(t *testing.T, q reference.Query, ofResources bool) (p paged, _ error) {
+func (worlds timeline) page(t *testing.T, q reference.Query, ofResources bool, sized func(*Engine) *Engine) (p paged, _ error) {
 	varied, lookup := &q.Subject.Object, (*world).subjects
 	if ofResources {
 		varied, lookup = &q.Resource, (*world).resources
@@ -207,7 +205,7 @@ func (worlds timeline) page(t *testing.T, q reference.Query, ofResources bool) (
 		result, _ := w.Check(q)
 		return check.Answer(result.Answer)
 	}
-	engines := []*Engine{tiny(worlds.engine()), tiny(worlds.engine()), tiny(worlds.engine())}
+	engines := []*Engine{sized(worlds.engine()), sized(worlds.engine()), sized(worlds.engine())}
 	listed := map[string]Found{}
 	var wrong error
 	for page, n, more := (Page{Limit: 1, First: worlds[0].snapshot}), 0, true; more; n++ {
@@ -320,5 +318,14 @@ func TestMemoryIsBounded(t *testing.T) {
 	}
 	if _, err := w.resources(t, query("doc:any#reach@user:ana")).all(0, e); status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("more folders than fit in memory gave %v; want RESOURCE_EXHAUSTED", err)
+	}
+}
+
+func TestAPositionInAnotherOrderIsRefused(t *testing.T) {
+	for order := range byte(quickOrder + 2) {
+		position, err := decodePosition(quickOrder, string([]byte{order, 7}))
+		if known := order == byte(quickOrder); known != (err == nil) || known != (position == 7) {
+			t.Errorf("a position in order %d gave %d, %v", order, position, err)
+		}
 	}
 }

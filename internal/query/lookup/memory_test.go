@@ -43,7 +43,7 @@ func TestATreeKeepsNoConditions(t *testing.T) {
 func TestARowKeepsLittleOfItsConditionAndStillTellsItFromOthers(t *testing.T) {
 	l := new(list)
 	for _, end := range []string{"a", "a", "b"} {
-		l.add(new(tuple.MustParse(`doc:plan#viewer@user:ana[noted:{"note":"` + strings.Repeat("x", 20_000) + end + `"}]`)))
+		l.add(new(tuple.MustParse(`doc:plan#viewer@user:ana[noted:{"note":"`+strings.Repeat("x", 20_000)+end+`"}]`)), nil)
 	}
 	if l.rowsBytes() > 1000 || l.rows[0] != l.rows[1] || l.rows[0] == l.rows[2] {
 		t.Errorf("three rows take %d bytes: %.40q", l.rowsBytes(), l.rows)

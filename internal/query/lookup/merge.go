@@ -146,6 +146,9 @@ func (m *merge) next(ctx context.Context, s *sighting) error {
 	slices.SortFunc(m.hits, compareClasses)
 	for i, l := range m.hits {
 		condition := l.rows[0].condition
+		if condition == unmet {
+			continue
+		}
 		if condition == "" {
 			s.role |= l.role
 		} else {

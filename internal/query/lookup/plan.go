@@ -12,7 +12,6 @@ import (
 type plan struct {
 	schema *schema.Schema
 	goal   schema.Member
-	order  order
 	// implies holds the permissions of the same object that name a member.
 	implies map[schema.Member][]rule
 	// probes holds the relationships to look for, from an object whose member the subject is in.
@@ -43,13 +42,13 @@ type rule struct {
 	arrow operand
 }
 
-func newPlan(s *schema.Schema, goal schema.Member, o order, hasMany func(tuple.Filter) bool) *plan {
+func newPlan(s *schema.Schema, goal schema.Member, hasMany func(tuple.Filter) bool) *plan {
 	p := &plan{
-		schema: s, goal: goal, order: o, implies: map[schema.Member][]rule{}, probes: map[schema.Member][]rule{},
+		schema: s, goal: goal, implies: map[schema.Member][]rule{}, probes: map[schema.Member][]rule{},
 		wildcards: map[string][]rule{}, closures: map[schema.Member][]rule{}, remainders: map[remainderKey]*remainder{},
 		meets: map[schema.Member]bool{},
 	}
-	publicity := &Publicity{Schema: s, HasMany: hasMany, ignoresArrows: o < pruned}
+	publicity := &Publicity{Schema: s, HasMany: hasMany}
 	members, seen := []schema.Member{goal}, map[schema.Member]bool{goal: true}
 	for i := 0; i < len(members); i++ {
 		for _, input := range p.add(members[i], publicity) {

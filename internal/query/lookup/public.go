@@ -18,9 +18,7 @@ type Publicity struct {
 	// HasMany reports whether ManyPublic relationships match a filter for a wildcard. If it is nil, they are taken to.
 	HasMany func(tuple.Filter) bool
 
-	// ignoresArrows is set for the first order.
-	ignoresArrows bool
-	known         map[tuple.Filter]bool
+	known map[tuple.Filter]bool
 }
 
 // IsPublic reports whether an expression names a public relation, or follows an arrow to nothing but wildcards.
@@ -31,7 +29,7 @@ func (p *Publicity) IsPublic(typeName string, e *schema.Expr) (found bool) {
 		case e.Op == schema.OpRef:
 			m := schema.Member{Type: typeName, Name: e.Name}
 			found = slices.ContainsFunc(p.Schema.Member(m).Allowed, func(a schema.Allowed) bool { return a.Wildcard && p.givesMany(m, a.Type) })
-		case e.Op == schema.OpArrow && !p.ignoresArrows:
+		case e.Op == schema.OpArrow:
 			found = !slices.ContainsFunc(p.Schema.Targets(typeName, e), func(m schema.Member) bool { return namesSubjects(p.Schema, m) })
 		}
 	})
@@ -61,13 +59,11 @@ func namesSubjects(s *schema.Schema, m schema.Member) bool {
 
 // beginAscent counts wildcards at the walk's own snapshot, so every node plans the same walk.
 func (c *call) beginAscent(ctx context.Context, q ResourcesQuery) (_ *ascent, err error) {
-	if orderAt(c.snapshot) >= byCounts {
-		c.hasMany = func(filter tuple.Filter) bool {
-			r := read{lists: []*list{{filter: filter}}, limit: ManyPublic}
-			c.scan(ctx, &r)
-			err = cmp.Or(err, r.err)
-			return r.count == ManyPublic
-		}
+	c.hasMany = func(filter tuple.Filter) bool {
+		r := read{lists: []*list{{filter: filter}}, limit: ManyPublic}
+		c.scan(ctx, &r)
+		err = cmp.Or(err, r.err)
+		return r.count == ManyPublic
 	}
 	a := c.newAscent(q)
 	return a, err

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
@@ -44,6 +45,8 @@ const (
 	maxRemainderParts = 256
 	// arrowRows bounds the objects that an arrow in a remainder is followed to.
 	arrowRows = 16
+	// quickCondition is enough for comparisons and short loops.
+	quickCondition condition.Work = 512
 )
 
 // remainderOf returns nil if the question needs a whole check.
@@ -263,7 +266,18 @@ func TruthOfCondition(s *schema.Schema, p *tuple.Payload, request map[string]any
 	if pause() != nil {
 		return Unknown
 	}
-	switch outcome, err := s.Caveat(p.Caveat).Compiled.EvalPausing(pause, p.Context, request); {
+	return truthOfOutcome(s.Caveat(p.Caveat).Compiled.EvalPausing(pause, p.Context, request))
+}
+
+// truthOfQuickCondition also returns Unknown for a condition that may take long. A condition does not depend on the
+// subject, so deciding it as it is read spares a check for each subject behind it.
+func truthOfQuickCondition(s *schema.Schema, p *tuple.Payload, request map[string]any) Truth {
+	budget := quickCondition
+	return truthOfOutcome(s.Caveat(p.Caveat).Compiled.EvalWithin(&budget, p.Context, request))
+}
+
+func truthOfOutcome(outcome condition.Outcome, err error) Truth {
+	switch {
 	case err != nil || len(outcome.Missing) > 0:
 		return Unknown
 	case outcome.Holds:

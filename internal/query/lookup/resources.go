@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 
@@ -33,14 +34,14 @@ func (q ResourcesQuery) setOf(id string) tuple.Subject {
 // spareChecks is how many candidates beyond a limit are checked, in case some are refused.
 const spareChecks = 8
 
-// Resources emits each resource in the page once, nearest to the subject first. Unless it fails,
+// Resources emits each resource in the page once, nearest to the subject first until the walk has to hurry. Unless it fails,
 // it has emitted Limit ids or all that are left. The query must be valid under the snapshot's schema.
 //
 // The order is that of a walk, and a write would shift it. So every page walks the first page's snapshot,
 // and a page at another snapshot decides each candidate again at its own.
 func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, page Page, emit func(Found) error) error {
 	c := &call{Engine: e, snapshot: cmp.Or(page.First, at)}
-	position, err := decodePosition(page.After, orderAt(c.snapshot))
+	position, err := decodePosition(orderAt(c.snapshot), page.After)
 	if err != nil {
 		return err
 	}
@@ -68,6 +69,12 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 			continue
 		}
 		candidates := a.pending[:min(len(a.pending), c.sizes.chunk)]
+		if allowed := slices.IndexFunc(candidates, func(next candidate) bool { return next.denied }); allowed == 0 {
+			a.take(1)
+			continue
+		} else if allowed > 0 {
+			candidates = candidates[:allowed]
+		}
 		if page.Limit > 0 {
 			candidates = candidates[:min(len(candidates), page.Limit-emitted+spareChecks)]
 		}
@@ -75,7 +82,7 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 			results, err := confirm(ctx, candidates)
 			for i := 0; err == nil && i < len(results) && !page.full(emitted); i++ {
 				if a.take(1); results[i].Answer != check.No {
-					encoded, emitted = appendPosition(encoded[:0], a.plan.order, a.position, at.Revision-c.snapshot.Revision), emitted+1
+					encoded, emitted = appendPosition(encoded[:0], a.order, a.position, at.Revision-c.snapshot.Revision), emitted+1
 					err = emit(Found{ID: candidates[i].id, Result: results[i], Position: encoded})
 				}
 			}
@@ -105,9 +112,9 @@ func (a *ascent) confirm(ctx context.Context, c *call, candidates []candidate) (
 	return results, storeResults(outcomes, err, doubtful)
 }
 
-// appendPosition ends with the revisions between the first page and the position's own. Earlier releases neither write nor read those.
-func appendPosition(b []byte, o order, position uint64, sinceFirst tuple.Revision) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(append(b, byte(o)), position), uint64(sinceFirst))
+// appendPosition ends with the revisions between the first page and the position's own.
+func appendPosition(b []byte, order walkOrder, position uint64, sinceFirst tuple.Revision) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(b, byte(order)), position), uint64(sinceFirst))
 }
 
 // RevisionsSinceFirst returns how much later than the first page a position among resources was given.
@@ -120,12 +127,12 @@ func RevisionsSinceFirst(position []byte) tuple.Revision {
 	return tuple.Revision(since)
 }
 
-func decodePosition(encoded string, o order) (uint64, error) {
+func decodePosition(order walkOrder, encoded string) (uint64, error) {
 	if encoded == "" {
 		return 0, nil
 	}
 	position, size := binary.Uvarint([]byte(encoded[1:]))
-	if order(encoded[0]) != o || size <= 0 {
+	if encoded[0] != byte(order) || size <= 0 {
 		return 0, fault.New(codes.InvalidArgument, "INVALID_CURSOR", "the cursor comes from another version of Pemba; start the lookup again")
 	}
 	return position, nil

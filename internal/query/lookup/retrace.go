@@ -25,7 +25,7 @@ const originBytes, stepOfPathBytes = 96, 256
 
 // originOf returns nil for an arrow whose relationship no check can show to exist.
 func (a *ascent) originOf(l *list) *origin {
-	if isTestable := l.from != "" || l.filter.HasSubjectRelation; !isTestable || len(l.rows) == 0 {
+	if isTestable := l.from != "" || l.filter.HasSubjectRelation; !isTestable {
 		return nil
 	}
 	premise := tuple.Subject{Object: tuple.Object{Type: l.filter.SubjectType, ID: l.filter.SubjectID}, Relation: cmp.Or(l.from, l.filter.SubjectRelation)}

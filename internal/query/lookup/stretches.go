@@ -1,6 +1,22 @@
 package lookup
 
-// stretches is firsts that keeps the sequence's order. It lets the first stretch through as it comes. Of each later one,
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// digest stands for an id.
+type digest [2]uint64
+
+const digestBytes = 40 // with the map's overhead
+
+func digestOf(id string) digest {
+	sum := sha256.Sum256([]byte(id))
+	return digest{binary.BigEndian.Uint64(sum[:]), binary.BigEndian.Uint64(sum[8:])}
+}
+
+// stretches picks the first occurrence of each id in a sequence, in order and in bounded memory, provided that the
+// sequence can be replayed. It lets the first stretch of ids through as it comes. Of each later one,
 // a pass notes the ids and ends. The next strikes out those that came earlier, lets the rest through, and notes the next stretch.
 type stretches struct {
 	capacity int
@@ -15,6 +31,7 @@ func newStretches(capacity int) *stretches {
 	return &stretches{capacity: capacity, ids: map[digest]struct{}{}}
 }
 
+// first reports whether to let this occurrence through. Over all passes it does so once for each id.
 func (s *stretches) first(id string) bool {
 	key := digestOf(id)
 	_, has := s.ids[key]
@@ -34,8 +51,19 @@ func (s *stretches) first(id string) bool {
 	return false
 }
 
+// canHold reports whether a sequence of so many ids takes only one pass.
+func (s *stretches) canHold(ids int) bool { return ids < s.capacity }
+
+// has reports whether an id has occurred, in a sequence that it canHold.
+func (s *stretches) has(id string) bool {
+	_, has := s.ids[digestOf(id)]
+	return has
+}
+
+// isDone reports whether the rest of this pass is of no use.
 func (s *stretches) isDone() bool { return s.noted > 0 && len(s.ids) == s.capacity }
 
+// nextPass is called at the end of a pass, and reports whether the sequence must be replayed.
 func (s *stretches) nextPass() bool {
 	if s.noted == 0 {
 		return false

@@ -24,6 +24,11 @@ type SubjectsQuery struct {
 	OmitWildcard bool
 }
 
+func (q SubjectsQuery) request(id string) check.Request {
+	subject := tuple.Subject{Object: tuple.Object{Type: q.SubjectType, ID: id}, Relation: q.SubjectRelation}
+	return check.Request{Resource: q.Resource, Permission: q.Permission, Subject: subject, Context: q.Context}
+}
+
 const (
 	// MaxExcluded bounds the exceptions to a wildcard, which the API sends in one message.
 	MaxExcluded = 500_000
@@ -42,6 +47,7 @@ var errPageFull = errors.New("the page is full")
 // has emitted Limit ids or all that are left. The query must be valid under the snapshot's schema.
 func (e *Engine) Subjects(ctx context.Context, at *replica.Snapshot, q SubjectsQuery, page Page, emit func(Found) error) error {
 	c := &call{Engine: e, snapshot: at}
+	c.decide = func(p *tuple.Payload) Truth { return truthOfQuickCondition(at.Schema, p, q.Context) }
 	leaves, circuit, err := c.descend(ctx, q)
 	if err != nil {
 		return err
@@ -104,18 +110,11 @@ type sifted struct {
 	result *check.Result
 }
 
-func (s *sifter) request(id string) check.Request {
-	return check.Request{
-		Resource: s.query.Resource, Permission: s.query.Permission, Context: s.query.Context,
-		Subject: tuple.Subject{Object: tuple.Object{Type: s.query.SubjectType, ID: id}, Relation: s.query.SubjectRelation},
-	}
-}
-
 // wildcard emits the wildcard if an unnamed subject has the permission. Only an id in a leaf that hinders
 // can have less than that subject does.
 func (s *sifter) wildcard(ctx context.Context, emit func(Found) error) error {
 	var everyone check.Result
-	err := s.checkAll(ctx, []check.Request{s.request(unnamedID)}, []*check.Result{&everyone})
+	err := s.checkAll(ctx, []check.Request{s.query.request(unnamedID)}, []*check.Result{&everyone})
 	if err != nil || everyone.Answer == check.No {
 		return err
 	}
@@ -205,7 +204,7 @@ func (s *sifter) nextBatch(ctx context.Context, m *merge, batch []sifted, size i
 			case False:
 				item.result.Answer = check.No
 			case Unknown:
-				requests, unchecked = append(requests, s.request(item.id)), append(unchecked, item.result)
+				requests, unchecked = append(requests, s.query.request(item.id)), append(unchecked, item.result)
 			}
 		}
 		batch = append(batch, item)

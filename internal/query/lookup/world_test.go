@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -29,8 +30,10 @@ type world struct {
 	// shortPages makes a scan return at most that many rows, whatever its limit.
 	shortPages int
 	// failAt makes the use with that number, scans and checks counted together, fail.
-	failAt             int64
-	uses, rows, checks atomic.Int64
+	failAt                       int64
+	uses, rows, checks, censuses atomic.Int64
+	// stepsOf, if set, says how many a check takes.
+	stepsOf func(check.Request) int
 	// checked, if set, is told of each check.
 	checked func(check.Request, check.Outcome)
 	shortcuts
@@ -55,6 +58,7 @@ func worldOf(c *randomcase.Case, steps int) *world {
 	for _, t := range h.Tuples(revision, now) {
 		for _, anchor := range []tuple.Filter{
 			{ResourceType: t.Resource.Type, ResourceID: t.Resource.ID}, {SubjectType: t.Subject.Type, SubjectID: t.Subject.ID},
+			{ResourceType: t.Resource.Type},
 		} {
 			w.byAnchor[anchor] = append(w.byAnchor[anchor], placed{w.CursorAfter(anchor, t.Key), t})
 		}
@@ -86,7 +90,12 @@ func tiny(e *Engine) *Engine {
 
 func (w *world) Cluster() *ident.Cluster { return cluster }
 
+func isCensus(f tuple.Filter) bool { return f.ResourceID+f.SubjectID == "" }
+
 func (w *world) CursorAfter(f tuple.Filter, k tuple.Key) replica.Cursor {
+	if isCensus(f) {
+		return replica.Cursor(strings.Join([]string{k.Resource.ID, k.Relation, k.Subject.String()}, "\x00"))
+	}
 	peer := k.Resource
 	if f.ResourceID != "" {
 		peer = k.Subject.Object
@@ -102,6 +111,10 @@ func (w *world) Scan(_ context.Context, _ *replica.Snapshot, f tuple.Filter, aft
 		limit = min(limit, w.shortPages)
 	}
 	all := w.byAnchor[(&list{filter: f}).anchor()]
+	if isCensus(f) {
+		all = w.byAnchor[tuple.Filter{ResourceType: f.ResourceType}]
+		w.censuses.Add(1)
+	}
 	var found []tuple.Tuple
 	defer func() { w.rows.Add(int64(len(found))) }()
 	for _, t := range all[sort.Search(len(all), func(i int) bool { return all[i].position > after }):] {
@@ -133,7 +146,7 @@ func (w *world) ScanHeld(ctx context.Context, s *replica.Snapshot, f tuple.Filte
 // Holds puts about half of the objects on other nodes.
 func (w *world) Holds(f tuple.Filter) bool {
 	id := f.ResourceID + f.SubjectID
-	return id[len(id)-1]%2 == 0
+	return !isCensus(f) && id[len(id)-1]%2 == 0
 }
 
 func (w *world) CheckAll(_ context.Context, _ *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
@@ -143,6 +156,11 @@ func (w *world) CheckAll(_ context.Context, _ *replica.Snapshot, requests []chec
 		result, err := w.Check(reference.Query{Resource: r.Resource, Permission: r.Permission, Subject: r.Subject, Context: r.Context})
 		if r.Known != nil {
 			w.compare(r, result, err)
+		}
+		if r.MaxSteps > 0 && w.stepsOf != nil {
+			if outcomes[i].Steps = int32(w.stepsOf(r)); outcomes[i].Steps > r.MaxSteps {
+				result, err, outcomes[i].Steps = reference.Result{}, eval.ErrTooLong, r.MaxSteps
+			}
 		}
 		if w.uses.Add(1) == w.failAt {
 			err = errInjected

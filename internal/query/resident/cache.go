@@ -119,18 +119,18 @@ func (s *state) outlasts(next *plan.Plan) bool {
 func (s *state) applySome(records []list.Resolved, limits list.Limits) []list.Resolved {
 	s.begin()
 	defer s.end()
-	all := records
-	for ; len(records) > 0 && len(s.touched) < touchesAtOnce; records = records[1:] {
+	hot := s.hot.Load()
+	for edits := 0; len(records) > 0 && edits < editsPerLock; records = records[1:] {
 		s.applied = records[0].Revision
 		for i := range records[0].Changes {
 			c := &records[0].Changes[i]
 			for _, side := range [...]list.Side{list.Resource, list.Subject, list.Probe} {
 				if side.Holds(c.Kind) {
-					s.edit(c.Edit(side, limits))
+					s.note(c, side, limits.Of(side, c.Kind), hot)
+					edits++
 				}
 			}
 		}
 	}
-	s.hot.Load().edit(all[:len(all)-len(records)])
 	return records
 }

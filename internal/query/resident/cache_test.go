@@ -2,6 +2,7 @@ package resident
 
 import (
 	"errors"
+	"fmt"
 	"math"
 	"strconv"
 	"testing"
@@ -218,4 +219,48 @@ func TestListsThatAreSeldomPutTogetherAreCopiedOnlyWhileThereIsRoom(t *testing.T
 			t.Errorf("with room %v, %d of %d lists deserve a copy, want %d", roomy, copied, lists, want)
 		}
 	}
+}
+
+func bans(docs, users int, remove bool) (updates []tuple.Update) {
+	for i := range docs * users {
+		updates = append(updates, tuple.Update{Tuple: tuple.MustParse(fmt.Sprint("doc:d", i%docs, "#banned@user:u", i/docs)), Delete: remove})
+	}
+	return updates
+}
+
+func TestARecordWithMoreEditsThanAreIndexedAtOnceEditsEachCopyWhole(t *testing.T) {
+	const docs, users = 7, 3 * editsAtOnce
+	f := follow(t)
+	before := f.tick()
+	keyOf := func(doc int) list.Key { return f.id("doc", fmt.Sprint("d", doc)) }
+	for doc := range docs {
+		before.Adopt(empty(keyOf(doc), before))
+	}
+	added := f.commit(change.Body{Kind: change.Write, Updates: bans(docs, users, false)})
+	removed := f.commit(change.Body{Kind: change.Write, Updates: bans(docs, users-1, true)})
+	for doc := range docs {
+		if got := [...]int{count(before, keyOf(doc)), count(added, keyOf(doc)), count(removed, keyOf(doc))}; got != [...]int{0, users, 1} {
+			t.Errorf("the copy of list %d has had %v entries", doc, got)
+		}
+	}
+}
+
+func TestFollowingWritesAllocatesNothingOnceTheSpansAreFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // Allocations are counted for the whole process, so no other test may run.
+		f := follow(t)
+		record, head := change.Record{Revision: f.head.Revision, Body: change.Body{Kind: change.Write, Updates: bans(50, 2, false)}}, f.head
+		resolved := make([]list.Resolved, 1)
+		write100 := func() {
+			for range 100 {
+				record.Revision++
+				head.Revision, resolved[0] = record.Revision, list.Resolve(&record, head.Plan, &f.cluster, resolved[0].Changes)
+				f.Apply(resolved, &head)
+				time.Sleep(spanTime / 50)
+			}
+		}
+		write100()
+		if allocations := testing.AllocsPerRun(2, write100); allocations > 0 {
+			t.Errorf("a hundred writes take %v allocations", allocations)
+		}
+	})
 }

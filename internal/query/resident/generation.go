@@ -2,9 +2,9 @@ package resident
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/prefetch"
@@ -37,8 +37,11 @@ type generation struct {
 	mu      sync.Mutex
 	applied tuple.Revision
 	recent  recent
-	// touched holds, in order, the lists whose edits are in recent, and not yet in edited or the copies.
+	// noted holds the last edits of recent, which cannot yet be found there.
+	noted []notedEdit
+	// touched holds, in order, the lists that may have copies whose edits are yet to be made.
 	touched []touch
+	burst   prefetch.Burst
 	edits   []list.Edit
 	scratch list.List
 }
@@ -49,8 +52,15 @@ type touch struct {
 	revision tuple.Revision
 }
 
-// The edits of several records are taken together, so that their waits for memory overlap, until there are touchesAtOnce.
-const touchesAtOnce = 64
+// notedEdit has the hot cell that its list belongs in, or nil.
+type notedEdit struct {
+	*pastEdit
+	hot *hotCell
+}
+
+// Edits are indexed editsAtOnce at a time, so that their waits for memory overlap. The lock is given up with the record that
+// reaches editsPerLock.
+const editsAtOnce, editsPerLock = 64, 56
 
 func newGeneration(since tuple.Revision, maxBytes int) *generation {
 	return &generation{since: since, copies: arena.New(maxBytes), applied: since, recent: newRecent(since, maxBytes)}
@@ -72,11 +82,42 @@ func (g *generation) begin() {
 	g.recent.age(g.applied)
 }
 
-// edit notes an edit at the applied revision.
-func (g *generation) edit(key list.Key, e list.Edit) {
-	if g.recent.add(key, g.applied, e) {
-		g.touched = append(g.touched, touch{key, g.applied})
+// note takes the edit that a change makes on a side, at the applied revision.
+func (g *generation) note(c *list.Change, side list.Side, limit int, hot *hotLists) {
+	noted := notedEdit{pastEdit: g.recent.add(c, side, limit, g.applied)}
+	if side == list.Resource && hot != nil {
+		noted.hot = hot.cell(c.ResourceID)
 	}
+	if g.noted = append(g.noted, noted); len(g.noted) == editsAtOnce {
+		g.indexNoted()
+	}
+}
+
+// indexNoted lets the noted edits be found, stamps their lists, and sees which of those may have copies.
+func (g *generation) indexNoted() {
+	burst := g.burst
+	for _, e := range g.noted {
+		burst = g.copies.AppendCell(prefetch.Append(prefetch.Append(burst, g.lastEdit(e.key)), g.recent.newer.lastOf(e.key)), e.key)
+		if e.hot != nil {
+			burst = prefetch.Append(burst, e.hot)
+		}
+	}
+	burst = burst.Start()
+	for _, e := range g.noted {
+		if isFirst := g.recent.index(e.pastEdit); !isFirst {
+			continue
+		}
+		g.lastEdit(e.key).Store(uint64(e.revision))
+		if e.hot != nil {
+			e.hot.edit(e.key, e.revision)
+		}
+		var mayBeCopied bool
+		if burst, mayBeCopied = g.copies.AppendValue(burst, e.key); mayBeCopied {
+			g.touched = append(g.touched, touch{e.key, e.revision})
+		}
+	}
+	burst = prefetch.AppendSlice(burst, g.recent.newer.edits.Spare(), len(g.noted)*int(unsafe.Sizeof(pastEdit{})))
+	g.burst, g.noted = burst.Start(), g.noted[:0]
 }
 
 // The arena finds copies by their short keys.
@@ -109,15 +150,8 @@ func (g *generation) unchanged(r *Reading) bool {
 
 func (g *generation) end() {
 	defer g.mu.Unlock()
+	g.indexNoted()
 	for _, t := range g.touched {
-		prefetch.One(g.lastEdit(t.key))
-		g.copies.PrefetchCell(t.key)
-	}
-	for _, t := range g.touched {
-		g.lastEdit(t.key).Store(uint64(t.revision))
-	}
-	notCopied := func(t touch) bool { return !g.copies.PrefetchValue(t.key) }
-	for _, t := range slices.DeleteFunc(g.touched, notCopied) {
 		g.editCopy(t)
 	}
 	g.touched = g.touched[:0]

@@ -9,7 +9,6 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/hugepage"
-	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -71,24 +70,6 @@ func (h *hotLists) sizeBytes() int {
 func (h *hotLists) cell(resource ident.ID) *hotCell {
 	i, _ := bits.Mul64(resource.Lo, uint64(len(h.cells)))
 	return &h.cells[i]
-}
-
-// edit is the log's. A nil one has nothing to void.
-func (h *hotLists) edit(records []list.Resolved) {
-	if h != nil {
-		h.eachEdited(records, func(c *hotCell, _ ident.ID, _ tuple.Revision) { prefetch.One(c) })
-		h.eachEdited(records, (*hotCell).edit)
-	}
-}
-
-func (h *hotLists) eachEdited(records []list.Resolved, visit func(*hotCell, ident.ID, tuple.Revision)) {
-	for _, record := range records {
-		for i := range record.Changes {
-			if c := &record.Changes[i]; list.Resource.Holds(c.Kind) {
-				visit(h.cell(c.ResourceID), c.ResourceID, record.Revision)
-			}
-		}
-	}
 }
 
 func (c *hotCell) isOf(resource ident.ID) bool {

@@ -10,6 +10,7 @@ import (
 )
 
 // One in hotSample of the lists that are not found hot takes its cell, so that few cold ones displace a hot one.
+// A list that has only been edited gets its cell back at once.
 const hotSample = 4
 
 // Number has the cache keep hot lists with a numbering's numbers, or none if that is nil. It lasts until the next Reset.
@@ -114,7 +115,7 @@ func (s *NumberedSource) Stored(ref list.Ref) (l list.Stored, ok bool) {
 	}
 	l, ok = s.storedOrCopied(ref)
 	s.misses++
-	if ok && s.misses%hotSample == 0 {
+	if ok && (s.misses%hotSample == 0 || cell.isOf(ref.ID)) {
 		s.heat(cell, ref.ID, l)
 	}
 	return l, ok

@@ -36,9 +36,9 @@ type span struct {
 	last     *[spanHashes]int32
 	edits    paged.Slice[pastEdit]
 	payloads []tuple.Payload
-	// newest is the index of the first edit of the last revision.
-	newest  int32
-	imports []pastImport
+	// The first indexed edits can be found. newest is the index of the first of those that have the last one's revision.
+	indexed, newest int32
+	imports         []pastImport
 }
 
 type pastImport struct {
@@ -104,23 +104,32 @@ func (r *recent) age(applied tuple.Revision) {
 	r.opened = time.Now()
 }
 
-// add notes an edit, and reports whether it is the list's first at that revision.
-func (r *recent) add(key list.Key, revision tuple.Revision, e list.Edit) bool {
+func (s *span) lastOf(key list.Key) *int32 { return &s.last[key.Lo%spanHashes] }
+
+// add takes the edit that a change makes on a side. It cannot be found until it has been given to index.
+func (r *recent) add(c *list.Change, side list.Side, limit int, revision tuple.Revision) *pastEdit {
 	s := &r.newer
-	count := int32(s.edits.Len())
-	if count == 0 || s.edit(count).revision != revision {
-		s.newest = count
+	e := s.edits.Extend()
+	e.key, e.peer = c.Ends(side)
+	e.revision, e.limit, e.tag, e.payload, e.remove = revision, limit, c.Kind.Tag, 0, c.Delete
+	if !c.IsPlain() {
+		s.payloads = append(s.payloads, c.Payload)
+		e.payload = int32(len(s.payloads))
 	}
-	last := &s.last[key.Lo%spanHashes]
+	return e
+}
+
+// index takes the edits in the order of add. It reports whether one is its list's first at that revision.
+func (r *recent) index(e *pastEdit) bool {
+	s := &r.newer
+	if s.indexed > 0 && s.edit(s.indexed).revision != e.revision {
+		s.newest = s.indexed
+	}
+	last := s.lastOf(e.key)
 	earlier := *last
-	past := pastEdit{key: key, peer: e.ID, revision: revision, limit: e.Limit, tag: e.Tag, previous: earlier, remove: e.Remove}
-	if e.Payload != (tuple.Payload{}) {
-		s.payloads = append(s.payloads, e.Payload)
-		past.payload = int32(len(s.payloads))
-	}
-	s.edits.Append(past)
-	*last = count + 1
-	for earlier > s.newest && s.edit(earlier).key != key {
+	s.indexed++
+	e.previous, *last = earlier, s.indexed
+	for earlier > s.newest && s.edit(earlier).key != e.key {
 		earlier = s.edit(earlier).previous
 	}
 	return earlier <= s.newest
@@ -130,7 +139,7 @@ func (r *recent) add(key list.Key, revision tuple.Revision, e list.Edit) bool {
 // It also returns the revision of the last, or zero.
 func (r *recent) between(edits []list.Edit, key list.Key, after, through tuple.Revision) (_ []list.Edit, last tuple.Revision) {
 	for _, s := range [...]*span{&r.newer, &r.older} {
-		for i := s.last[key.Lo%spanHashes]; i != 0 && s.edit(i).revision > after; i = s.edit(i).previous {
+		for i := *s.lastOf(key); i != 0 && s.edit(i).revision > after; i = s.edit(i).previous {
 			if e := s.edit(i); e.revision <= through && e.key == key {
 				edits, last = append(edits, s.editOf(e)), max(last, e.revision)
 			}

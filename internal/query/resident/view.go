@@ -6,6 +6,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -84,14 +85,18 @@ func (v *View) Prefetch(refs []list.Ref) {
 
 // prefetchCopies also prefetches the edits of the lists that have none.
 func (v *View) prefetchCopies(refs []list.Ref) {
+	burst := make(prefetch.Burst, 0, 4*store.PrefetchLists)
 	for _, ref := range refs {
-		v.state.copies.PrefetchCell(ref.Key())
+		burst = v.state.copies.AppendCell(burst, ref.Key())
 	}
+	burst = burst.Start()
 	for _, ref := range refs {
-		if !v.state.copies.PrefetchValue(ref.Key()) && v.Layers != nil {
+		var copied bool
+		if burst, copied = v.state.copies.AppendValue(burst, ref.Key()); !copied && v.Layers != nil {
 			v.Layers.PrefetchEdits(ref)
 		}
 	}
+	burst.Start()
 }
 
 // Reaches reports whether Advance can bring a list read at the given revision up to the view's, if no import has changed it.

@@ -1,7 +1,8 @@
 package subproblem
 
 import (
-	"quillhouse.example/pemba/internal/model/tuple"
+	"slices"
+
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -9,141 +10,104 @@ import (
 // or to tell whether it still holds.
 const DefaultMaxBytes = 16 << 10
 
-// Graph is what an owner has at hand, at one snapshot.
-type Graph interface {
-	Skeleton
-	// List returns an object's list, and a revision from which it has been so. It need not if that is over maxBytes.
-	List(_ Set, maxBytes int) (l list.List, from tuple.Revision, ok bool)
-}
-
 // Deriver holds the working memory of Derive. It is reused, by one goroutine at a time. The zero value is ready.
 type Deriver struct {
-	shapes *Shapes
-	graph  Graph
-	// spareBytes is how much more may be read.
-	spareBytes int
-	from       tuple.Revision
-	body       []byte
-
-	// queue holds the sets that get a part, and members those of the union in progress.
-	queue   []opened
-	members []opened
-	terms   terms
-	// marks holds the keys of the sets that have been reached, each with the last union that reached it, and of the
-	// lists that are parts. Unions are numbered from one.
-	marks map[list.Key]mark
+	walker      walker
+	derivations []derivation
+	// pending holds the sets that are to get parts.
+	pending []partOf
+	// marks holds the keys of the sets that have been pending, and of the lists that are parts.
+	marks map[mark]struct{}
+	union list.List
 }
 
-// opened is a set with its object's list.
-type opened struct {
+// derivation is a result in the making.
+type derivation struct {
+	allowance
+	body []byte
+}
+
+type partOf struct {
 	Set
-	list list.List
+	problem int
 }
 
 type mark struct {
-	union  int32
-	queued bool
+	list.Key
+	problem int
 }
 
-// Derive returns the body of a set's result, and the revision from which it is exact. It reports false if the object's
-// own list is not at hand, or is over maxBytes. The body is valid until the next call.
-func (d *Deriver) Derive(set Set, shapes *Shapes, graph Graph, maxBytes int) (body []byte, from tuple.Revision, ok bool) {
-	d.shapes, d.graph, d.spareBytes, d.from = shapes, graph, maxBytes, 0
-	d.body, d.queue = d.body[:0], d.queue[:0]
-	if d.marks == nil || len(d.marks) > 64 { // Clearing takes as long as the map has ever been large.
-		d.marks = map[list.Key]mark{}
+// Derive solves some subproblems together, each from lists of up to maxBytes. It gives solved the index of each set whose
+// object's list is at hand and not too long, and a result that lasts until solved returns. The result has no Through.
+func (d *Deriver) Derive(g Graph, problems []Set, maxBytes int, solved func(int, Result)) {
+	defer d.walker.release()
+	d.derivations, d.pending, d.marks = slices.Grow(d.derivations[:0], len(problems))[:len(problems)], d.pending[:0], nil
+	for i := range problems {
+		d.derivations[i] = derivation{allowance{spareBytes: maxBytes}, d.derivations[i].body[:0]}
+		d.pending = append(d.pending, partOf{problems[i], i})
 	}
-	clear(d.marks)
-	if root, ok := d.open(set); ok {
-		d.enqueue(root)
+	for next := 0; next < len(d.pending); {
+		some := d.pending[next:min(next+mostWalks, len(d.pending))]
+		d.addParts(g, some)
+		next += len(some)
 	}
-	for i := 0; i < len(d.queue); i++ {
-		if o := d.queue[i]; shapes.Of(o.Relation).isUnionOn(o.list) {
-			d.flatten(o, int32(i+1))
-		} else {
-			d.attach(o)
+	if !g.Halo.IsExact() {
+		return
+	}
+	for i := range d.derivations {
+		if made := &d.derivations[i]; len(made.body) > 0 {
+			solved(i, Result{Set: problems[i], From: made.from, Body: made.body})
 		}
 	}
-	clear(d.queue)
-	clear(d.members[:cap(d.members)])
-	d.graph = nil
-	return d.body, d.from, len(d.body) > 0
 }
 
-// open reads a set's list, if that is at hand and there is room.
-func (d *Deriver) open(set Set) (opened, bool) {
-	const idBytes = 16
-	if d.spareBytes < idBytes {
-		return opened{}, false
+// addParts makes a union of each of some sets. Where one stops at a set that is more than a union, that set's list is attached.
+func (d *Deriver) addParts(g Graph, sets []partOf) {
+	w := &d.walker
+	w.begin(g, len(sets))
+	for _, set := range sets {
+		w.from(w.add(&d.derivations[set.problem].allowance, nil, nil), set.Set)
 	}
-	l, from, ok := d.graph.List(set, d.spareBytes-idBytes)
-	if !ok || idBytes+len(l) > d.spareBytes {
-		return opened{}, false
+	for w.advance() {
 	}
-	d.spareBytes, d.from = d.spareBytes-idBytes-len(l), max(d.from, from)
-	return opened{set, l}, true
-}
-
-func (d *Deriver) enqueue(o opened) {
-	m := d.marks[o.Key()]
-	m.queued = true
-	d.marks[o.Key()], d.queue = m, append(d.queue, o)
-}
-
-// eachStep visits the sets that one leads to.
-func (d *Deriver) eachStep(o opened, visit func(Set, *Shape)) {
-	for _, step := range d.shapes.Of(o.Relation).steps {
-		run, shape := o.list.Find(step.Kind.Tag), d.shapes.Of(step.Target)
-		for i := range run.Len() {
-			visit(Set{run.ID(i), step.Target}, shape)
+	for i, set := range sets {
+		k, made := &w.walks[i], &d.derivations[set.problem]
+		if k.passed > 0 {
+			d.union = k.terms.appendUnion(d.union[:0])
+			made.body = appendPart(made.body, Part{set.Set, d.union})
+		}
+		for _, stop := range k.stops {
+			d.attach(partOf{stop, set.problem})
 		}
 	}
 }
 
 // attach gives the asker a list to walk, and goes on to the sets that it will then come to.
-func (d *Deriver) attach(o opened) {
-	if !d.marks[o.ID].queued {
-		d.marks[o.ID], d.body = mark{queued: true}, appendPart(d.body, Part{Set{ID: o.ID}, o.list})
+func (d *Deriver) attach(set partOf) {
+	w, made := &d.walker, &d.derivations[set.problem]
+	l, from, ok := w.list(set.Set, true, made.spareBytes)
+	if !ok || !made.afford(len(l), from) {
+		return
 	}
-	d.eachStep(o, func(set Set, shape *Shape) {
-		if shape.needsList(d.graph) && !d.marks[set.Key()].queued {
-			if next, ok := d.open(set); ok {
-				d.enqueue(next)
+	if d.mark(set.ID, set.problem) {
+		made.body = appendPart(made.body, Part{Set{ID: set.ID}, l})
+	}
+	for _, step := range set.Relation.Shape.Steps {
+		run := l.Find(step.Kind.Tag)
+		for i := 0; i < run.Len() && needsList(step.Target, w.Skeleton); i++ {
+			if next := (Set{run.ID(i), step.Target}); d.mark(next.Key(), set.problem) {
+				d.pending = append(d.pending, partOf{next, set.problem})
 			}
 		}
-	})
+	}
 }
 
-// flatten makes one union of a set and all the unions that it leads to.
-func (d *Deriver) flatten(root opened, union int32) {
-	d.members = append(d.members[:0], root)
-	d.terms.reset()
-	d.marks[root.Key()] = mark{union: union, queued: true}
-	for i := 0; i < len(d.members); i++ {
-		d.terms.add(d.members[i].Set, Within)
-		d.eachStep(d.members[i], func(set Set, shape *Shape) {
-			if !shape.needsList(d.graph) {
-				d.terms.add(set, Beyond)
-				return
-			}
-			m := d.marks[set.Key()]
-			if m.union == union {
-				return
-			}
-			d.marks[set.Key()] = mark{union: union, queued: m.queued}
-			var next opened
-			ok := false
-			if !m.queued {
-				next, ok = d.open(set)
-			}
-			if ok && shape.isUnionOn(next.list) {
-				d.members = append(d.members, next)
-				return
-			}
-			if d.terms.add(set, Beyond); ok {
-				d.enqueue(next)
-			}
-		})
+// mark reports whether a key is new to a problem.
+func (d *Deriver) mark(key list.Key, problem int) bool {
+	if d.marks == nil {
+		d.marks = map[mark]struct{}{}
 	}
-	d.body = appendPart(d.body, Part{root.Set, list.List(d.terms.union())})
+	before := len(d.marks)
+	d.marks[mark{key, problem}] = struct{}{}
+	return len(d.marks) > before
 }

@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
-	"math"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -121,30 +120,39 @@ func (r *Result) IsOpenUnion(p *plan.Plan) bool {
 }
 
 // terms makes a Union of sets that come in any order, and may repeat.
-type terms struct {
-	all     []term
-	builder list.Builder
-}
+type terms []term
 
 type term struct {
 	tag plan.Tag
 	id  ident.ID
 }
 
-func (t *terms) reset() { t.all = t.all[:0] }
-func (t *terms) add(set Set, role Role) {
-	t.all = append(t.all, term{tagOf(set.Relation, role), set.ID})
-}
+func (t *terms) add(set Set, role Role) { *t = append(*t, term{tagOf(set.Relation, role), set.ID}) }
 
-// union returns one that is valid until the next.
-func (t *terms) union() Union {
-	slices.SortFunc(t.all, func(a, b term) int {
-		return cmp.Or(cmp.Compare(a.tag, b.tag), cmp.Compare(a.id.Hi, b.id.Hi), cmp.Compare(a.id.Lo, b.id.Lo))
+// appendUnion leaves the terms in no useful state.
+func (t terms) appendUnion(dst list.List) list.List {
+	slices.SortFunc(t, func(a, b term) int {
+		switch {
+		case a.tag != b.tag:
+			return cmp.Compare(a.tag, b.tag)
+		case a.id.Hi != b.id.Hi:
+			return cmp.Compare(a.id.Hi, b.id.Hi)
+		default:
+			return cmp.Compare(a.id.Lo, b.id.Lo)
+		}
 	})
-	for _, each := range slices.Compact(t.all) {
-		t.builder.Add(list.Entry{Tag: each.tag, ID: each.id, Limit: math.MaxInt})
+	for t = slices.Compact(t); len(t) > 0; {
+		count := 1
+		for count < len(t) && t[count].tag == t[0].tag {
+			count++
+		}
+		dst = dst.AppendPlainHeader(t[0].tag, count)
+		for _, each := range t[:count] {
+			dst = dst.AppendID(each.id)
+		}
+		t = t[count:]
 	}
-	return Union(t.builder.Finish())
+	return dst
 }
 
 func appendPart(body []byte, p Part) []byte {
@@ -201,6 +209,9 @@ func (r *Result) WellFormed(p *plan.Plan) bool {
 			var run list.Run
 			if run, l = l.Next(); int(run.Tag()/plan.Tag(roles)) >= len(p.Relations) || run.HasPayloads() {
 				return false
+			}
+			if Role(run.Tag()%plan.Tag(roles)) == Within && !p.Relations[run.Tag()/plan.Tag(roles)].Shape.IsUnion {
+				return false // Another release may have flattened a relation that this one finds too large.
 			}
 		}
 		if len(rest) == 0 {

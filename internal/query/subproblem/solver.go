@@ -5,8 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/query/halo"
 	"quillhouse.example/pemba/internal/query/resident"
@@ -15,6 +16,9 @@ import (
 	"quillhouse.example/pemba/internal/storage/skeleton"
 	"quillhouse.example/pemba/internal/storage/store"
 )
+
+// A batch leaves a set to a search after a part in ownShare of what a result may follow from.
+const ownShare = 4
 
 // Config names the parts of a node that a solver reads.
 type Config struct {
@@ -27,19 +31,11 @@ type Config struct {
 // Solver derives results from a node's memory, and keeps the hot ones of other nodes. Its methods never wait.
 type Solver struct {
 	config Config
-	// shapes holds those of the newest plan that has been used, and of the last other one.
-	shapes [2]atomic.Pointer[versionedShapes]
-
 	// results holds each one's last revision, and then its body. Writing to it takes mu.
 	results *arena.Table
 	mu      sync.Mutex
 	scratch []byte
-}
-
-type versionedShapes struct {
-	shapes         *Shapes
-	plan           *plan.Plan
-	schemaRevision tuple.Revision
+	hits    atomic.Uint64
 }
 
 // NewSolver returns a solver with an empty cache.
@@ -47,64 +43,89 @@ func NewSolver(config Config) *Solver {
 	return &Solver{config: config, results: arena.New(config.CacheBytes)}
 }
 
-// Shapes returns what ShapesOf does for a snapshot's plan.
-func (s *Solver) Shapes(at *replica.Snapshot) *Shapes {
-	place := &s.shapes[0]
-	known := place.Load()
-	if known != nil && at.SchemaRevision < known.schemaRevision {
-		place = &s.shapes[1]
-		known = place.Load()
-	}
-	if known == nil || known.plan != at.Plan {
-		known = &versionedShapes{ShapesOf(at.Plan), at.Plan, at.SchemaRevision}
-		place.Store(known)
-	}
-	return known.shapes
-}
-
-// Scratch is the working memory of Solve. It is reused, by one goroutine at a time. The zero value is ready.
-type Scratch struct {
-	deriver Deriver
-	graph   memory
-}
-
-// memory is a node's Graph.
+// memory is the working memory of a solver, and the lists and results that a node has beside its halo.
 type memory struct {
-	skeleton.View
-	halo  *halo.Halo
-	lists resident.View
+	solver   *Solver
+	deriver  Deriver
+	decider  Decider
+	skeleton skeleton.View
+	lists    resident.View
 	// given is a list that has just been read from disk, if it has a key.
-	given    resident.Reading
-	scratch  store.Scratch
-	unpacked list.List
+	given   resident.Reading
+	scratch store.Scratch
+	refs    []list.Ref
+	burst   prefetch.Burst
 }
 
-func (m *memory) List(set Set, maxBytes int) (_ list.List, from tuple.Revision, ok bool) {
+var memories = sync.Pool{New: func() any { return new(memory) }}
+
+// Prefetch takes a set's list to be in the store if the node owns its object, and otherwise its result to be in the cache.
+func (m *memory) Prefetch(sets []Set) {
+	results := m.solver.results
+	m.refs = m.refs[:0]
+	for _, set := range sets {
+		if m.lists.Owns(set.ID) {
+			m.refs = append(m.refs, list.RefOf(list.Resource, set.Relation.Type, set.ID))
+		} else {
+			m.burst = results.AppendCell(m.burst, cacheKey(set, m.lists.Snapshot))
+		}
+	}
+	m.burst = m.burst.Start()
+	m.lists.Prefetch(m.refs)
+	for _, set := range sets {
+		if !m.lists.Owns(set.ID) {
+			m.burst, _ = results.AppendValue(m.burst, cacheKey(set, m.lists.Snapshot))
+		}
+	}
+	m.burst = m.burst.Start()
+}
+
+func (m *memory) List(set Set) (_ list.List, from tuple.Revision, ok bool) {
 	if set.ID == m.given.Key {
 		return m.given.List, m.given.From, true
 	}
-	start := len(m.unpacked)
-	if m.unpacked, from, ok = m.halo.AppendList(m.unpacked, set.ID, m.lists.Revision, maxBytes); ok {
-		return m.unpacked[start:], from, true
-	}
 	name := set.List()
+	m.scratch.Reset()
 	r, ok := m.lists.Find(&name, &m.scratch)
 	return r.List, r.From, ok
 }
 
-// Solve derives a set's result at a view, if the object's list is not long, and is given or in memory. The result is valid
-// until the scratch is used again.
-func (s *Solver) Solve(set Set, view *resident.View, given resident.Reading, scratch *Scratch) (Result, bool) {
-	shapes := s.Shapes(view.Snapshot)
-	if shapes == nil {
-		return Result{}, false
+// Union gives a result from the cache, if that is nothing but one.
+func (m *memory) Union(set Set) (Union, bool) {
+	r, ok := m.solver.Cached(set, m.lists.Snapshot)
+	if !ok {
+		return nil, false
 	}
-	m := &scratch.graph
-	m.View, m.halo, m.lists, m.given, m.unpacked = s.config.Skeleton.View(view.Snapshot), s.config.Halo, *view, given, m.unpacked[:0]
-	m.scratch.Reset()
-	body, from, ok := scratch.deriver.Derive(set, shapes, m, s.config.ResultBytes)
-	m.View, m.lists, m.given = skeleton.View{}, resident.View{}, resident.Reading{} // An idle scratch must not keep those alive.
-	return Result{Set: set, From: max(from, view.SchemaRevision), Through: view.Revision, Body: body}, ok
+	part, rest, _ := r.nextPart(m.lists.Plan, r.Body)
+	return Union(part.List), part.Relation != nil && len(rest) == 0
+}
+
+// with lends working memory and the node's graph at a view.
+func (s *Solver) with(view *resident.View, use func(*memory, Graph)) {
+	m := memories.Get().(*memory)
+	m.solver, m.skeleton, m.lists = s, s.config.Skeleton.View(view.Snapshot), *view
+	reader, _ := s.config.Halo.Reader(view.Revision)
+	use(m, Graph{view.Plan, &m.skeleton, reader, m})
+	m.solver, m.skeleton, m.lists, m.given = nil, skeleton.View{}, resident.View{}, resident.Reading{} // Idle memory must not keep those alive.
+	memories.Put(m)
+}
+
+// Solve derives results at a view, as Derive does, from a list that may be given and those in memory.
+// A panic only leaves the remaining sets unsolved, since lists will do in place of any result.
+func (s *Solver) Solve(sets []Set, view *resident.View, given resident.Reading, solved func(int, Result)) {
+	defer fault.Contain(new(error))
+	s.with(view, func(m *memory, g Graph) {
+		m.given = given
+		m.deriver.Derive(g, sets, s.config.ResultBytes, func(i int, r Result) {
+			r.From, r.Through = max(r.From, view.SchemaRevision), view.Revision
+			solved(i, r)
+		})
+	})
+}
+
+// Decide answers questions at a view, as Decider.Decide does.
+func (s *Solver) Decide(questions []Question, view *resident.View, found func(int, Finding, Union)) {
+	s.with(view, func(m *memory, g Graph) { m.decider.Decide(g, questions, s.config.ResultBytes/ownShare, found) })
 }
 
 // Holds reports whether a result is exact at a snapshot that the node has applied.
@@ -138,8 +159,15 @@ func (s *Solver) Cached(set Set, at *replica.Snapshot) (Result, bool) {
 		return Result{}, false
 	}
 	r := Result{Set: set, From: from, Through: tuple.Revision(binary.LittleEndian.Uint64(value)), Body: value[8:]}
-	return r, s.Holds(&r, at)
+	if !s.Holds(&r, at) {
+		return Result{}, false
+	}
+	s.hits.Add(1)
+	return r, true
 }
+
+// CacheHits counts the results that Cached has given.
+func (s *Solver) CacheHits() uint64 { return s.hits.Load() }
 
 // Keep copies a result that holds at a snapshot into the cache, unless that has a later one.
 func (s *Solver) Keep(r *Result, at *replica.Snapshot) {

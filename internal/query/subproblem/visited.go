@@ -2,7 +2,7 @@ package subproblem
 
 import "math/bits"
 
-const firstCells, keptCells = 1 << 7, 1 << 16
+const walkCells, keptCells = 1 << 6, 1 << 16
 
 // visited is a set of numbered sets. A map takes twice as long, and is most of the cost of a search.
 type visited struct {
@@ -11,14 +11,9 @@ type visited struct {
 	count        int
 }
 
-func (v *visited) release() {
-	if v.count = 0; max(cap(v.cells), cap(v.spare)) > keptCells {
-		*v = visited{}
-	}
-}
-
-func (v *visited) reset() {
-	v.cells, v.count = append(v.cells[:0], make([]uint64, firstCells)...), 0
+// reset forgets all sets, and makes room for those of some walks.
+func (v *visited) reset(walks int) {
+	v.cells, v.count = append(v.cells[:0], make([]uint64, walkCells<<bits.Len(uint(walks-1)))...), 0
 }
 
 func (v *visited) cell(key uint64) *uint64 {
@@ -32,7 +27,7 @@ func (v *visited) cell(key uint64) *uint64 {
 
 // add reports whether the set is new.
 func (v *visited) add(set numbered) bool {
-	key := uint64(set.Number)<<32 | uint64(set.relation+1)
+	key := uint64(set.Number)<<32 | uint64(set.walk)<<relationBits | uint64(set.relation+1)
 	c := v.cell(key)
 	if *c == key {
 		return false

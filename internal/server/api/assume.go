@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strconv"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -15,8 +14,10 @@ import (
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/assumed"
+	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/methods"
@@ -31,54 +32,69 @@ const assumedBytes = 640
 
 type assumedKey struct{}
 
+// evaluator evaluates a call's checks within its key's reach, and with the relationships that the call has brought.
+type evaluator struct {
+	*snapshots
+	Checker *check.Engine
+	Meter   *meter.Meter
+}
+
 // withAssumed returns the context of a call, with the relationships in its header if it has any.
-func (s *Server) withAssumed(ctx context.Context, method string) (context.Context, error) {
-	values := metadata.ValueFromIncomingContext(ctx, wire.AssumeHeader)
-	if len(values) == 0 {
+func (s *gate) withAssumed(ctx context.Context, m methods.Method) (context.Context, error) {
+	encoded, plain := metadata.ValueFromIncomingContext(ctx, wire.AssumeHeader), metadata.ValueFromIncomingContext(ctx, wire.PlainAssumeHeader)
+	if len(encoded)+len(plain) == 0 {
 		return ctx, nil
 	}
-	if !methods.Of(method).Has(methods.Assumes) {
-		return nil, invalidf("this call does not take the header Pemba-Assume; send that only with checks, lookups and lists")
+	if !m.Has(methods.Assumes) {
+		return nil, invalidf("this call does not take the headers Pemba-Assume-Base64 and Pemba-Assume; send those only with checks, lookups and lists")
 	}
-	keys, err := wire.ParseAssumed(values)
+	keys, err := wire.ParseAssumed(encoded, plain)
 	if err != nil {
-		return nil, invalidf("the header Pemba-Assume: %v", err)
+		return nil, invalidf("the header Pemba-Assume-Base64: %v", err)
 	}
 	if err := s.admitAssumed(ctx, keys); err != nil {
 		return nil, err
 	}
+	if len(plain) == 0 {
+		if err := s.proved.Judge(ctx, requireEncodedRead); err != nil {
+			return nil, err
+		}
+	}
 	slices.SortFunc(keys, compareKeys)
 	keys = slices.Compact(keys)
-	return s.assuming(ctx, keys), grpc.SetHeader(ctx, metadata.Pairs(wire.AssumedHeader, strconv.Itoa(len(keys))))
+	return s.assuming(ctx, keys), grpc.SetHeader(ctx, metadata.Pairs(wire.AssumedHeader, "true"))
+}
+
+// requireEncodedRead refuses a call without the plain header while the caller's next one could reach a node that reads no other.
+func requireEncodedRead(at *replica.Snapshot) error {
+	if at.Format < format.Level6 {
+		return fault.New(codes.FailedPrecondition, "", "nodes of version 6 ignore the header Pemba-Assume-Base64; "+
+			"send the same relationships in Pemba-Assume too, or finish the upgrade")
+	}
+	return nil
+}
+
+// prefer returns where a check had best be answered, given a proved head that holds the revision of its token.
+func (s *evaluator) prefer(head *replica.Snapshot, least tuple.Revision) *replica.Snapshot {
+	return s.proved.Rather(s.Checker.Snapshot(head, least), head)
 }
 
 // assuming takes relationships that have been admitted, in order and each once.
-func (s *Server) assuming(ctx context.Context, keys []tuple.Key) context.Context {
+func (s *evaluator) assuming(ctx context.Context, keys []tuple.Key) context.Context {
 	if len(keys) == 0 {
 		return ctx
 	}
 	return context.WithValue(ctx, assumedKey{}, assumed.New(s.Replica, s.Checker, keys))
 }
 
-func (s *Server) admitAssumed(ctx context.Context, keys []tuple.Key) error {
+func (s *gate) admitAssumed(ctx context.Context, keys []tuple.Key) error {
 	_, err := callerOf(ctx).require(func(key *auth.Key) error {
 		return cmp.Or(key.Require(auth.Assume), requireTypes(key, keys, func(k tuple.Key) string { return k.Resource.Type }))
 	})
-	// Until the upgrade has ended, the caller's next request could reach a node that ignores the header.
-	if err = cmp.Or(err, s.requireUpgraded(ctx, "relationships in a request")); err != nil {
+	if err != nil {
 		return err
 	}
 	return budget.FromContext(ctx).Await(ctx, budget.Excess(len(keys)*assumedBytes))
-}
-
-// requireUpgraded refuses some things until the cluster has reached format.Level4.
-func (s *Server) requireUpgraded(ctx context.Context, things string) error {
-	return s.proved.Judge(ctx, func(at *replica.Snapshot) error {
-		if at.Format < format.Level4 {
-			return fault.New(codes.FailedPrecondition, "", "%s need every process of the cluster to run this version; finish the upgrade", things)
-		}
-		return nil
-	})
 }
 
 func compareKeys(a, b tuple.Key) int {
@@ -98,24 +114,24 @@ func assumedIn(ctx context.Context) []tuple.Key {
 }
 
 // graphOf returns what a call reads from and checks with.
-func (s *Server) graphOf(ctx context.Context) (lookup.Graph, lookup.Checker) {
+func (s *evaluator) graphOf(ctx context.Context) (lookup.Graph, lookup.Checker) {
 	if g, ok := ctx.Value(assumedKey{}).(*assumed.Graph); ok {
 		return g, g
 	}
 	return s.Replica, s.Checker
 }
 
-func (s *Server) checkerOf(ctx context.Context) lookup.Checker {
+func (s *evaluator) checkerOf(ctx context.Context) lookup.Checker {
 	_, checker := s.graphOf(ctx)
 	return checker
 }
 
-func (s *Server) lookupsOf(ctx context.Context) *lookup.Engine {
+func (s *lookupService) lookupsOf(ctx context.Context) *lookup.Engine {
 	if assumedIn(ctx) == nil {
 		return s.lookups
 	}
 	graph, checker := s.graphOf(ctx)
-	return s.lookups.Assuming(wire.FormatAssumed(assumedIn(ctx)), graph, checker)
+	return s.lookups.Assuming(wire.FormatPlainAssumed(assumedIn(ctx)), graph, checker)
 }
 
 // checkAssumed refuses a call whose relationships are out of its reach, or could not be written under a schema.
@@ -127,7 +143,7 @@ func checkAssumed(ctx context.Context, in *schema.Schema) error {
 	reach := reachOf(ctx, in)
 	for _, k := range keys {
 		if err := cmp.Or(reach.CheckSubject(k.Subject.Type, k.Subject.Relation), in.CheckUpdate(tuple.Update{Tuple: tuple.Tuple{Key: k}})); err != nil {
-			return inPart("the header Pemba-Assume", err)
+			return inPart("the header Pemba-Assume-Base64", err)
 		}
 	}
 	return nil

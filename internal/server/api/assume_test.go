@@ -17,7 +17,6 @@ import (
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	"quillhouse.example/pemba/client"
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -35,6 +34,8 @@ func assuming(t *testing.T, header string) context.Context {
 
 const boInEng, boMayView = "people/team:eng#member@user:bo", "docs/doc:plan#view@user:bo"
 
+var boInGuests, guestsOnPlan = testcluster.Assumed("people/team:guests#member@user:bo"), testcluster.Assumed("docs/doc:plan#team@people/team:guests")
+
 func TestTheGoClientAssumesAThousandGroups(t *testing.T) {
 	withKeys(t, sharded, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
 		c, bo := goClientOf(t, cluster.Nodes[0], "sso"), client.Object{Type: "user", ID: "bo"}
@@ -49,24 +50,45 @@ func TestTheGoClientAssumesAThousandGroups(t *testing.T) {
 				t.Errorf("got %+v and %+v; want %v", got, cover, want)
 			}
 		}
+		// The first call leaves no room for the plain header, which must not then list only the second's relationship.
+		twice := must.Get(client.Assume(must.Get(client.Assume(t.Context(), groups[:len(groups)-1]...)), groups[len(groups)-1]))
+		if got := must.Get(c.Check(twice, client.Check{Resource: client.Object{Type: "docs/doc", ID: "plan"}, Permission: "view", Subject: bo})); !got.Allowed {
+			t.Errorf("assuming in two steps gives %+v", got)
+		}
 		groups[0].Resource.ID = "x,eng"
 		wantError(t, errorOf(client.Assume(t.Context(), groups...)), codes.InvalidArgument, "", "relationships[0]")
 	})
 }
 
-// Bo's only group is named "x,eng". The groups "x" and "eng" would give the same header.
+// Bo's only group is named "x,eng". Joined unchecked, the groups "x" and "eng" would give the same header.
 func TestAHeaderThatJoinsOutsideIDsUncheckedGrantsNoMore(t *testing.T) {
-	testcluster.SkipOnRealClock(t)
-	knownbug.Expect(t, "assume-header-injection", "taken for a member of eng", func(t *testing.T) {
-		withKeys(t, testcluster.Options{}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
-			reply, err := connectAs(t, cluster.Nodes[0], "sso").CheckPermission(assuming(t, "people/team:x,eng#member@user:bo"), &v1.CheckPermissionRequest{
-				Resource: &v1.ObjectReference{ObjectType: "docs/doc", ObjectId: "plan"}, Permission: "view",
-				Subject: &v1.SubjectReference{Object: &v1.ObjectReference{ObjectType: "user", ObjectId: "bo"}},
-			})
-			if must.Get(reply, err).GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
-				t.Error("Bo is taken for a member of eng")
-			}
-		})
+	withKeys(t, testcluster.Options{}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+		const joined, encoded = "people/team:x,eng#member@user:bo", "people/team:^eCxlbmc=#member@user:^Ym8="
+		for want, headers := range map[string][]string{
+			"no longer read by itself": {wire.PlainAssumeHeader, joined},
+			`"bo" is not encoded`:      {wire.AssumeHeader, joined},
+			`invalid id "x,eng"`:       {wire.AssumeHeader, encoded, wire.PlainAssumeHeader, joined},
+			"the same relationships":   {wire.AssumeHeader, testcluster.Assumed("people/team:x#member@user:bo"), wire.PlainAssumeHeader, joined},
+		} {
+			ctx := metadata.AppendToOutgoingContext(t.Context(), headers...)
+			wantError(t, errorOf(connectAs(t, cluster.Nodes[0], "sso").CheckPermission(ctx, checkRequest(nil, boMayView))), codes.InvalidArgument, "", want)
+		}
+		ctx := metadata.AppendToOutgoingContext(t.Context(), wire.PlainAssumeHeader, boInEng)
+		check := client.Check{Resource: client.Object{Type: "docs/doc", ID: "plan"}, Permission: "view", Subject: client.Object{Type: "user", ID: "bo"}}
+		wantError(t, errorOf(goClientOf(t, cluster.Nodes[0], "sso").Check(ctx, check)), codes.InvalidArgument, "", "no longer read by itself")
+	})
+}
+
+func TestUntilAnUpgradeEndsACallAssumesInBothHeaders(t *testing.T) {
+	withKeys(t, testcluster.Options{Format: format.Level5}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+		sso, alone := connectAs(t, cluster.Nodes[0], "sso"), assuming(t, testcluster.Assumed(boInEng))
+		wantError(t, errorOf(sso.CheckPermission(alone, checkRequest(nil, boMayView))), codes.FailedPrecondition, "", "in Pemba-Assume too")
+		both := must.Get(client.Assume(t.Context(), client.Relationship{
+			Resource: client.Object{Type: "people/team", ID: "eng"}, Relation: "member", Subject: client.Object{Type: "user", ID: "bo"},
+		}))
+		if reply := must.Get(sso.CheckPermission(both, checkRequest(nil, boMayView))); reply.Permissionship != v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
+			t.Errorf("got %v", reply)
+		}
 	})
 }
 
@@ -79,7 +101,7 @@ func TestAssumedRelationshipsOverHTTPCountInTracesTreesAndAuthZEN(t *testing.T) 
 			{"/access/v1/evaluation", `{"resource": {"type": "docs/doc", "id": "plan"}, "action": {"name": "view"}, "subject": {"type": "user", "id": "bo"}}`, "true"},
 		} {
 			request, reply := httptest.NewRequestWithContext(t.Context(), http.MethodPost, c.path, strings.NewReader(c.body)), httptest.NewRecorder()
-			request.Header = http.Header{"Authorization": {"Bearer sso"}, "Pemba-Assume": {"people/team:guests#member@user:bo", "docs/doc:plan#team@people/team:guests"}}
+			request.Header = http.Header{"Authorization": {"Bearer sso"}, "Pemba-Assume-Base64": {boInGuests, guestsOnPlan}}
 			if cluster.Nodes[0].Node.HTTP.ServeHTTP(reply, request); !strings.Contains(reply.Body.String(), c.want) {
 				t.Errorf("%s gives %d %s", c.path, reply.Code, reply.Body)
 			}
@@ -92,7 +114,7 @@ func TestAssumedRelationshipsCountUnderTheNameThatHTTPGivesToMetadata(t *testing
 		const body = `{"resource": {"objectType": "docs/doc", "objectId": "plan"}, "permission": "view", "subject": {"object": {"objectType": "user", "objectId": "bo"}}}`
 		request, reply := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/permissions/check", strings.NewReader(body)), httptest.NewRecorder()
 		request.Header = http.Header{
-			"Authorization": {"Bearer sso"}, "Pemba-Assume": {"people/team:guests#member@user:bo"}, "Grpc-Metadata-Pemba-Assume": {"docs/doc:plan#team@people/team:guests"},
+			"Authorization": {"Bearer sso"}, "Pemba-Assume-Base64": {boInGuests}, "Grpc-Metadata-Pemba-Assume-Base64": {guestsOnPlan},
 		}
 		if cluster.Nodes[0].Node.HTTP.ServeHTTP(reply, request); !strings.Contains(reply.Body.String(), "HAS_PERMISSION") {
 			t.Errorf("got %d %s", reply.Code, reply.Body)
@@ -101,13 +123,14 @@ func TestAssumedRelationshipsCountUnderTheNameThatHTTPGivesToMetadata(t *testing
 }
 
 func TestAssumedRelationshipsAreRefusedAndNeverIgnored(t *testing.T) {
-	withKeys(t, testcluster.Options{Format: format.Level3}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+	withKeys(t, testcluster.Options{}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
 		p := cluster.Nodes[0]
 		try := func(key, header string) error {
+			if strings.Contains(header, "#") {
+				header = testcluster.Assumed(header)
+			}
 			return errorOf(connectAs(t, p, key).CheckPermission(assuming(t, header), checkRequest(nil, boMayView)))
 		}
-		wantError(t, try("sso", boInEng), codes.FailedPrecondition, "", "finish the upgrade")
-		cluster.RaiseFormat()
 		wantError(t, try(testcluster.Key, boInEng), codes.PermissionDenied, "", "lacks the assume access")
 		wantError(t, try(testcluster.Key, ""), codes.PermissionDenied, "", "lacks the assume access")
 		wantError(t, try("docs", boInEng), codes.PermissionDenied, "", "people/team")
@@ -118,7 +141,7 @@ func TestAssumedRelationshipsAreRefusedAndNeverIgnored(t *testing.T) {
 		wantError(t, try("sso", "group:eng#member@user:bo"), codes.FailedPrecondition, "UNKNOWN_DEFINITION", "Pemba-Assume")
 
 		sso := connectAs(t, p, "sso")
-		wantError(t, errorOf(sso.Write(assuming(t, boInEng), testcluster.Touch(boInEng))), codes.InvalidArgument, "", "does not take")
+		wantError(t, errorOf(sso.Write(assuming(t, testcluster.Assumed(boInEng)), testcluster.Touch(boInEng))), codes.InvalidArgument, "", "does not take")
 		for _, service := range api.Services() {
 			streams := slices.Clone(service.Streams)
 			for _, m := range service.Methods {
@@ -126,7 +149,7 @@ func TestAssumedRelationshipsAreRefusedAndNeverIgnored(t *testing.T) {
 			}
 			for _, m := range streams {
 				if name := fmt.Sprintf("/%s/%s", service.ServiceName, m.StreamName); !methods.Of(name).Has(methods.Assumes) {
-					wantError(t, sso.Conn.Invoke(assuming(t, boInEng), name, new(emptypb.Empty), new(emptypb.Empty)), codes.InvalidArgument, "", "does not take")
+					wantError(t, sso.Conn.Invoke(assuming(t, testcluster.Assumed(boInEng)), name, new(emptypb.Empty), new(emptypb.Empty)), codes.InvalidArgument, "", "does not take")
 				}
 			}
 		}
@@ -137,11 +160,11 @@ func TestACursorIsTiedToItsAssumedRelationships(t *testing.T) {
 	withKeys(t, testcluster.Options{}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
 		sso := connectAs(t, cluster.Nodes[0], "sso")
 		request := &v1.LookupResourcesRequest{ResourceObjectType: "docs/doc", Permission: "view", Subject: relationship(boInEng).Subject, OptionalLimit: 1}
-		request.OptionalCursor = must.Get(drain(sso.LookupResources(assuming(t, "docs/doc:a,b#viewer@user:bo"), request)))[0].AfterResultCursor
-		if next := must.Get(drain(sso.LookupResources(assuming(t, "docs/doc:b,a,a#viewer@user:bo"), request))); len(next) != 1 || next[0].ResourceObjectId != "b" {
+		request.OptionalCursor = must.Get(drain(sso.LookupResources(assuming(t, "docs/doc:^YQ==,^Yg==#viewer@user:^Ym8="), request)))[0].AfterResultCursor
+		if next := must.Get(drain(sso.LookupResources(assuming(t, "docs/doc:^Yg==,^YQ==,^YQ==#viewer@user:^Ym8="), request))); len(next) != 1 || next[0].ResourceObjectId != "b" {
 			t.Errorf("the second page is %v", next)
 		}
-		for _, ctx := range []context.Context{t.Context(), assuming(t, boInEng)} {
+		for _, ctx := range []context.Context{t.Context(), assuming(t, testcluster.Assumed(boInEng))} {
 			wantError(t, errorOf(drain(sso.LookupResources(ctx, request))), codes.FailedPrecondition, "INVALID_CURSOR", "")
 		}
 	})
@@ -156,7 +179,7 @@ func TestANodeThatIsBehindATokenKeepsAnAssumedBan(t *testing.T) {
 		if behind.Node.Replica.Head().Revision >= testcluster.Revision(token) {
 			t.Fatal("the node is not behind")
 		}
-		reply := must.Get(sso.CheckPermission(assuming(t, "people/team:eng#barred@people/team:left#staff"), checkRequest(wire.AtLeast(token), boMayView)))
+		reply := must.Get(sso.CheckPermission(assuming(t, testcluster.Assumed("people/team:eng#barred@people/team:left#staff")), checkRequest(wire.AtLeast(token), boMayView)))
 		if reply.Permissionship != v1.CheckPermissionResponse_PERMISSIONSHIP_NO_PERMISSION {
 			t.Errorf("got %v", reply)
 		}

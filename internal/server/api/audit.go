@@ -5,7 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,10 +16,10 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/audit"
+	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/server/api/proved"
@@ -28,33 +28,26 @@ import (
 )
 
 // auditService is the service of package trail.
-func auditService() *grpc.ServiceDesc {
-	method := func(name string, answer func(*auditCall) error) grpc.StreamDesc {
-		return grpc.StreamDesc{StreamName: path.Base(name), ServerStreams: true, Handler: func(impl any, stream grpc.ServerStream) error {
-			c := &auditCall{Server: impl.(*Server), stream: stream, ctx: stream.Context()}
-			if err := c.open(); err != nil {
-				return err
-			}
-			return answer(c)
-		}}
-	}
-	return &grpc.ServiceDesc{
-		ServiceName: trail.Service,
-		HandlerType: (*any)(nil),
-		Streams: []grpc.StreamDesc{
-			method(trail.ListMethod, (*auditCall).list), method(trail.UndoMethod, (*auditCall).undo),
-			{StreamName: path.Base(trail.FollowMethod), ServerStreams: true, Handler: func(impl any, stream grpc.ServerStream) error {
-				return impl.(*Server).sendChanges(stream)
-			}},
-			{StreamName: path.Base(trail.KeysMethod), ServerStreams: true, Handler: func(impl any, stream grpc.ServerStream) error {
-				return impl.(*Server).sendKeys(stream)
-			}},
-		},
+type auditService struct {
+	*snapshots
+	Keys  *auth.Keyring
+	Meter *meter.Meter
+	trail *audit.Trail
+}
+
+// selecting returns the handler of a call that selects a part of the trail.
+func selecting(answer func(*auditCall) error) func(*auditService, grpc.ServerStream) error {
+	return func(s *auditService, stream grpc.ServerStream) error {
+		c := &auditCall{auditService: s, stream: stream, ctx: stream.Context()}
+		if err := c.open(); err != nil {
+			return err
+		}
+		return answer(c)
 	}
 }
 
 type auditCall struct {
-	*Server
+	*auditService
 	stream    grpc.ServerStream
 	ctx       context.Context
 	request   trail.Request
@@ -68,7 +61,7 @@ func (c *auditCall) open() (err error) {
 		return err
 	}
 	r, s := &c.request, &c.selection
-	s.Author, s.Since, s.Until = r.Key, timeOf(r.Since), timeOf(r.Until)
+	s.Author, s.Since, s.Until, s.AcceptTimes = r.Key, timeOf(r.Since), timeOf(r.Until), r.AcceptTimes
 	f := &s.Filter
 	f.ResourceType, f.ResourceID, f.Relation = splitPattern(r.Object)
 	f.SubjectType, f.SubjectID, f.SubjectRelation = splitPattern(r.Subject)
@@ -81,9 +74,6 @@ func (c *auditCall) open() (err error) {
 		return err
 	}
 	c.head = c.present.Timeless()
-	if c.head.Format < format.Level2 {
-		return fault.Unavailable("the audit trail needs every node and voter to be upgraded first")
-	}
 	s.Hides = c.hides
 	if s.First, s.FirstInherited, err = c.place(r.First); err != nil {
 		return err
@@ -160,12 +150,16 @@ func (c *auditCall) list() error {
 		entry.Token = cmp.Or(found.InheritedAt, entry.Token)
 		if found.Gap {
 			entry.Kind = trail.Gap
-		} else {
+		} else if found.Kind != change.Schema {
 			matched = true
 		}
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
+		case found.Difference != nil:
+			return c.sendEdits(entry, found.Difference.Edits)
 		}
+		entry.EditsUnknown = entry.Kind == trail.Schema
 		return c.send(entry, found.Updates, nil)
 	})
 	if err != nil || matched {
@@ -174,7 +168,7 @@ func (c *auditCall) list() error {
 	return c.checkUnmatched()
 }
 
-// checkUnmatched refuses a selection that has matched no change, if it could match none under the newest schema.
+// checkUnmatched refuses a selection that has matched no relationship, if it could match none under the newest schema.
 // The search comes first, since the trail also holds the changes of relations that have been dropped.
 func (c *auditCall) checkUnmatched() error {
 	return checkFilter(c.ctx, c.head.Schema, c.selection.Filter)
@@ -258,7 +252,14 @@ func (c *auditCall) undo() error {
 					"To undo exactly those that are listed here, give the tokens %s %s in place of the times", pinned.First, pinned.Last)))
 		}
 	}
+	var written tuple.Revision
+	defer func() {
+		if written != 0 {
+			c.setWrittenAt(c.ctx, written)
+		}
+	}()
 	return undo.Apply(c.ctx, preview, audit.Allowed{Parts: c.request.InParts, Skips: c.request.AllowSkips}, func(done audit.Undoing) error {
+		written = max(written, done.Revision)
 		return c.sendUndoing(trail.Entry{Kind: trail.Undo}, done)
 	})
 }
@@ -335,6 +336,27 @@ func (c *auditCall) send(head trail.Entry, updates []tuple.Update, skipped []aud
 		}
 	}
 	return nil
+}
+
+// sendEdits sends an entry with the edits that its key may see, in as many messages as their lines need.
+func (c *auditCall) sendEdits(head trail.Entry, edits []trail.Edit) (err error) {
+	key := callerOf(c.ctx).lastKey()
+	edits = slices.DeleteFunc(edits, func(e trail.Edit) bool { return !key.SeesDeclaration(e.Name) })
+	for first := true; err == nil && (first || len(edits) > 0); first = false {
+		entry := head
+		for sizeBytes := 0; len(edits) > 0 && sizeBytes < shortMessageBytes; {
+			edit, count := &edits[0], 0
+			for sizeBytes += len(edit.Name); count < len(edit.Lines) && (count == 0 || sizeBytes < shortMessageBytes); count++ {
+				sizeBytes += len(edit.Lines[count])
+			}
+			entry.Edits = append(entry.Edits, trail.Edit{Name: edit.Name, Lines: edit.Lines[:count]})
+			if edit.Lines = edit.Lines[count:]; len(edit.Lines) == 0 {
+				edits = edits[1:]
+			}
+		}
+		err = c.send(entry, nil, nil)
+	}
+	return err
 }
 
 func (c *auditCall) reasonFor(skip audit.Skip) string {

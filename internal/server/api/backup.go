@@ -8,15 +8,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
-	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/server/auth"
 )
 
 // sendChanges answers trail.FollowMethod.
-func (s *Server) sendChanges(stream grpc.ServerStream) error {
+func (s *auditService) sendChanges(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	request, err := receiveJSON[trail.Follow](stream.Context(), stream.RecvMsg)
 	if err != nil {
@@ -35,9 +33,6 @@ func (s *Server) sendChanges(stream grpc.ServerStream) error {
 	head, err := s.meet(ctx, consistency{token.AtLeastAsFresh, after})
 	if err != nil {
 		return err
-	}
-	if head.Format < format.Level4 {
-		return fault.Unavailable("a continuous backup needs every node and voter to be upgraded first")
 	}
 	s.Meter.NoteBackup(head.Time.UTC().Sub(request.Time))
 	return s.trail.Export(ctx, after, head, s.Feed.Terms(), func(chunk *trail.Chunk) error {

@@ -15,9 +15,15 @@ import (
 
 // startLoaded starts one node that holds n viewers, each of a document of their own.
 func startLoaded(b *testing.B, n int) (*testcluster.Client, *v1.ZedToken) {
-	c := testcluster.Start(b, testcluster.Options{Loopback: true, MemoryBytes: 1 << 30}).Nodes[0].Client()
+	_, c, loaded := startLoadedCluster(b, n)
+	return c, loaded
+}
+
+func startLoadedCluster(b *testing.B, n int) (*testcluster.Cluster, *testcluster.Client, *v1.ZedToken) {
+	cluster := testcluster.Start(b, testcluster.Options{Loopback: true, MemoryBytes: 1 << 30})
+	c := cluster.Nodes[0].Client()
 	c.MustWriteSchema(documents)
-	return c, must.Get(importAll(b, c, numbered("doc:d%[1]d#viewer@user:u%[1]d", n)...))
+	return cluster, c, must.Get(importAll(b, c, numbered("doc:d%[1]d#viewer@user:u%[1]d", n)...))
 }
 
 func reportRate(b *testing.B, n int, unit string) {

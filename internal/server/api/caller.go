@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -13,31 +14,40 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/methods"
 )
 
-// maxImportedTypes is how many types a stream is remembered to have imported. Past it, it needs a key for all.
-const maxImportedTypes = 1 << 16
+// maxStreamedTypes is how many types a stream is remembered to have named. Past it, it needs a key for all.
+const maxStreamedTypes = 1 << 16
 
 // caller is the secret that one call was sent with, and all that the call has asked for.
 //
 // A client can keep a call open for as long as it likes, and the key file can change meanwhile. So the secret is
 // looked up again at each message, and before each change is proposed, and its key must then permit the whole call.
 type caller struct {
-	server         *Server
-	header, method string
+	*method
+	authorization string
+	// handedOver says that a peer has sent the call. That peer judges the key, and this node has only its name.
+	handedOver bool
+	// A fast path sets one of these to the request that it has scanned.
+	checks  *wire.Checks
+	updates []tuple.Update
 	// keyName is that of the key which the call began with.
 	keyName string
-	// notAfter is for inTime.
+	// notAfter holds the values of wire.NotAfterHeader.
 	notAfter []string
+	exchange
+	// deadline is when the caller gives up, or zero.
+	deadline time.Time
 
 	mu sync.Mutex // guards the fields below
 	// permitted is the last key that was found to meet every need.
 	permitted *auth.Key
-	needs     []need
-	// imported holds the resource types of a stream of relationships.
-	imported map[string]bool
+	asked     []need
+	// streamed holds the resource types of a stream of relationships or checks.
+	streamed map[string]bool
 }
 
 // need refuses a key that does not permit some part of a call.
@@ -45,26 +55,29 @@ type need func(*auth.Key) error
 
 type callerKey struct{}
 
-// withCaller begins a call, whose header has been found to give the key.
-func (s *Server) withCaller(ctx context.Context, key *auth.Key, header, method string, notAfter []string) (context.Context, *caller) {
-	c := &caller{server: s, header: header, method: method, keyName: key.Name, notAfter: notAfter, permitted: key}
-	return c.context(ctx), c
-}
-
 func (c *caller) context(ctx context.Context) context.Context {
 	return change.WithAuthor(context.WithValue(ctx, callerKey{}, c), c)
 }
 
 func (c *caller) KeyName() string { return c.keyName }
 
-// Until is zero if the call's limit cannot be read. Permitted then refuses it.
+// Until is the earlier of the call's Pemba-Not-After and its deadline. Permitted refuses a header that cannot be read.
+// The deadline is left out while the log's time is in doubt, since access must still be revoked then.
 func (c *caller) Until() tuple.Time {
-	until, _ := untilOf(c.notAfter)
-	return until
+	stated, _ := wire.Until(c.notAfter)
+	headTime := c.Replica.Head().Time
+	if c.deadline.IsZero() || c.Feed.CheckTime(headTime) != nil {
+		return stated
+	}
+	// The head corrects a probe whose answer was read late, so that an attempt from a newer snapshot is not rejected again.
+	givesUp := max(c.Feed.LogTimeAt(c.deadline), headTime+tuple.Time(time.Until(c.deadline).Microseconds()), 1)
+	return min(cmp.Or(stated, givesUp), givesUp)
 }
 
-// Permitted says whether the call may still make a change.
-func (c *caller) Permitted() error { return cmp.Or(c.check(), c.server.inTime(c.notAfter)) }
+// Permitted says whether the call may still make a change. The node's head may be old, so the leader judges Until too.
+func (c *caller) Permitted() error {
+	return cmp.Or(c.check(), c.Replica.CheckNotDeparted(), wire.CheckInTime(c.notAfter, c.Replica.Head().Time, c.Feed.CheckTime))
+}
 
 func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }
 
@@ -83,22 +96,40 @@ func (c *caller) lastKey() *auth.Key {
 }
 
 func (c *caller) keyLocked() (*auth.Key, error) {
-	key, err := c.server.Keys.Authorize(c.header, c.method)
+	if c.handedOver {
+		return c.permitted, nil
+	}
+	key, err := c.Keys.Authorize(c.authorization, c.name)
 	if err != nil || key == c.permitted {
 		return key, err
 	}
-	for _, met := range c.needs {
+	if err := c.permitScanned(key); err != nil {
+		return nil, err
+	}
+	for _, met := range c.asked {
 		if err := met(key); err != nil {
 			return nil, err
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.imported)) {
+	for _, name := range slices.Sorted(maps.Keys(c.streamed)) {
 		if err := key.RequireType(name); err != nil {
 			return nil, err
 		}
 	}
 	c.permitted = key
 	return key, nil
+}
+
+// permitScanned refuses a key that lacks a type of the scanned request.
+func (c *caller) permitScanned(key *auth.Key) error {
+	switch {
+	case !key.Limited():
+		return nil
+	case c.checks != nil:
+		return requireTypes(key, c.checks.Items, func(item wire.Check) string { return item.Resource.Type })
+	default:
+		return requireTypes(key, c.updates, func(u tuple.Update) string { return u.Resource.Type })
+	}
 }
 
 func (c *caller) check() error {
@@ -109,15 +140,8 @@ func (c *caller) check() error {
 // mayHear returns the outcome of a call, or a refusal if its key no longer permits the call. One that makes changes is
 // still told that it has made them, or may have.
 func (c *caller) mayHear(outcome error) error {
-	refusal := c.check()
-	if refusal == nil {
-		return outcome
-	}
-	if methods.Of(c.method).Effect == methods.OnlyReads {
-		return refusal
-	}
-	if outcome != nil && slices.Contains(tellingCodes, statusOf(outcome).Code()) {
-		return refusal
+	if c.Effect == methods.OnlyReads || (outcome != nil && slices.Contains(tellingCodes, statusOf(outcome).Code())) {
+		return cmp.Or(c.check(), outcome)
 	}
 	return outcome
 }
@@ -133,7 +157,7 @@ func (c *caller) require(met need) (*auth.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.needs = append(c.needs, met)
+	c.asked = append(c.asked, met)
 	if err := met(key); err != nil {
 		c.permitted = nil
 		return nil, err
@@ -143,10 +167,11 @@ func (c *caller) require(met need) (*auth.Key, error) {
 
 // ask adds the call's only request to its needs.
 func (c *caller) ask(request any) (*auth.Key, error) {
-	return c.require(func(key *auth.Key) error { return permit(key, c.method, request) })
+	c.request = request
+	return c.require(func(key *auth.Key) error { return permit(key, c.name, request) })
 }
 
-// askFurther judges one of a stream's requests. It keeps only the types of what the stream imports.
+// askFurther judges one of a stream's requests. It keeps only the types that the stream names.
 func (c *caller) askFurther(request any) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -154,19 +179,26 @@ func (c *caller) askFurther(request any) error {
 	if err != nil {
 		return err
 	}
-	if batch, ok := request.(interface{ GetRelationships() []*v1.Relationship }); ok {
-		if c.imported == nil {
-			c.imported = map[string]bool{}
-		}
-		for _, relationship := range batch.GetRelationships() {
-			name := resourceType(relationship)
-			if len(c.imported) >= maxImportedTypes {
-				name = ""
-			}
-			c.imported[name] = true
-		}
+	switch batch := request.(type) {
+	case interface{ GetRelationships() []*v1.Relationship }:
+		noteTypes(c, batch.GetRelationships())
+	case checksMessage:
+		noteTypes(c, batch.GetItems())
 	}
-	return permit(key, c.method, request)
+	return permit(key, c.name, request)
+}
+
+func noteTypes[T aboutResource](c *caller, items []T) {
+	if c.streamed == nil {
+		c.streamed = map[string]bool{}
+	}
+	for _, item := range items {
+		name := resourceType(item)
+		if len(c.streamed) >= maxStreamedTypes {
+			name = ""
+		}
+		c.streamed[name] = true
+	}
 }
 
 // keyedStream fails once its caller's key is withdrawn or no longer permits it.
@@ -184,6 +216,9 @@ func (k *keyedStream) SendMsg(m any) error {
 		if err := k.caller.check(); err != nil {
 			return err
 		}
+	}
+	if k.caller.Decisions != nil && k.caller.Has(methods.Decides) {
+		k.caller.results += resultsIn(m)
 	}
 	return k.ServerStream.SendMsg(m)
 }

@@ -24,8 +24,8 @@ import (
 const maxChangeParts = 100
 
 // Change writes, replaces relations and deletes objects in one commit, provided that some permissions hold.
-func (s *Server) Change(ctx context.Context, req *changing.ChangeRequest) (*changing.ChangeResponse, error) {
-	if err := cmp.Or(checkChangeSize(req), s.requireUpgraded(ctx, "changes")); err != nil {
+func (s *writeService) Change(ctx context.Context, req *changing.ChangeRequest) (*changing.ChangeResponse, error) {
+	if err := checkChangeSize(req); err != nil {
 		return nil, err
 	}
 	c := new(write.Change)
@@ -99,7 +99,7 @@ func addClear(c *write.Change, f tuple.Filter) error {
 	return nil
 }
 
-func (s *Server) addReplacement(c *write.Change, r *changing.Replacement) error {
+func (s *writeService) addReplacement(c *write.Change, r *changing.Replacement) error {
 	resource := wire.ObjectOf(r.GetResource())
 	if err := cmp.Or(resource.Validate(), tuple.ValidateRelation("relation", r.GetRelation())); err != nil {
 		return invalid(err)
@@ -148,7 +148,7 @@ func admitDeletedObjects(ctx context.Context, admit write.Admit, objects []*v1.O
 	}
 }
 
-func (s *Server) addRequired(ctx context.Context, c *write.Change, items []*v1.CheckBulkPermissionsRequestItem) error {
+func (s *writeService) addRequired(ctx context.Context, c *write.Change, items []*v1.CheckBulkPermissionsRequestItem) error {
 	if len(items) == 0 {
 		return nil
 	}
@@ -162,7 +162,7 @@ func (s *Server) addRequired(ctx context.Context, c *write.Change, items []*v1.C
 		if err = cmp.Or(invalid(err), refuseWildcard(&r)); err != nil {
 			return inItem("required_permissions", i, err)
 		}
-		r.Client = s.clientOf(ctx)
+		r.Client = callerOf(ctx).keyName
 		requests[i], c.Required = r, append(c.Required, tuple.Tuple{Key: keyOf(r.Resource, r.Permission, r.Subject), Payload: tuple.Payload{Context: arguments}})
 	}
 	c.Require = func(at *replica.Snapshot) ([]tuple.Filter, tuple.Time, error) {
@@ -177,7 +177,7 @@ func (s *Server) addRequired(ctx context.Context, c *write.Change, items []*v1.C
 }
 
 // requireAll fails unless every check allows.
-func (s *Server) requireAll(ctx context.Context, at *replica.Snapshot, requests []check.Request) error {
+func (s *writeService) requireAll(ctx context.Context, at *replica.Snapshot, requests []check.Request) error {
 	outcomes, err := s.checkInReach(ctx, at, requests)
 	for i, o := range outcomes {
 		r := &requests[i]

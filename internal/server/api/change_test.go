@@ -15,7 +15,6 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -53,7 +52,7 @@ func TestAChangeIsOneCommitAndCanBeRepeatedAfterItHasRevokedItsOwnPermission(t *
 }
 
 func TestAChangeRefusesBadRequestsAndChangesNothing(t *testing.T) {
-	withKeys(t, testcluster.Options{Format: format.Level3}, tenantKeys+"people read-write:people/* people\n", func(t *testing.T, cluster *testcluster.Cluster) {
+	withKeys(t, testcluster.Options{}, tenantKeys+"people read-write:people/* people\n", func(t *testing.T, cluster *testcluster.Cluster) {
 		p := cluster.Nodes[0]
 		try := func(key, fields string, want int, cause string) {
 			t.Helper()
@@ -63,8 +62,6 @@ func TestAChangeRefusesBadRequestsAndChangesNothing(t *testing.T) {
 			}
 		}
 		const bad, forbidden = http.StatusBadRequest, http.StatusForbidden
-		try("", onlyBoViews, bad, "finish the upgrade")
-		cluster.RaiseFormat()
 		try("writer", onlyBoViews, forbidden, "delete access")
 		try("writer", ifAnaViews, forbidden, "check access")
 		try("reader", ifAnaViews, forbidden, "write access")

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -9,15 +11,31 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
+// checkService answers checks, by whichever path they come.
+type checkService struct {
+	*gate
+	Endpoint *mesh.Endpoint
+	Budget   *budget.Budget
+	helpers  *helpers
+	// patientCalls counts the calls of peers that wait for their token here.
+	patientCalls atomic.Int32
+	// takenOver counts the calls of peers, for nobody: the node that the client called counts each too.
+	takenOver meter.Method
+}
+
 // CheckPermission answers one check. Most such calls never get here: see inline.go.
-func (s *Server) CheckPermission(ctx context.Context, req *v1.CheckPermissionRequest) (*v1.CheckPermissionResponse, error) {
+func (s *checkService) CheckPermission(ctx context.Context, req *v1.CheckPermissionRequest) (*v1.CheckPermissionResponse, error) {
 	request, err := checkOf(req)
 	if err != nil {
 		return nil, err
@@ -45,7 +63,7 @@ func (s *Server) CheckPermission(ctx context.Context, req *v1.CheckPermissionReq
 
 // CheckBulkPermissions answers many checks at one snapshot, in order. Bad syntax fails the whole request;
 // any other failure is its item's alone.
-func (s *Server) CheckBulkPermissions(ctx context.Context, req *v1.CheckBulkPermissionsRequest) (*v1.CheckBulkPermissionsResponse, error) {
+func (s *checkService) CheckBulkPermissions(ctx context.Context, req *v1.CheckBulkPermissionsRequest) (*v1.CheckBulkPermissionsResponse, error) {
 	items := req.GetItems()
 	if len(items) > maxBulkChecks {
 		return nil, exceeds("TOO_MANY_CHECKS_IN_REQUEST", "the number of checks", len(items), maxBulkChecks, "check_count", "maximum_checks_allowed")
@@ -83,12 +101,12 @@ type checkCall interface {
 	MarshalVT() ([]byte, error)
 }
 
-func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.Request) (snap *replica.Snapshot, outcomes []check.Outcome, err error) {
-	client, began := s.clientOf(ctx), time.Now()
+func (s *checkService) checkAll(ctx context.Context, call checkCall, requests []check.Request) (snap *replica.Snapshot, outcomes []check.Outcome, err error) {
+	client, began := callerOf(ctx).keyName, time.Now()
 	defer func() {
 		if len(requests) > 0 {
 			r := &requests[0]
-			s.report(ctx, checked{client, headersOf(ctx), time.Since(began), keyOf(r.Resource, r.Permission, r.Subject), len(requests), outcomes})
+			s.report(ctx, checked{client, incoming{ctx}, time.Since(began), keyOf(r.Resource, r.Permission, r.Subject), len(requests), outcomes})
 		}
 	}()
 	want, err := s.consistencyOf(ctx, call.GetConsistency())
@@ -99,7 +117,7 @@ func (s *Server) checkAll(ctx context.Context, call checkCall, requests []check.
 		return nil, nil, err
 	}
 	if want.mode == token.MinimizeLatency || want.mode == token.AtLeastAsFresh {
-		snap = s.proved.Rather(s.Checker.Snapshot(snap, want.Revision), snap)
+		snap = s.prefer(snap, want.Revision)
 	}
 	for i := range requests {
 		if err := snap.Schema.CheckIDs(requests[i].Resource.ID, requests[i].Subject.ID); err != nil {
@@ -128,7 +146,7 @@ func refuseWildcard(r *check.Request) error {
 		"the subject of a check cannot be a wildcard; name one subject").With("field", "subject.object_id")
 }
 
-func (s *Server) count(o *check.Outcome) {
+func (s *evaluator) count(o *check.Outcome) {
 	if o.Err == nil {
 		s.Meter.Checked(o.Rounds, 1)
 	}
@@ -145,24 +163,28 @@ type checkMessage interface {
 // checkOf converts a check and validates its syntax.
 func checkOf(m checkMessage) (check.Request, error) {
 	r := check.Request{Resource: wire.ObjectOf(m.GetResource()), Permission: m.GetPermission(), Subject: wire.SubjectOf(m.GetSubject())}
-	err := validateCheck(&r)
+	err := validateCheck(anyIDs, &r.Resource, r.Permission, &r.Subject)
 	if err == nil {
 		r.Context, err = contextOf(m.GetContext())
 	}
 	return r, err
 }
 
-func validateCheck(r *check.Request) error {
-	if err := r.Resource.Validate(); err != nil {
-		return invalid(err)
+// anyIDs stands for a schema that is not known yet.
+var anyIDs = &schema.Schema{ExtendedIDs: true}
+
+// validateCheck refuses a check whose syntax is wrong, or that has an id which a schema does not allow.
+func validateCheck(in *schema.Schema, resource *tuple.Object, permission string, subject *tuple.Subject) error {
+	validID := tuple.PlainID
+	if in.ExtendedIDs {
+		validID = tuple.ValidID
 	}
-	if err := tuple.ValidateRelation("permission", r.Permission); err != nil {
-		return invalid(err)
+	if validID(resource.ID) && validID(subject.ID) && tuple.ValidType(resource.Type) && tuple.ValidType(subject.Type) &&
+		tuple.ValidRelation(permission) && (subject.Relation == "" || tuple.ValidRelation(subject.Relation)) {
+		return nil // The validators below would agree, but take three times as long.
 	}
-	if err := r.Subject.Validate(); err != nil {
-		return invalid(err)
-	}
-	return nil
+	syntax := cmp.Or(resource.Validate(), tuple.ValidateRelation("permission", permission), subject.Validate())
+	return cmp.Or(invalid(syntax), in.CheckIDs(resource.ID, subject.ID))
 }
 
 func permissionshipOf(a check.Answer) v1.CheckPermissionResponse_Permissionship {

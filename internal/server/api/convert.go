@@ -56,7 +56,7 @@ func contextOf(arguments *structpb.Struct) (map[string]any, error) {
 }
 
 // tupleOf converts a relationship and validates its syntax and size. A restore may bring any nesting that was once stored.
-func (s *Server) tupleOf(r *v1.Relationship) (tuple.Tuple, error) {
+func (s *snapshots) tupleOf(r *v1.Relationship) (tuple.Tuple, error) {
 	if err := wire.CheckNesting("the caveat context", r.GetOptionalCaveat().GetContext()); err != nil && !s.Replica.Head().Restoring {
 		return tuple.Tuple{}, err
 	}

@@ -13,19 +13,59 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/protocol/changing"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/reducing"
+	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/protocol/watching"
 )
 
-// ownServices lists the services that Pemba adds to SpiceDB's, and that have no .proto file.
+// These are the services that Pemba adds to SpiceDB's, and that have no .proto file.
+var (
+	checkStreamDesc = &grpc.ServiceDesc{ServiceName: checkstream.Service, HandlerType: (*any)(nil), Streams: []grpc.StreamDesc{
+		streamMethod(checkstream.Method, clientStreams|serverStreams, (*checkService).streamChecks),
+	}}
+	loadingDesc = &grpc.ServiceDesc{ServiceName: loading.Service, HandlerType: (*any)(nil), Methods: []grpc.MethodDesc{
+		loadingMethod(loading.KeepMethod, (*importService).keepParts),
+		loadingMethod(loading.JoinMethod, (*importService).joinLoad),
+		loadingMethod(loading.CommitMethod, (*importService).commitLoad),
+		loadingMethod(loading.BackupMethod, (*importService).chooseBackup),
+		loadingMethod(loading.BeginRestoreMethod, (*importService).beginRestore),
+		loadingMethod(loading.InheritMethod, (*importService).inherit),
+		loadingMethod(loading.FinishRestoreMethod, (*importService).finishRestore),
+	}, Streams: []grpc.StreamDesc{
+		streamMethod(loading.StageMethod, clientStreams, (*importService).stageBatches),
+		streamMethod(loading.StageRowsMethod, clientStreams, (*importService).stageRows),
+	}}
+	auditDesc = &grpc.ServiceDesc{ServiceName: trail.Service, HandlerType: (*any)(nil), Streams: []grpc.StreamDesc{
+		streamMethod(trail.ListMethod, serverStreams, selecting((*auditCall).list)),
+		streamMethod(trail.UndoMethod, serverStreams, selecting((*auditCall).undo)),
+		streamMethod(trail.FollowMethod, serverStreams, (*auditService).sendChanges),
+		streamMethod(trail.KeysMethod, serverStreams, (*auditService).sendKeys),
+	}}
+)
+
 func ownServices() []*grpc.ServiceDesc {
-	return []*grpc.ServiceDesc{checkStreamService(), loadingService(), auditService()}
+	return []*grpc.ServiceDesc{checkStreamDesc, loadingDesc, auditDesc}
+}
+
+// senders says which ends of a stream send several messages.
+type senders uint8
+
+const clientStreams, serverStreams senders = 1, 2
+
+func streamMethod[Service any](name string, s senders, handle func(Service, grpc.ServerStream) error) grpc.StreamDesc {
+	return grpc.StreamDesc{
+		StreamName: path.Base(name), ClientStreams: s&clientStreams != 0, ServerStreams: s&serverStreams != 0,
+		Handler: func(impl any, stream grpc.ServerStream) error { return handle(impl.(Service), stream) },
+	}
 }
 
 // Services returns those that Register adds, but for health and reflection.
 func Services() []*grpc.ServiceDesc {
 	return append(ownServices(), &v1.PermissionsService_ServiceDesc, &v1.SchemaService_ServiceDesc, &v1.WatchService_ServiceDesc, &v1.ExperimentalService_ServiceDesc,
-		&listing.ListService_ServiceDesc, &changing.ChangeService_ServiceDesc)
+		&listing.ListService_ServiceDesc, &changing.ChangeService_ServiceDesc, &reducing.TokenService_ServiceDesc, &watching.WatchedCheckService_ServiceDesc)
 }
 
 // describeOwnServices gives reflection their descriptors. All their messages but one are a BytesValue.

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -107,14 +106,5 @@ func TestNoIDPassesForTheWildcardInALookup(t *testing.T) {
 		if err != nil || len(found) != 1 || len(found[0].GetExcludedSubjects()) != len(rows)-1 {
 			t.Errorf("got %v, %v", found, err)
 		}
-	})
-}
-
-func TestExtendedIDsWaitForTheUpgrade(t *testing.T) {
-	simulate(t, testcluster.Options{Format: format.Level3}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
-		_, err := c.WriteSchema(t.Context(), &v1.WriteSchemaRequest{Schema: extended})
-		wantError(t, err, codes.FailedPrecondition, "", "upgraded")
-		cluster.RaiseFormat()
-		c.MustWriteSchema(extended)
 	})
 }

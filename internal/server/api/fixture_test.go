@@ -20,7 +20,6 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
-	"quillhouse.example/pemba/internal/server/api"
 )
 
 const documents = `use expiration
@@ -121,7 +120,7 @@ func importIn(ctx context.Context, t testing.TB, c *testcluster.Client, texts []
 	if reply.NumLoaded != uint64(len(texts)) {
 		t.Errorf("loaded %d of %d", reply.NumLoaded, len(texts))
 	}
-	return &v1.ZedToken{Token: trailer.Get(api.WrittenAtTrailer)[0]}, nil
+	return &v1.ZedToken{Token: trailer.Get(wire.WrittenAtTrailer)[0]}, nil
 }
 
 func infoOf(err error) *errdetails.ErrorInfo {

@@ -10,28 +10,19 @@ import (
 	"quillhouse.example/pemba/internal/server/methods"
 )
 
+// classes has the governor's class for each account of memory. The rest are pace.Reads.
+var classes = map[budget.Kind]pace.Class{budget.Checks: pace.Checks, budget.Writes: pace.Writes, budget.Imports: pace.Imports, budget.Watches: pace.Watches}
+
 // classOf returns the governor's class for the calls of a method that are not answered inline.
-func classOf(method string) pace.Class {
-	m := methods.Of(method)
+func classOf(m methods.Method) pace.Class {
 	if m.Has(methods.Bulk) {
 		return pace.LongChecks
 	}
-	switch m.Memory {
-	case budget.Connections, budget.Checks:
-		return pace.Checks
-	case budget.Writes:
-		return pace.Writes
-	case budget.Imports:
-		return pace.Imports
-	case budget.Watches:
-		return pace.Watches
-	default:
-		return pace.Reads
-	}
+	return classes[m.Memory]
 }
 
 // govern has the owner charged for a call's work, from the decoding of its request on. It may wait.
-func (s *Server) govern(ctx context.Context, owner pace.Owner) (context.Context, error) {
+func (s *gate) govern(ctx context.Context, owner pace.Owner) (context.Context, error) {
 	governor := s.Replica.Store().Governor()
 	if owner.Class != pace.LongChecks {
 		ctx = governor.Begin(ctx, owner)

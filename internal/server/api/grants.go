@@ -16,7 +16,7 @@ import (
 const defaultGrants, maxGrants = 1000, 10_000
 
 // Grants lists the relationships that give a permission on a resource, or take it away.
-func (s *Server) Grants(ctx context.Context, req *listing.GrantsRequest) (*listing.GrantsResponse, error) {
+func (s *lookupService) Grants(ctx context.Context, req *listing.GrantsRequest) (*listing.GrantsResponse, error) {
 	if err := checkLimit(req.GetOptionalLimit(), maxGrants); err != nil {
 		return nil, err
 	}

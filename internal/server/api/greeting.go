@@ -3,45 +3,105 @@ package api
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
-	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/succession"
 	"quillhouse.example/pemba/internal/model/token"
-	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/front"
 )
 
-func (s *Server) history() string { return s.historyIn(s.Feed.Epochs()) }
-
-func (s *Server) historyIn(epochs token.Epochs) string {
-	return checkstream.History(string(s.Replica.Cluster().Name[:]), epochs.Last().ID)
+// greeter tells clients which history this node serves and what its clock shows, and compares that with what they expect.
+type greeter struct {
+	*readiness
+	Keys  *auth.Keyring
+	clock func() checkstream.Clock
+	// named is the last history that was spelt out. Each call from a proxy is compared with it.
+	named atomic.Pointer[namedHistory]
 }
 
-// inHistory reports whether a call with these values of checkstream.HistoryHeader is meant for this node.
-func (s *Server) inHistory(values []string) bool {
-	return len(values) == 0 || (s.Replica.Cluster() != nil && values[0] == s.history())
+type namedHistory struct {
+	cluster *ident.Cluster
+	epoch   token.EpochID
+	name    string
+}
+
+func (s *greeter) history() string { return s.historyIn(s.Feed.Epochs()) }
+
+func (s *greeter) historyIn(epochs token.Epochs) string {
+	last, cluster, epoch := s.named.Load(), s.Replica.Cluster(), epochs.Last().ID
+	if last == nil || last.cluster != cluster || last.epoch != epoch {
+		last = &namedHistory{cluster, epoch, checkstream.History(string(cluster.Name[:]), epoch)}
+		s.named.Store(last)
+	}
+	return last.name
+}
+
+// checkExpected refuses a call unless this node has started, and has the history and the clock that the client expects.
+func (s *greeter) checkExpected(h headers) error {
+	switch {
+	case s.Replica.Cluster() == nil:
+		return errStarting
+	case h.HasHeader(checkstream.HistoryHeader) && h.Header(checkstream.HistoryHeader) != s.history():
+		return checkstream.ErrOtherHistory
+	case s.lostTime(h.Header(checkstream.ClockHeader)):
+		return checkstream.ErrClockStopped
+	}
+	return nil
 }
 
 // proofSecret is the same on every node of a cluster, and reveals nothing of the key that signs tokens.
-func (s *Server) proofSecret() string {
+func (s *greeter) proofSecret() string {
 	return checkstream.Proof(string(s.Replica.Cluster().TokenKey[:]), checkstream.SecretHeader, "", "")
 }
 
+// relationTo judges the position of a client of another history. It returns "" for any other client.
+func (s *greeter) relationTo(ctx context.Context, client checkstream.Position) (succession.Relation, error) {
+	if client.History == "" || client.History == s.history() {
+		return "", nil
+	}
+	present, err := s.proved.Latest(ctx)
+	if err != nil {
+		return "", err
+	}
+	head, cluster := present.Timeless(), s.succession()
+	epoch, isOwn := client.EpochOf(cluster.Name)
+	switch {
+	case isOwn:
+	case client.IDSince == "" || head.Lineage.Holds(client.IDSince):
+		return succession.Restores, nil
+	default:
+		return succession.Differs, nil
+	}
+	newest, err := head.Lineage.Decode(s.Replica.Cluster(), client.Token)
+	// A client that has no token has had only greetings, from nodes of version 6.
+	return cluster.RelationTo(epoch, client.Token == "" || (err == nil && s.proved.Holds(head, newest))), nil
+}
+
+func (s *greeter) succession() succession.Cluster { return s.Replica.Succession(s.Feed.Epochs()) }
+
 // greeting returns the response headers of a check stream.
-func (s *Server) greeting(level2 bool, routingKey string) metadata.MD {
-	epochs, lineage := s.Feed.Epochs(), s.Replica.Head().Lineage
-	md := metadata.Pairs(checkstream.HistoryHeader, s.historyIn(epochs), checkstream.SecretHeader, s.proofSecret(),
-		checkstream.TimeHeader, strconv.FormatInt(int64(s.Replica.Head().Time), 10), checkstream.ClockHeader, s.clock().String())
-	md.Set(checkstream.AncestorsHeader, lineage.Ancestors()...)
-	md.Set(checkstream.EpochsHeader, checkstream.EarlierEpochs(epochs))
-	md.Set(checkstream.SinceHeader, strconv.FormatInt(int64(s.servingSince(epochs, lineage)), 10))
+func (s *greeter) greeting(cluster succession.Cluster, level2 bool, routingKey string) metadata.MD {
+	head, identity := s.Replica.Head(), cluster.Identity()
+	md := metadata.Pairs(checkstream.HistoryHeader, s.historyIn(cluster.Epochs), checkstream.SecretHeader, s.proofSecret(),
+		checkstream.TimeHeader, strconv.FormatInt(int64(head.Time), 10), checkstream.ClockHeader, s.clock().String(),
+		checkstream.IDHeader, string(identity.ID), checkstream.NewestHeader, s.token(head.Revision).GetToken())
+	if identity.Since != 0 {
+		md.Set(checkstream.IDSinceHeader, s.token(identity.Since).GetToken())
+	}
+	for _, id := range identity.Replaces {
+		md.Append(checkstream.ReplacesHeader, string(id))
+	}
 	if level2 {
 		md.Set(checkstream.LevelHeader, "2")
 	}
@@ -54,10 +114,14 @@ func (s *Server) greeting(level2 bool, routingKey string) metadata.MD {
 	return md
 }
 
-func (s *Server) answerRoutingKey(secret string) (header, value string) {
+func (s *greeter) answerRoutingKey(secret string) (header, value string) {
 	key, err := s.Keys.Authorize("Bearer "+secret, "")
 	if err == nil {
 		err = key.Require(auth.Route)
+	}
+	if err == nil && !s.Replica.Cluster().HasSlotKey() && !key.May(auth.HashKey) {
+		err = fmt.Errorf("this cluster was founded before version 6, so routing gives away the secret by which it tells objects apart; "+
+			"to accept that, give the key %q the access hash-key in place of route", key.Name)
 	}
 	if err != nil {
 		return checkstream.RoutingRefusalHeader, err.Error()
@@ -72,7 +136,7 @@ func startClock() func() checkstream.Clock {
 }
 
 // lostTime reports whether a value of checkstream.ClockHeader shows that this node's clock has stood still.
-func (s *Server) lostTime(value string) bool {
+func (s *greeter) lostTime(value string) bool {
 	if value == "" {
 		return false
 	}
@@ -80,19 +144,29 @@ func (s *Server) lostTime(value string) bool {
 	return expected.Incarnation == now.Incarnation && now.Trails(expected.Millis)
 }
 
+// sentAgo returns the most that a call of the Go client or the proxy can have aged since it was made, or zero for any other.
+func (s *greeter) sentAgo(call *front.Call) time.Duration {
+	sent := checkstream.ParseClock(call.Header(checkstream.ClockHeader))
+	if now := s.clock(); sent.Incarnation == now.Incarnation && sent.Millis < now.Millis {
+		return time.Duration(now.Millis-sent.Millis) * time.Millisecond
+	}
+	return 0
+}
+
 // greetOverHTTP is for a proxy whose HTTP a balancer has given to another node than the one that greeted it.
-func (s *Server) greetOverHTTP(ctx context.Context, request, response http.Header) error {
+func (s *greeter) greetOverHTTP(ctx context.Context, request, response http.Header) error {
 	if request.Get(checkstream.CatchUpHeader) == "" {
 		return nil
 	}
 	if s.Replica.Cluster() == nil {
 		return errStarting
 	}
+	histories := request.Values(checkstream.HistoryHeader)
 	clocks, own := request.Values(checkstream.ClockHeader), s.clock().Incarnation
 	switch i := slices.IndexFunc(clocks, func(value string) bool { return checkstream.ParseClock(value).Incarnation == own }); {
 	case i >= 0 && s.lostTime(clocks[i]):
 		return checkstream.ErrClockStopped
-	case i >= 0 || !s.inHistory(request.Values(checkstream.HistoryHeader)): // The guard refuses the second.
+	case i >= 0 || (len(histories) > 0 && histories[0] != s.history()): // Admission refuses the second.
 		return nil
 	}
 	if _, err := s.proved.Latest(ctx); err != nil {
@@ -103,33 +177,12 @@ func (s *Server) greetOverHTTP(ctx context.Context, request, response http.Heade
 }
 
 // prove answers a call's challenge, if it has one.
-func (s *Server) prove(ctx context.Context) error {
-	challenge := headersOf(ctx)(checkstream.ChallengeHeader)
+func (s *greeter) prove(ctx context.Context) error {
+	challenge := incoming{ctx}.Header(checkstream.ChallengeHeader)
 	if challenge == "" || s.Replica.Cluster() == nil {
 		return nil
 	}
 	history := s.history()
 	proof := checkstream.Proof(s.proofSecret(), challenge, history, s.Replica.Routes().Self.API)
 	return grpc.SetHeader(ctx, metadata.Pairs(checkstream.HistoryHeader, history, checkstream.ProofHeader, proof))
-}
-
-// untilOf returns the log's time from which a call with these values of checkstream.NotAfterHeader is late, or zero.
-func untilOf(values []string) (tuple.Time, error) {
-	if len(values) == 0 {
-		return 0, nil
-	}
-	notAfter, err := strconv.ParseInt(values[0], 10, 64)
-	if err != nil {
-		return 0, invalidf("the header %s must be a number", checkstream.NotAfterHeader)
-	}
-	return min(max(tuple.Time(notAfter), 0), change.Forever-1) + 1, nil
-}
-
-// inTime refuses a change that this node knows to be late. Its head may be old, so the leader judges the same limit.
-func (s *Server) inTime(values []string) error {
-	until, err := untilOf(values)
-	if until != 0 && s.Replica.Head().Time >= until {
-		return checkstream.ErrLate
-	}
-	return err
 }

@@ -16,25 +16,36 @@ import (
 	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/front"
 )
 
 // healthPoll is how often a health watcher's status is looked at. Freshness lapses without any event.
 const healthPoll = 100 * time.Millisecond
 
+// readiness says what this node can answer now.
+type readiness struct {
+	*snapshots
+	Checker *check.Engine
+	// draining ends when the node starts to stop.
+	draining context.Context
+}
+
 // canAnswer is Serving, but for the notice that a node gives before it stops, and for a doubt about the log's time.
 // No other node would do better then, and clients need their streams to send writes.
-func (s *Server) canAnswer() bool {
+func (s *readiness) canAnswer() bool {
 	return s.Replica.Ready() && !s.Checker.Starting() && !s.Replica.Head().Restoring
 }
 
 // Serving reports whether the node can answer a check now, and is ready for its share of them.
-func (s *Server) Serving() bool {
+func (s *Server) Serving() bool { return s.gate.node.serving() }
+
+func (s *readiness) serving() bool {
 	return s.draining.Err() == nil && s.canAnswer() && s.proved.Available()
 }
 
 // ready is Serving, but for an unfinished restore.
-func (s *Server) ready() bool {
+func (s *readiness) ready() bool {
 	return s.draining.Err() == nil && s.Replica.Ready() && !s.Checker.Starting()
 }
 
@@ -43,7 +54,7 @@ func (s *Server) ready() bool {
 // change service, which is for balancers: every node has that doubt, and access must still be revocable.
 type health struct {
 	healthpb.UnimplementedHealthServer
-	server *Server
+	server *greeter
 	poll   *healthPoller
 }
 
@@ -122,7 +133,7 @@ func statusFor(service string, serving bool) healthpb.HealthCheckResponse_Servin
 }
 
 func (h health) List(context.Context, *healthpb.HealthListRequest) (*healthpb.HealthListResponse, error) {
-	list, serving := &healthpb.HealthListResponse{Statuses: map[string]*healthpb.HealthCheckResponse{}}, h.server.Serving()
+	list, serving := &healthpb.HealthListResponse{Statuses: map[string]*healthpb.HealthCheckResponse{}}, h.server.serving()
 	for _, service := range healthServices {
 		list.Statuses[service] = &healthpb.HealthCheckResponse{Status: statusFor(service, serving)}
 	}
@@ -133,7 +144,7 @@ func (h health) Check(ctx context.Context, req *healthpb.HealthCheckRequest) (*h
 	if err := h.server.prove(ctx); err != nil {
 		return nil, err
 	}
-	status := statusFor(req.GetService(), h.server.Serving())
+	status := statusFor(req.GetService(), h.server.serving())
 	switch req.GetService() {
 	case loading.Service:
 		status = statusFor("", h.server.ready())

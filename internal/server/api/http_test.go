@@ -15,6 +15,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/api"
 )
 
@@ -34,7 +35,7 @@ func TestHTTP(t *testing.T) {
 				req.Header.Set("Authorization", "Bearer "+key)
 			}
 			resp := must.Get(transport.RoundTrip(req)) //nolint:bodyclose // The caller does.
-			if imported := strings.Contains(path, "import") && resp.StatusCode == http.StatusOK; imported == (resp.Header.Get(api.WrittenAtTrailer) == "") {
+			if imported := strings.Contains(path, "import") && resp.StatusCode == http.StatusOK; imported == (resp.Header.Get(wire.WrittenAtTrailer) == "") {
 				t.Errorf("%s gave the headers %v", path, resp.Header)
 			}
 			return resp.StatusCode, resp.Body

@@ -17,20 +17,29 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/mutation/audit"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// WrittenAtTrailer carries the token of an import, whose response has no field for one.
-const WrittenAtTrailer = "pemba-written-at"
+// importService imports relationships, and restores backups.
+type importService struct {
+	*snapshots
+	Keys     *auth.Keyring
+	Importer *bulk.Importer
+	retries  idempotency
+	trail    *audit.Trail
+}
 
 // ImportBulkRelationships creates all the relationships of a stream, or none.
-func (s *Server) ImportBulkRelationships(stream grpc.ClientStreamingServer[v1.ImportBulkRelationshipsRequest, v1.ImportBulkRelationshipsResponse]) error {
-	key, err := s.idempotencyKeyOf(stream.Context())
+func (s *importService) ImportBulkRelationships(stream grpc.ClientStreamingServer[v1.ImportBulkRelationshipsRequest, v1.ImportBulkRelationshipsResponse]) error {
+	key, err := s.retries.idempotencyKeyOf(stream.Context())
 	if err != nil {
 		return err
 	}
@@ -38,12 +47,12 @@ func (s *Server) ImportBulkRelationships(stream grpc.ClientStreamingServer[v1.Im
 	if err != nil {
 		return err
 	}
-	stream.SetTrailer(metadata.Pairs(WrittenAtTrailer, s.token(rev).GetToken()))
+	stream.SetTrailer(metadata.Pairs(wire.WrittenAtTrailer, s.token(rev).GetToken()))
 	return stream.SendAndClose(&v1.ImportBulkRelationshipsResponse{NumLoaded: count})
 }
 
 // batchesOf returns a function that reads a stream's next relationships.
-func (s *Server) batchesOf(stream grpc.ServerStream) func() ([]tuple.Tuple, error) {
+func (s *importService) batchesOf(stream grpc.ServerStream) func() ([]tuple.Tuple, error) {
 	received := 0
 	return func() ([]tuple.Tuple, error) {
 		var batch v1.ImportBulkRelationshipsRequest
@@ -64,7 +73,7 @@ func receiveImported(stream grpc.ServerStream, message any) error {
 	return err
 }
 
-func (s *Server) importedTuples(ctx context.Context, batch *v1.ImportBulkRelationshipsRequest, earlier int) (_ []tuple.Tuple, err error) {
+func (s *importService) importedTuples(ctx context.Context, batch *v1.ImportBulkRelationshipsRequest, earlier int) (_ []tuple.Tuple, err error) {
 	tuples := make([]tuple.Tuple, len(batch.GetRelationships()))
 	step := pace.Pacer(ctx)
 	for i, relationship := range batch.GetRelationships() {
@@ -79,37 +88,7 @@ func (s *Server) importedTuples(ctx context.Context, batch *v1.ImportBulkRelatio
 	return tuples, nil
 }
 
-// loadingService is the service of package loading.
-func loadingService() *grpc.ServiceDesc {
-	return &grpc.ServiceDesc{
-		ServiceName: loading.Service,
-		HandlerType: (*any)(nil),
-		Methods: []grpc.MethodDesc{
-			loadingMethod(loading.KeepMethod, (*Server).keepParts),
-			loadingMethod(loading.JoinMethod, (*Server).joinLoad),
-			loadingMethod(loading.CommitMethod, (*Server).commitLoad),
-			loadingMethod(loading.BackupMethod, (*Server).chooseBackup),
-			loadingMethod(loading.BeginRestoreMethod, (*Server).beginRestore),
-			loadingMethod(loading.InheritMethod, (*Server).inherit),
-			loadingMethod(loading.FinishRestoreMethod, (*Server).finishRestore),
-		},
-		Streams: []grpc.StreamDesc{
-			stagingStream(loading.StageMethod, (*Server).batchesOf),
-			stagingStream(loading.StageRowsMethod, (*Server).rowsOf),
-		},
-	}
-}
-
-func stagingStream(name string, readerOf func(*Server, grpc.ServerStream) func() ([]tuple.Tuple, error)) grpc.StreamDesc {
-	return grpc.StreamDesc{
-		StreamName: path.Base(name), ClientStreams: true,
-		Handler: func(impl any, stream grpc.ServerStream) error {
-			return impl.(*Server).stagePart(stream, readerOf(impl.(*Server), stream))
-		},
-	}
-}
-
-func loadingMethod[Request, Reply any](name string, handle func(*Server, context.Context, Request) (Reply, error)) grpc.MethodDesc {
+func loadingMethod[Request, Reply any](name string, handle func(*importService, context.Context, Request) (Reply, error)) grpc.MethodDesc {
 	return grpc.MethodDesc{
 		MethodName: path.Base(name),
 		Handler: func(impl any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
@@ -117,7 +96,7 @@ func loadingMethod[Request, Reply any](name string, handle func(*Server, context
 			if err != nil {
 				return nil, err
 			}
-			reply, err := handle(impl.(*Server), ctx, request)
+			reply, err := handle(impl.(*importService), ctx, request)
 			if err != nil {
 				return nil, err
 			}
@@ -136,12 +115,20 @@ func receiveJSON[T any](ctx context.Context, recv func(any) error) (T, error) {
 	})
 }
 
-func (s *Server) stagePart(stream grpc.ServerStream, next func() ([]tuple.Tuple, error)) error {
-	pile, err := s.pileOf(stream.Context())
+func (s *importService) stageBatches(stream grpc.ServerStream) error {
+	return s.stagePart(stream, s.batchesOf(stream))
+}
+
+func (s *importService) stageRows(stream grpc.ServerStream) error {
+	return s.stagePart(stream, s.rowsOf(stream))
+}
+
+func (s *importService) stagePart(stream grpc.ServerStream, next func() ([]tuple.Tuple, error)) error {
+	spill, err := s.spillOf(stream.Context())
 	if err != nil {
 		return err
 	}
-	part, err := s.Importer.Stage(stream.Context(), pile, next)
+	part, err := s.Importer.Stage(stream.Context(), spill, next)
 	if err != nil {
 		return err
 	}
@@ -156,21 +143,21 @@ func (s *Server) stagePart(stream grpc.ServerStream, next func() ([]tuple.Tuple,
 	return stream.SendMsg(reply)
 }
 
-// pileOf returns the pile that a call's header names, or zero.
-func (s *Server) pileOf(ctx context.Context) (store.ImportID, error) {
-	header := metadata.ValueFromIncomingContext(ctx, loading.PileHeader)
+// spillOf returns the spill that a call's header names, or zero.
+func (s *importService) spillOf(ctx context.Context) (store.ImportID, error) {
+	header := metadata.ValueFromIncomingContext(ctx, loading.SpillHeader)
 	if len(header) == 0 {
 		return store.ImportID{}, nil
 	}
-	var pile loading.ID
-	if len(header) > 1 || pile.UnmarshalText([]byte(header[0])) != nil {
-		return store.ImportID{}, invalidf("the header %s must be 32 hexadecimal digits", loading.PileHeader)
+	var spill loading.ID
+	if len(header) > 1 || spill.UnmarshalText([]byte(header[0])) != nil {
+		return store.ImportID{}, invalidf("the header %s must be 32 hexadecimal digits", loading.SpillHeader)
 	}
 	mask, err := s.partMaskOf(ctx)
-	return mask.pile(pile), err
+	return mask.spill(spill), err
 }
 
-func (s *Server) joinLoad(ctx context.Context, post loading.Post) (loading.Board, error) {
+func (s *importService) joinLoad(ctx context.Context, post loading.Post) (loading.Board, error) {
 	if post.Load == (loading.ID{}) || !post.Offer.IsValid() {
 		return loading.Board{}, invalidf("a post needs the name of its load, and an offer from one of at most %d clients", loading.MaxClients)
 	}
@@ -179,13 +166,13 @@ func (s *Server) joinLoad(ctx context.Context, post loading.Post) (loading.Board
 		return loading.Board{}, err
 	}
 	// The commit is authorized and audited as its caller's alone, so each key has boards of its own.
-	pile, key := mask.pile(post.Load), callerOf(ctx).lastKey()
-	board := sha256.Sum256(append(pile[:], key.Name...))
+	spill, key := mask.spill(post.Load), callerOf(ctx).lastKey()
+	board := sha256.Sum256(append(spill[:], key.Name...))
 	poster := bulk.Poster{Key: key.Name, Secret: key.Digest(board[:])}
 	return s.Importer.Join(ctx, loading.ID(board[:]), post, poster, s.Keys.Digests(key.Name, board[:]))
 }
 
-func (s *Server) keepParts(ctx context.Context, request loading.Keep) (struct{}, error) {
+func (s *importService) keepParts(ctx context.Context, request loading.Keep) (struct{}, error) {
 	mask, err := s.partMaskOf(ctx)
 	if err != nil {
 		return struct{}{}, err
@@ -193,7 +180,7 @@ func (s *Server) keepParts(ctx context.Context, request loading.Keep) (struct{},
 	return struct{}{}, s.Importer.Keep(ctx, mask.stored(request.Parts), mask.stored(request.Abandoned))
 }
 
-func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loading.Outcome, error) {
+func (s *importService) commitLoad(ctx context.Context, request loading.Commit) (loading.Outcome, error) {
 	var batch v1.ImportBulkRelationshipsRequest
 	if err := budget.Payer(ctx)(budget.Excess(budget.ValueBytes(request.Small, batch.ProtoReflect().Descriptor()))); err != nil {
 		return loading.Outcome{}, err
@@ -223,7 +210,7 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 	if load.Small, err = s.importedTuples(ctx, &batch, 0); err != nil {
 		return loading.Outcome{}, err
 	}
-	outcome, err := s.commit(ctx, load, request.Pile, request.Parts)
+	outcome, err := s.commit(ctx, load, request.Spill, request.Parts)
 	if len(outcome.Lost) > 0 { // The commit has waited for this node's disk, to look for the load.
 		isRestored := s.Replica.Head().Lineage != "" // Its backup may have lacked their names.
 		outcome.AllKnown = !isRestored && s.Replica.Store().HasOnlyLoads(request.Known)
@@ -231,15 +218,23 @@ func (s *Server) commitLoad(ctx context.Context, request loading.Commit) (loadin
 	return outcome, err
 }
 
-func (s *Server) commit(ctx context.Context, load bulk.Load, pile loading.ID, parts []loading.ID) (loading.Outcome, error) {
+func (s *importService) commit(ctx context.Context, load bulk.Load, spill loading.ID, parts []loading.ID) (loading.Outcome, error) {
 	mask, err := s.partMaskOf(ctx)
 	if err != nil {
 		return loading.Outcome{}, err
 	}
-	load.Pile, load.Parts = mask.pile(pile), mask.stored(parts)
+	load.Spill, load.Parts = mask.spill(spill), mask.stored(parts)
 	rev, repeated, err := s.Importer.Commit(ctx, load)
 	if lost, ok := errors.AsType[*bulk.LostError](err); ok {
 		return loading.Outcome{Lost: mask.shown(lost.Parts...)}, nil
 	}
+	if err == nil {
+		s.setWrittenAt(ctx, rev)
+	}
 	return loading.Outcome{WrittenAt: s.token(rev).GetToken(), Repeated: repeated}, err
+}
+
+// setWrittenAt shows a call's token to a proxy, which does not read the messages of Pemba's own commands.
+func (s *snapshots) setWrittenAt(ctx context.Context, rev tuple.Revision) {
+	_ = grpc.SetTrailer(ctx, metadata.Pairs(wire.WrittenAtTrailer, s.token(rev).GetToken())) // It fails only once the caller has gone.
 }

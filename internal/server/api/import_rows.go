@@ -20,7 +20,7 @@ const rowsPerBatch = 256
 
 // rowReader reads the stream of loading.StageRowsMethod. It holds the rows to all that batchesOf does.
 type rowReader struct {
-	server *Server
+	server *importService
 	stream grpc.ServerStream
 	step   func()
 	// message is what is left of the last one.
@@ -32,7 +32,7 @@ type rowReader struct {
 }
 
 // rowsOf returns a function that reads a stream's next relationships, which are valid until its next call.
-func (s *Server) rowsOf(stream grpc.ServerStream) func() ([]tuple.Tuple, error) {
+func (s *importService) rowsOf(stream grpc.ServerStream) func() ([]tuple.Tuple, error) {
 	return (&rowReader{server: s, stream: stream, step: pace.Pacer(stream.Context()), asked: map[string]bool{}}).next
 }
 

@@ -48,16 +48,16 @@ func TestPackedRowsAreHeldToTheRulesOfMessages(t *testing.T) {
 		}
 		whole, reply := tuple.AppendTuple(nil, tuple.MustParse(anaViews)), new(wrapperspb.BytesValue)
 		wantError(t, c.Conn.Invoke(t.Context(), loading.StageRowsMethod, wrapperspb.Bytes(whole[:len(whole)-1]), reply), codes.InvalidArgument, "", "corrupt")
-		misnamed := metadata.AppendToOutgoingContext(t.Context(), loading.PileHeader, "monday")
-		wantError(t, c.Conn.Invoke(misnamed, loading.StageRowsMethod, wrapperspb.Bytes(whole), reply), codes.InvalidArgument, "", loading.PileHeader)
+		misnamed := metadata.AppendToOutgoingContext(t.Context(), loading.SpillHeader, "monday")
+		wantError(t, c.Conn.Invoke(misnamed, loading.StageRowsMethod, wrapperspb.Bytes(whole), reply), codes.InvalidArgument, "", loading.SpillHeader)
 	})
 }
 
-func TestAPileIsFilledCommittedAndAbandonedOnlyWithItsKeysTypes(t *testing.T) {
+func TestASpillIsFilledCommittedAndAbandonedOnlyWithItsKeysTypes(t *testing.T) {
 	const keys = "docs import:doc docs\nnotes import:note notes"
 	withKeyFile(t, testcluster.Options{}, keys, func(r rekeyed) {
-		pile := loading.ID{1}
-		docs, notes := loading.Client{Conn: r.as("docs").Conn, Pile: pile}, loading.Client{Conn: r.as("notes").Conn, Pile: pile}
+		spill := loading.ID{1}
+		docs, notes := loading.Client{Conn: r.as("docs").Conn, Spill: spill}, loading.Client{Conn: r.as("notes").Conn, Spill: spill}
 		_, err := stageRow(r.T, notes, tuple.MustParse(anaViews))
 		r.wantDenied("a row of another type", err)
 		_, err = docs.StageRows(r.Context(), func(add func(*tuple.Tuple) error) error {
@@ -65,14 +65,14 @@ func TestAPileIsFilledCommittedAndAbandonedOnlyWithItsKeysTypes(t *testing.T) {
 			r.change("docs import:note docs")
 			return add(new(tuple.MustParse("note:plan#viewer@user:ana")))
 		})
-		r.wantDenied("a part whose key has other types than its pile's", err)
+		r.wantDenied("a part whose key has other types than its spill's", err)
 
 		r.change(keys)
-		commit := loading.Commit{Load: pile, Pile: pile, Parts: []loading.ID{must.Get(stageRow(r.T, docs, tuple.MustParse(anaViews)))}}
+		commit := loading.Commit{Load: spill, Spill: spill, Parts: []loading.ID{must.Get(stageRow(r.T, docs, tuple.MustParse(anaViews)))}}
 		if outcome, err := notes.Commit(r.Context(), commit); err != nil || len(outcome.Lost) != 1 {
 			r.Errorf("another key's commit gave %+v and %v", outcome, err)
 		}
-		must.Do(notes.Keep(r.Context(), loading.Keep{Abandoned: []loading.ID{pile, commit.Parts[0]}}))
+		must.Do(notes.Keep(r.Context(), loading.Keep{Abandoned: []loading.ID{spill, commit.Parts[0]}}))
 		must.Get(docs.Commit(r.Context(), commit))
 		wantSame(r.T, everything(r.T, r.admin), []string{anaViews})
 	})
@@ -97,11 +97,11 @@ func shareALoadAmongKeys(t *testing.T, access, name, replacement string) {
 		join := func(secret string, index int, row string) error {
 			ctx, cancel := context.WithTimeout(r.Context(), 5*time.Second)
 			defer cancel()
-			client := loading.Client{Conn: r.as(secret).Conn, Pile: load}
+			client := loading.Client{Conn: r.as(secret).Conn, Spill: load}
 			group := loading.Group{Load: load, Call: func(call func(loading.Client) error) error { return call(client) }}
 			own := loading.Offer{Member: loading.Member{Index: index, Of: 2}, Parts: []loading.ID{must.Get(stageRow(r.T, client, tuple.MustParse(row)))}}
 			_, err := group.Commit(ctx, own, func(offers []loading.Offer) (result loading.Result, err error) {
-				result.Outcome, err = client.Commit(ctx, loading.Commit{Load: load, Pile: load}.Of(offers))
+				result.Outcome, err = client.Commit(ctx, loading.Commit{Load: load, Spill: load}.Of(offers))
 				return result, err
 			})
 			return err

@@ -11,8 +11,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
@@ -25,7 +23,7 @@ import (
 const renamingTime = 48 * time.Hour
 
 // sendKeys answers trail.KeysMethod.
-func (s *Server) sendKeys(stream grpc.ServerStream) error {
+func (s *auditService) sendKeys(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	request, err := receiveJSON[trail.Keys](stream.Context(), stream.RecvMsg)
 	if err != nil {
@@ -47,9 +45,6 @@ func (s *Server) sendKeys(stream grpc.ServerStream) error {
 		return s.trail.ExportLoads(ctx, through.Revision, send)
 	}
 	head := present.Timeless()
-	if head.Format < format.Level5 {
-		return fault.Unavailable("saving the idempotency keys needs every node and voter to be upgraded first")
-	}
 	names := slices.AppendSeq(s.Keys.Writers(), formerClients(head).All())
 	return s.trail.ExportKeys(ctx, through.Revision, change.ClientsOf(names...), send)
 }
@@ -64,7 +59,7 @@ func formerClients(head *replica.Snapshot) change.Clients {
 }
 
 // formerNames returns those that a client may have had before a restore. Two names that both clusters have are two clients.
-func (s *Server) formerNames(former change.Clients, client string) (names []string) {
+func (s idempotency) formerNames(former change.Clients, client string) (names []string) {
 	isNew := !former.Has(client)
 	for name := range former.All() {
 		if isGone := !s.Keys.HasWriter(name); name != client && (isNew || isGone) {
@@ -74,14 +69,9 @@ func (s *Server) formerNames(former change.Clients, client string) (names []stri
 	return names
 }
 
-// areRenamed reports whether the retry of a request by one of a backup's clients could come under another name.
-func (s *Server) areRenamed(former change.Clients) bool {
-	return slices.ContainsFunc(s.Keys.Writers(), func(client string) bool { return len(s.formerNames(former, client)) > 0 })
-}
-
 // continueDeletion reads a deletion's cursor. One from before a restore cannot be checked, and names no record here. But it
 // is a part of the request that an inherited key stands for, and a round is right wherever it begins.
-func (s *Server) continueDeletion(ctx context.Context, d *write.Deletion, cursor *v1.Cursor, query token.Query) error {
+func (s *writeService) continueDeletion(ctx context.Context, d *write.Deletion, cursor *v1.Cursor, query token.Query) error {
 	if d.IdempotencyKey.Key != "" && s.Replica.Head().Lineage != "" {
 		if from, ok := token.ForeignCursor(s.Replica.Cluster(), cursor.GetToken()); ok {
 			d.After, d.AfterRound, d.BeforeRestore = from.Revision, string(from.Position), true
@@ -94,7 +84,7 @@ func (s *Server) continueDeletion(ctx context.Context, d *write.Deletion, cursor
 }
 
 // checkAfterRestore refuses the revision of an inherited key, which a retry's token names. The restored rows follow it.
-func (s *Server) checkAfterRestore(ctx context.Context, revision tuple.Revision) error {
+func (s *snapshots) checkAfterRestore(ctx context.Context, revision tuple.Revision) error {
 	if s.Replica.Head().Lineage == "" {
 		return nil
 	}

@@ -9,21 +9,31 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/structpb"
+
+	"quillhouse.example/pemba/internal/model/recurring"
 )
 
-// argumentsOf decodes a check's context, which may be empty.
+// The items of a bulk call often have one context, and so have the checks of one page.
+var requestContexts recurring.Cache[map[string]any]
+
+// argumentsOf decodes a check's context, which may be empty. Other checks may share the result.
 func argumentsOf(context string) (_ map[string]any, valid bool) {
 	if context == "" || len(context) > maxRequestContextBytes {
 		return nil, context == ""
 	}
+	arguments, err := requestContexts.Get(0, context, decodeArguments)
+	return arguments, err == nil
+}
+
+func decodeArguments(context string) (map[string]any, error) {
 	if arguments, ok := plainArgumentsOf(strings.Clone(context)); ok {
-		return arguments, true
+		return arguments, nil
 	}
 	var arguments structpb.Struct
-	if proto.Unmarshal([]byte(context), &arguments) != nil {
-		return nil, false
+	if err := proto.Unmarshal([]byte(context), &arguments); err != nil {
+		return nil, err
 	}
-	return arguments.AsMap(), true
+	return arguments.AsMap(), nil
 }
 
 // These are the first bytes of the fields of a structpb.Struct, of its entries, of a Value and of a ListValue.

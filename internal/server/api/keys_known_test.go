@@ -1,6 +1,9 @@
 package api_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -30,11 +33,15 @@ func TestALimitedKeyCannotLearnATeamsMembersBySharingWithIt(t *testing.T) {
 	})
 }
 
-func expectRoutingKeyToGiveOnlySlots(r rekeyed) {
-	ctx := metadata.AppendToOutgoingContext(r.Context(), checkstream.RoutingKeyHeader, "proxies")
+func (r rekeyed) greetingFor(routingKey string) metadata.MD {
+	ctx := metadata.AppendToOutgoingContext(r.Context(), checkstream.RoutingKeyHeader, routingKey)
 	stream := must.Get(r.admin.Conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, checkstream.Method))
+	return must.Get(stream.Header())
+}
+
+func expectRoutingKeyToGiveOnlySlots(r rekeyed) {
 	var learnt ident.Cluster
-	copy(learnt.HashKey[:], must.Get(stream.Header()).Get(checkstream.HashKeyHeader)[0])
+	copy(learnt.HashKey[:], r.greetingFor("proxies").Get(checkstream.HashKeyHeader)[0])
 	for _, name := range []string{"plan", "menu", "notes"} {
 		guess, id := ident.Of(&learnt, "doc", name), ident.Of(r.Nodes[0].Node.Replica.Cluster(), "doc", name)
 		if guess.Slot() != id.Slot() {
@@ -50,12 +57,15 @@ func TestARoutingKeyDoesNotGiveWholeIDs(t *testing.T) {
 	withKeyFile(t, testcluster.Options{}, "proxies route proxies\n", expectRoutingKeyToGiveOnlySlots)
 }
 
-func TestARoutingKeyDoesNotGiveTheWholeIDsOfAnOlderCluster(t *testing.T) {
-	testcluster.SkipOnRealClock(t)
-	knownbug.Expect(t, "routing-key-gives-hash-key", "its holder can work out", func(t *testing.T) {
-		withKeyFile(t, testcluster.Options{Format: format.Level4}, "proxies route proxies\n", func(r rekeyed) {
-			r.RaiseFormat()
-			expectRoutingKeyToGiveOnlySlots(r)
-		})
+func TestAnOlderClusterGivesItsHashKeyOnlyToAKeyThatNamesIt(t *testing.T) {
+	withKeyFile(t, testcluster.Options{Format: format.Level4}, "proxies route proxies\ntrusted hash-key trusted\n", func(r rekeyed) {
+		r.RaiseFormat()
+		refused := r.greetingFor("proxies")
+		if len(refused.Get(checkstream.HashKeyHeader)) > 0 || !strings.Contains(fmt.Sprint(refused.Get(checkstream.RoutingRefusalHeader)), "hash-key") {
+			r.Errorf("a key with route access was greeted with %q", refused)
+		}
+		if got := r.greetingFor("trusted").Get(checkstream.HashKeyHeader); !slices.Equal(got, []string{string(r.Nodes[0].Node.Replica.Cluster().HashKey[:])}) {
+			r.Errorf("a key with hash-key access was given %q", got)
+		}
 	})
 }

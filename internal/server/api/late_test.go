@@ -1,8 +1,10 @@
 package api_test
 
 import (
+	"context"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,7 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -35,12 +37,148 @@ func TestALateTryIsRefusedByANodeThatTrailsTheLog(t *testing.T) {
 		} {
 			time.Sleep(2 * time.Second)
 			notAfter := strconv.FormatInt(time.Now().Add(-100*time.Millisecond).UnixMicro(), 10)
-			ctx := metadata.AppendToOutgoingContext(t.Context(), checkstream.NotAfterHeader, notAfter, wire.IdempotencyKey, method)
-			if err := c.Conn.Invoke(ctx, method, request, new(v1.WriteRelationshipsResponse)); !checkstream.Outdated(err) {
+			ctx := metadata.AppendToOutgoingContext(t.Context(), wire.NotAfterHeader, notAfter, wire.IdempotencyKey, method)
+			if err := c.Conn.Invoke(ctx, method, request, new(v1.WriteRelationshipsResponse)); fault.ReasonOf(status.Convert(err)) != wire.TooLate {
 				t.Errorf("%s gave %v", method, err)
 			}
 		}
 		wantSame(t, everything(t, c), []string{kept})
+	})
+}
+
+func TestAWriteThatReachesTheLogAfterItsDeadlineIsNotSaved(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		const kept = "doc:plan#banned@user:bo"
+		c.MustWrite(testcluster.Touch(kept))
+		invoke := func(timeout time.Duration, method string, request any) error {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			return c.Conn.Invoke(ctx, method, request, new(v1.WriteRelationshipsResponse))
+		}
+		cluster.Network.Delay(cluster.Nodes[0].Name, cluster.Voters[0].Name, 510*time.Millisecond)
+		for method, request := range map[string]any{
+			v1.PermissionsService_WriteRelationships_FullMethodName:  touchRequest(anaViews),
+			v1.PermissionsService_DeleteRelationships_FullMethodName: &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}},
+			v1.SchemaService_WriteSchema_FullMethodName:              &v1.WriteSchemaRequest{Schema: documents + "\ndefinition late {}"},
+		} {
+			wantError(t, invoke(500*time.Millisecond, method, request), codes.DeadlineExceeded, "", "")
+			time.Sleep(2 * time.Second)
+		}
+		wantSame(t, everything(t, c), []string{kept})
+		if text := must.Get(c.ReadSchema(t.Context(), new(v1.ReadSchemaRequest))).GetSchemaText(); strings.Contains(text, "definition late") {
+			t.Error("the schema was saved")
+		}
+		if err := invoke(550*time.Millisecond, v1.PermissionsService_WriteRelationships_FullMethodName, touchRequest(anaViews)); err != nil {
+			t.Errorf("a write that had just enough time gave %v", err)
+		}
+	})
+}
+
+func TestAWriteThatIsHeldUpBehindAProxyIsNotSavedAfterItsDeadline(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		const kept = "doc:plan#banned@user:bo"
+		node := cluster.Nodes[0]
+		proxied := cluster.StartProxy("proxy", node, "").Client(testcluster.Key)
+		write := func(text string) error {
+			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+			defer cancel()
+			_, err := proxied.Write(ctx, testcluster.Touch(text))
+			return err
+		}
+		cluster.Network.Delay(node.Name, "proxy", 550*time.Millisecond) // The greeting is then older than a write's timeout.
+		must.Get(proxied.ReadSchema(t.Context(), new(v1.ReadSchemaRequest)))
+		time.Sleep(2 * time.Second) // The proxy greets twice as it starts.
+		cluster.Network.Delay(node.Name, "proxy", 0)
+		time.Sleep(time.Second)
+		if err := write(kept); err != nil {
+			t.Errorf("a write after a slow greeting gave %v", err)
+		}
+		cluster.Network.Delay("proxy", node.Name, 510*time.Millisecond)
+		wantError(t, write(anaViews), codes.DeadlineExceeded, "", "")
+		time.Sleep(2 * time.Second)
+		wantSame(t, everything(t, c), []string{kept})
+	})
+}
+
+func TestASlowGreetingTakesTimeOffOnlyOneWriteOfAProxy(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
+		node := cluster.Nodes[0]
+		proxied := cluster.StartProxy("proxy", node, "").Client(testcluster.Key)
+		cluster.Network.Delay(node.Name, "proxy", 550*time.Millisecond)
+		must.Get(proxied.ReadSchema(t.Context(), new(v1.ReadSchemaRequest)))
+		time.Sleep(2 * time.Second)
+		cluster.Network.Delay(node.Name, "proxy", 0)
+		cluster.Network.Delay(node.Name, cluster.Voters[0].Name, 200*time.Millisecond) // Longer than the greeting leaves a write.
+		for try := range 2 {
+			time.Sleep(time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 600*time.Millisecond)
+			if _, err := proxied.Write(ctx, testcluster.Touch(anaViews)); err != nil && try > 0 {
+				t.Errorf("the second write gave %v", err)
+			}
+			cancel()
+		}
+	})
+}
+
+func TestAccessIsRevokedByACallWithADeadlineWhileTheLogsTimeIsInDoubt(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWrite(testcluster.Touch(anaViews))
+		cluster.Voters[0].Skew.Store(int64(-time.Hour))
+		time.Sleep(2 * time.Second)
+		if n := cluster.Nodes[0].Node; n.Feed.CheckTime(n.Replica.Head().Time) == nil {
+			t.Fatal("the time is not in doubt")
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		must.Get(c.DeleteRelationships(ctx, &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}))
+	})
+}
+
+// The log judges a limit when it orders the write, which slow disks then take a while to commit.
+func TestAFullyConsistentCheckThatIsSentASecondAfterNotAfterSettlesTheWrite(t *testing.T) {
+	for _, syncTime := range []time.Duration{600 * time.Millisecond, 1300 * time.Millisecond, 1900 * time.Millisecond} {
+		t.Run(syncTime.String(), func(t *testing.T) {
+			simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+				for _, voter := range cluster.Voters {
+					defer voter.SlowDisk(syncTime)()
+				}
+				notAfter := time.Now().Add(200 * time.Millisecond)
+				ctx, cancel := context.WithDeadline(t.Context(), notAfter)
+				defer cancel()
+				ctx = metadata.AppendToOutgoingContext(ctx, wire.NotAfterHeader, strconv.FormatInt(notAfter.UnixMicro(), 10))
+				_, err := c.Write(ctx, testcluster.Touch(anaViews))
+				wantError(t, err, codes.DeadlineExceeded, "", "")
+				time.Sleep(time.Until(notAfter) + time.Second)
+				if !c.MustAllow(wire.Latest(), anaViews) {
+					t.Error("the check missed a write that the log had ordered in time")
+				}
+			})
+		})
+	}
+}
+
+// Each trip to the log takes 2 s, so some limit passes while the import's proposal is on its way.
+func TestALargeImportIsNotCommittedAfterItsNotAfter(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		request := new(v1.ImportBulkRelationshipsRequest)
+		for _, text := range numbered("doc:d%d#viewer@user:ana", 20_000) {
+			request.Relationships = append(request.Relationships, relationship(text))
+		}
+		cluster.Network.Delay(cluster.Nodes[0].Name, cluster.Voters[0].Name, 2*time.Second)
+		for allowed := time.Second; ; allowed += time.Second {
+			notAfter := time.Now().Add(allowed)
+			ctx := metadata.AppendToOutgoingContext(t.Context(), wire.NotAfterHeader, strconv.FormatInt(notAfter.UnixMicro(), 10))
+			stream := must.Get(c.ImportBulkRelationships(ctx))
+			must.Do(stream.Send(request))
+			_, err := stream.CloseAndRecv()
+			inTime := err == nil && time.Since(notAfter) < 500*time.Millisecond
+			time.Sleep(5 * time.Second)
+			if saved := len(everything(t, c)) > 0; saved != inTime || (!saved && fault.ReasonOf(status.Convert(err)) != wire.TooLate) || allowed > time.Minute {
+				t.Fatalf("with a limit of %v the import gave %v, and was saved: %v", allowed, err, saved)
+			} else if saved {
+				return
+			}
+		}
 	})
 }
 

@@ -3,10 +3,13 @@ package api
 import (
 	"strconv"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/changing"
+	"quillhouse.example/pemba/internal/protocol/listing"
 )
 
 // MaxMessageBytes is the largest request message that a server of this API should accept.
@@ -31,6 +34,27 @@ const (
 	// maxReplyBytes is where a streamed message is cut, so that it fits the 4 MiB that clients accept by default.
 	maxReplyBytes = 3 << 20
 )
+
+// itemsIn returns how many requests of a quota a message holds. It is zero for one that is refused for its size, before any work.
+func itemsIn(request any) int {
+	items, most := 0, maxBulkChecks
+	switch r := request.(type) {
+	case *v1.CheckBulkPermissionsRequest:
+		items = len(r.GetItems())
+	case *listing.FilterRequest:
+		items = len(r.GetIds())
+	case *changing.ChangeRequest:
+		if checkChangeSize(r) == nil {
+			items = updatesIn(r) + len(r.GetReplace()) + len(r.GetDeleteObjects()) + len(r.GetRequiredPermissions())
+		}
+	case *v1.WriteRelationshipsRequest:
+		items, most = len(r.GetUpdates()), maxUpdates
+	}
+	if items > most {
+		return 0
+	}
+	return items
+}
 
 // checkLimit refuses an optional_limit above the maximum.
 func checkLimit(limit, maximum uint32) error {

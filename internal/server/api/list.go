@@ -62,7 +62,7 @@ func checkResourcesQuery(ctx context.Context, p *plan.Plan, q lookup.ResourcesQu
 }
 
 // openResources returns a request's query, and a view under whose schema that is valid.
-func (s *Server) openResources(ctx context.Context, m resourcesMessage) (q lookup.ResourcesQuery, v *view, err error) {
+func (s *lookupService) openResources(ctx context.Context, m resourcesMessage) (q lookup.ResourcesQuery, v *view, err error) {
 	if q, err = resourcesQueryOf(m); err != nil {
 		return q, nil, err
 	}
@@ -80,7 +80,7 @@ func (s *Server) openResources(ctx context.Context, m resourcesMessage) (q looku
 }
 
 // Cover streams a description of the resources on which a subject has a permission.
-func (s *Server) Cover(req *listing.CoverRequest, stream grpc.ServerStreamingServer[listing.CoverResponse]) error {
+func (s *lookupService) Cover(req *listing.CoverRequest, stream grpc.ServerStreamingServer[listing.CoverResponse]) error {
 	ctx := stream.Context()
 	if count := len(req.GetThrough()); count > maxThrough {
 		return exceeds("", "the number of relations in through", count, maxThrough, "relation_count", "maximum_relations_allowed")
@@ -95,11 +95,8 @@ func (s *Server) Cover(req *listing.CoverRequest, stream grpc.ServerStreamingSer
 			return inItem("through", i, err)
 		}
 	}
-	if err := s.requireUpgraded(ctx, "covers"); err != nil {
-		return err
-	}
 	covers := s.covers.Assuming(assumedIn(ctx), s.checkerOf(ctx))
-	found, err := covers.Cover(ctx, v.Snapshot, cover.Query{ResourcesQuery: q, Through: req.GetThrough(), Client: s.clientOf(ctx)})
+	found, err := covers.Cover(ctx, v.Snapshot, cover.Query{ResourcesQuery: q, Through: req.GetThrough(), Client: callerOf(ctx).keyName})
 	for last := false; err == nil && !last; {
 		part := takePart(found)
 		part.CoveredAt, last = v.token, part.Last
@@ -110,7 +107,7 @@ func (s *Server) Cover(req *listing.CoverRequest, stream grpc.ServerStreamingSer
 
 // KeepCoversWarm reads ahead what covers are likely to need, until the context ends. The file remembers what that is.
 func (s *Server) KeepCoversWarm(ctx context.Context, file saved.File) {
-	s.covers.KeepWarm(s.Replica.Store().Governor().Context(ctx, pace.Owner{Class: pace.Reads, Key: "all covers"}), s.Replica, file)
+	s.permissions.covers.KeepWarm(s.Replica.Store().Governor().Context(ctx, pace.Owner{Class: pace.Reads, Key: "all covers"}), s.Replica, file)
 }
 
 // checkThrough refuses to go through anything but a relation, or to types that the key lacks, whose ids a cover would show.
@@ -152,7 +149,7 @@ func takePart(c *cover.Cover) *listing.CoverResponse {
 }
 
 // Filter returns those of some resources on which a subject has a permission. If one's check fails, so does the call.
-func (s *Server) Filter(ctx context.Context, req *listing.FilterRequest) (*listing.FilterResponse, error) {
+func (s *lookupService) Filter(ctx context.Context, req *listing.FilterRequest) (*listing.FilterResponse, error) {
 	ids := req.GetIds()
 	if len(ids) > maxBulkChecks {
 		return nil, exceeds("TOO_MANY_CHECKS_IN_REQUEST", "the number of ids", len(ids), maxBulkChecks, "check_count", "maximum_checks_allowed")
@@ -165,7 +162,7 @@ func (s *Server) Filter(ctx context.Context, req *listing.FilterRequest) (*listi
 	if err := budget.FromContext(ctx).Await(ctx, budget.Excess(len(ids)*filteredBytes)); err != nil {
 		return nil, err
 	}
-	requests, client := make([]check.Request, len(ids)), s.clientOf(ctx)
+	requests, client := make([]check.Request, len(ids)), callerOf(ctx).keyName
 	for i, id := range ids {
 		requests[i] = check.Request{Resource: tuple.Object{Type: q.Type, ID: id}, Permission: q.Permission, Subject: q.Subject, Context: q.Context, Client: client}
 		if err := cmp.Or(invalid(requests[i].Resource.Validate()), v.Schema.CheckIDs(id, "")); err != nil {
@@ -193,7 +190,7 @@ func (s *Server) Filter(ctx context.Context, req *listing.FilterRequest) (*listi
 }
 
 // Count counts the resources on which a subject has a permission, up to a limit.
-func (s *Server) Count(ctx context.Context, req *listing.CountRequest) (*listing.CountResponse, error) {
+func (s *lookupService) Count(ctx context.Context, req *listing.CountRequest) (*listing.CountResponse, error) {
 	if err := checkLimit(req.GetOptionalLimit(), maxCount); err != nil {
 		return nil, err
 	}

@@ -13,7 +13,6 @@ import (
 	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -72,10 +71,8 @@ func TestALongCoverSendsItsExceptionsFirstAndSaysWhichPartIsLast(t *testing.T) {
 }
 
 func TestCoversFiltersAndCountsRefuseBadRequests(t *testing.T) {
-	simulate(t, testcluster.Options{Format: format.Level3}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
 		c, ctx, docs := goClientOf(t, cluster.Nodes[0], testcluster.Key), t.Context(), viewedByAna("doc")
-		wantError(t, errorOf(c.Cover(ctx, docs)), codes.FailedPrecondition, "", "finish the upgrade")
-		cluster.RaiseFormat()
 		must.Get(c.Cover(ctx, docs))
 		wantError(t, errorOf(c.Cover(ctx, docs, "viewer", "parent")), codes.FailedPrecondition, "UNKNOWN_RELATION_OR_PERMISSION", "through[1]")
 		wantError(t, errorOf(c.Cover(ctx, docs, "view")), codes.InvalidArgument, "", "doc#view is a permission")

@@ -13,13 +13,23 @@ import (
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/query/cover"
 	"quillhouse.example/pemba/internal/query/lookup"
 )
 
+// lookupService lists resources, subjects and grants.
+type lookupService struct {
+	listing.UnimplementedListServiceServer
+	*evaluator
+	lookups *lookup.Engine
+	covers  *cover.Engine
+}
+
 // LookupResources streams the resources on which a subject has a permission, each once and with a cursor.
-func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.ServerStreamingServer[v1.LookupResourcesResponse]) error {
+func (s *lookupService) LookupResources(req *v1.LookupResourcesRequest, stream grpc.ServerStreamingServer[v1.LookupResourcesResponse]) error {
 	q, err := resourcesQueryOf(req)
 	if err != nil {
 		return err
@@ -61,7 +71,7 @@ func (s *Server) LookupResources(req *v1.LookupResourcesRequest, stream grpc.Ser
 }
 
 // LookupSubjects streams the subjects that have a permission on a resource, in order and each with a cursor.
-func (s *Server) LookupSubjects(req *v1.LookupSubjectsRequest, stream grpc.ServerStreamingServer[v1.LookupSubjectsResponse]) error {
+func (s *lookupService) LookupSubjects(req *v1.LookupSubjectsRequest, stream grpc.ServerStreamingServer[v1.LookupSubjectsResponse]) error {
 	q := lookup.SubjectsQuery{
 		Resource: wire.ObjectOf(req.GetResource()), Permission: req.GetPermission(),
 		SubjectType: req.GetSubjectObjectType(), SubjectRelation: req.GetOptionalSubjectRelation(),
@@ -103,7 +113,7 @@ type lookupMessage interface {
 // openLookup checks the limit, converts the caveat context into *arguments, and opens a view whose
 // cursors are tied to that context, and to any assumed relationships, as well as to the query. If they keep the first page's revision, since says how much
 // later a position's own page was answered.
-func (s *Server) openLookup(
+func (s *lookupService) openLookup(
 	ctx context.Context, m lookupMessage, limit uint32, arguments *map[string]any, since func(position []byte) tuple.Revision, query ...string,
 ) (v *view, err error) {
 	if err := checkLimit(limit, maxLimit); err != nil {
@@ -118,7 +128,7 @@ func (s *Server) openLookup(
 	}
 	query = append(query, encoded)
 	if keys := assumedIn(ctx); keys != nil {
-		query = append(query, wire.FormatAssumed(keys))
+		query = append(query, wire.FormatPlainAssumed(keys))
 	}
 	v, err = s.openWith(ctx, m.GetConsistency(), m.GetOptionalCursor(), query, func(from token.Cursor, want consistency) (consistency, error) {
 		resumed := want
@@ -170,7 +180,7 @@ type setMessage interface {
 }
 
 // openSet returns a request's set, and a view under whose schema that is valid.
-func (s *Server) openSet(ctx context.Context, m setMessage) (set tuple.Subject, v *view, err error) {
+func (s *lookupService) openSet(ctx context.Context, m setMessage) (set tuple.Subject, v *view, err error) {
 	set = tuple.Subject{Object: wire.ObjectOf(m.GetResource()), Relation: m.GetPermission()}
 	if err := cmp.Or(set.Object.Validate(), tuple.ValidateRelation("permission", set.Relation)); err != nil {
 		return set, nil, invalid(err)
@@ -186,7 +196,7 @@ func (s *Server) openSet(ctx context.Context, m setMessage) (set tuple.Subject, 
 }
 
 // ExpandPermissionTree returns the tree of relations behind a permission.
-func (s *Server) ExpandPermissionTree(ctx context.Context, req *v1.ExpandPermissionTreeRequest) (*v1.ExpandPermissionTreeResponse, error) {
+func (s *lookupService) ExpandPermissionTree(ctx context.Context, req *v1.ExpandPermissionTreeRequest) (*v1.ExpandPermissionTreeResponse, error) {
 	set, v, err := s.openSet(ctx, req)
 	if err != nil {
 		return nil, err

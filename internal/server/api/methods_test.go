@@ -6,8 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"quillhouse.example/pemba/internal/platform/meter"
-	"quillhouse.example/pemba/internal/server/api"
+	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/methods"
 )
@@ -26,7 +25,7 @@ func (s served) RegisterService(service *grpc.ServiceDesc, _ any) {
 
 func TestTheTableOfMethodsHasExactlyThoseThatAreServed(t *testing.T) {
 	names, rows := served{}, maps.Collect(methods.All())
-	(&api.Server{Config: api.Config{Meter: new(meter.Meter)}}).Register(names)
+	testcluster.Simulate(t, testcluster.Options{}, func(_ *testing.T, cluster *testcluster.Cluster) { cluster.Nodes[0].Node.API.Register(names) })
 	for name := range names {
 		if _, listed := rows[name]; !listed {
 			t.Errorf("%s has no row", name)

@@ -13,10 +13,10 @@ import (
 	"go.opentelemetry.io/otel/trace"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/server/decisions"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/methods"
 )
@@ -26,6 +26,15 @@ const slowLinesPerSecond = 10
 
 // Any other call may take slowCallFactor times as long as a check, since a write crosses regions.
 const slowCallFactor = 10
+
+// observer traces calls, logs the slow ones, and records decisions if there is a log of them.
+type observer struct {
+	Tracer    trace.Tracer
+	Logger    *slog.Logger
+	SlowCheck time.Duration
+	Decisions *decisions.Log
+	slow      slowLog
+}
 
 // slowLog limits the lines about slow calls, and counts those that it leaves out.
 type slowLog struct {
@@ -41,25 +50,13 @@ func (l *slowLog) allow() bool {
 	return allowed
 }
 
-// headers returns the value of a request's header, or nothing.
-type headers func(name string) string
-
-func headersOf(ctx context.Context) headers {
-	return func(name string) string {
-		if values := metadata.ValueFromIncomingContext(ctx, name); len(values) > 0 {
-			return values[0]
-		}
-		return ""
-	}
-}
-
 // startSpan joins the caller's trace, if there is a tracer and the caller has sampled the call. Otherwise the span is nil.
-func (s *Server) startSpan(ctx context.Context, header headers, method string, began time.Time) (context.Context, trace.Span) {
+func (s *observer) startSpan(ctx context.Context, h headers, method string, began time.Time) (context.Context, trace.Span) {
 	const parent, state = "traceparent", "tracestate"
-	if s.Tracer == nil || header(parent) == "" {
+	if s.Tracer == nil || h.Header(parent) == "" {
 		return ctx, nil
 	}
-	ctx = propagation.TraceContext{}.Extract(ctx, propagation.MapCarrier{parent: header(parent), state: header(state)})
+	ctx = propagation.TraceContext{}.Extract(ctx, propagation.MapCarrier{parent: h.Header(parent), state: h.Header(state)})
 	if !trace.SpanContextFromContext(ctx).IsSampled() {
 		return ctx, nil
 	}
@@ -82,9 +79,9 @@ func endSpan(span trace.Span, code codes.Code) {
 
 // checked is a call's checks, once they have ended.
 type checked struct {
-	client string
-	header headers
-	took   time.Duration
+	client  string
+	headers headers
+	took    time.Duration
 	// first stands for a bulk call's count of checks.
 	first tuple.Key
 	count int
@@ -92,10 +89,10 @@ type checked struct {
 	outcomes []check.Outcome
 }
 
-func (s *Server) isSlow(took time.Duration) bool { return took >= s.SlowCheck }
+func (s *observer) isSlow(took time.Duration) bool { return took >= s.SlowCheck }
 
 // report adds the checks to the context's span, and logs them if they were slow.
-func (s *Server) report(ctx context.Context, c checked) {
+func (s *observer) report(ctx context.Context, c checked) {
 	rounds, answer := 0, "failed"
 	for i, o := range c.outcomes {
 		if rounds = max(rounds, o.Rounds); i == 0 && o.Err == nil {
@@ -108,22 +105,28 @@ func (s *Server) report(ctx context.Context, c checked) {
 			attribute.String("pemba.permission", c.first.Resource.Type+"#"+c.first.Relation), attribute.String("pemba.answer", answer))
 	}
 	if s.isSlow(c.took) && s.slow.allow() {
-		s.logSlow(ctx, c.header, "a slow check", "check", c.first.String(), "answer", answer, "checks", c.count, "took", c.took.String(), "rounds", rounds, "key", c.client)
+		s.logSlow(ctx, c.headers, "a slow check", "check", c.first.String(), "answer", answer, "checks", c.count, "took", c.took.String(), "rounds", rounds, "key", c.client)
 	}
 }
 
-// reportCall logs any other call that was slow, unless it is meant to wait.
-func (s *Server) reportCall(ctx context.Context, method string, code codes.Code, took time.Duration) {
-	if !s.isSlow(took/slowCallFactor) || methods.Of(method).Has(methods.LogsChecks|methods.Waits) {
-		return
+// reportEnd ends a call's span, and logs the call if it was slow and is not meant to wait. A fast path gets its span only now.
+func (c *call) reportEnd(code codes.Code, took time.Duration) {
+	ctx, span := c.ctx, c.span
+	if ctx == nil {
+		ctx, span = c.startSpan(context.Background(), c.headers, c.name, c.began)
 	}
-	if client, _ := s.Identify(authorizationOf(ctx)); s.slow.allow() {
-		s.logSlow(ctx, headersOf(ctx), "a slow call", "method", path.Base(method), "code", code.String(), "took", took.String(), "key", client)
+	if len(c.outcomes) > 0 && (span != nil || c.isSlow(took)) {
+		first := &c.checks.Items[0]
+		c.report(ctx, checked{c.keyName, c.headers, took, keyOf(first.Resource, first.Permission, first.Subject), len(c.outcomes), c.outcomes})
 	}
+	if c.isSlow(took/slowCallFactor) && !c.Has(methods.LogsChecks|methods.Waits) && c.slow.allow() {
+		c.logSlow(ctx, c.headers, "a slow call", "method", path.Base(c.name), "code", code.String(), "took", took.String(), "key", c.keyName)
+	}
+	endSpan(span, code)
 }
 
-func (s *Server) logSlow(ctx context.Context, header headers, message string, line ...any) {
-	if id := header(front.RequestID); front.IsRequestID(id) {
+func (s *observer) logSlow(ctx context.Context, h headers, message string, line ...any) {
+	if id := h.Header(front.RequestID); front.IsRequestID(id) {
 		line = append(line, "request_id", id)
 	}
 	if span := trace.SpanFromContext(ctx); span.IsRecording() {

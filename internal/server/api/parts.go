@@ -20,7 +20,7 @@ import (
 type partMask [16]byte
 
 // partMaskOf returns the mask of a call's key, and holds the rest of the call to that key's types.
-func (s *Server) partMaskOf(ctx context.Context) (mask partMask, _ error) {
+func (s *importService) partMaskOf(ctx context.Context) (mask partMask, _ error) {
 	c := callerOf(ctx)
 	first, err := c.key()
 	if err != nil {
@@ -45,8 +45,8 @@ func (m partMask) stored(parts []loading.ID) []store.ImportID {
 	return masked[store.ImportID](m, parts)
 }
 
-// pile is stored for the name of a pile, where zero means none.
-func (m partMask) pile(name loading.ID) store.ImportID {
+// spill is stored for the name of a spill, where zero means none.
+func (m partMask) spill(name loading.ID) store.ImportID {
 	if name == (loading.ID{}) {
 		return store.ImportID{}
 	}

@@ -1,39 +1,63 @@
 package api
 
 import (
-	"cmp"
 	"crypto/tls"
 	"net/http"
+	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/gateway"
 	"quillhouse.example/pemba/internal/server/methods"
 )
 
+// warmingTime is how long a node that has started keeps new gRPC clients waiting, unless it is warm sooner. A client that has
+// no other node then gets slow answers.
+const warmingTime = 10 * time.Second
+
+// shunsClients reports whether the node had better have none: it can finish few of their checks until it is warm, or it has
+// left the cluster and is about to stop.
+func (s *Server) shunsClients() bool {
+	if s.Checker.Starting() {
+		return s.HasPeers && s.Checker.Swamped()
+	}
+	routes := s.Replica.Routes()
+	return routes.Placement.Member(routes.Self.Name) == nil
+}
+
 // Port returns a client port that serves the API over gRPC, and web over HTTP/1.1. Nil TLS means plaintext.
 func (s *Server) Port(web http.Handler, secure *tls.Config, reserve front.Reserve) *front.Server {
+	opened := time.Now()
 	port := front.New(front.Config{
-		Identify: s.Identify, Describe: methods.Describe, MethodOf: gateway.MethodOf, Refuse: s.refuseAnonymous, Budget: s.Budget,
-		NewBatch: func() front.Batch { return s.newPortBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
+		Identify: s.Identify, Describe: methods.Describe, MethodOf: gateway.MethodOf, Budget: s.Budget,
+		NewBatch: func() front.Batch { return s.gate.newPortBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
 		Refused:  func(method string, code codes.Code, calls int) { s.Meter.Method(method).Refused(code, calls) },
-		Draining: func() bool { return s.draining.Err() != nil },
-		CutOff:   func() bool { return !s.Replica.Fresh() },
-		Reserve:  reserve,
+		Draining: func() bool { return s.gate.node.draining.Err() != nil },
+		CutOff:   func() bool { return !s.Replica.Fresh() || s.shunsClients() },
+		Warming: func() bool {
+			return s.shunsClients() || (s.HasPeers && time.Since(opened) < warmingTime && s.Checker.Starting())
+		},
+		SentAgo: s.gate.node.sentAgo,
+		Reserve: reserve,
 	})
 	s.Register(port)
-	s.RegisterInline(port)
-	port.RegisterInline(writeMethod, inlineWrites{s, s.Meter.Method(writeMethod)}.start)
-	port.RegisterInline(healthpb.Health_Check_FullMethodName, health{server: s}.checkInline)
+	for _, name := range []string{v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName} {
+		port.RegisterInline(name, (&inlineChecks{method: s.gate.methodNamed(name)}).start)
+	}
+	port.RegisterInline(writeMethod, inlineWrites{s.gate.methodNamed(writeMethod), s.permissions.writeService}.start)
+	port.RegisterInline(healthpb.Health_Check_FullMethodName, health{server: s.gate.node}.checkInline)
 	return port
 }
 
-// refuseAnonymous is the guard's refusal, for a port that starts no handler for a call without a key.
-func (s *Server) refuseAnonymous(method, authorization string) *status.Status {
-	_, err := s.Keys.Authorize(authorization, method)
-	return statusOf(cmp.Or[error](err, fault.Unavailable("the key was added as the call arrived; try again")))
+// Identify names the key in an authorization header, or refuses the header as admit would. The port and the HTTP gateway
+// ask before they have a call, so that they keep and read nothing for an anonymous client.
+func (s *Server) Identify(authorization string) (client string, refusal error) {
+	key, err := s.Keys.Authorize(authorization, "")
+	if err != nil {
+		return "", err
+	}
+	return key.Name, nil
 }

@@ -19,15 +19,16 @@ import (
 
 // unprovedUses lists the functions that may look at a head which is not proved recent, and why.
 var unprovedUses = map[string]string{
-	"convert.go tupleOf":         "a restore's own calls have waited for its start",
-	"greeting.go greeting":       "a time that is too old only has a try refused",
-	"greeting.go inTime":         "the leader judges the same limit",
-	"handover.go handOver":       "the peer proves its own snapshot",
-	"health.go canAnswer":        "it also asks whether the head is fresh",
-	"inline_write.go start":      "the log rejects a write whose schema is outdated",
-	"restore.go unlessRestoring": "it refuses only by the latest",
-	"stream.go awaitRestore":     "it only has a client greet again",
-	"watch.go start":             "it refuses only by the latest",
+	"admit.go snapshotForUpdates": "the log rejects a write whose schema is outdated",
+	"caller.go Permitted":         "the leader judges the same limit",
+	"caller.go Until":             "a time that is too old only has an attempt rejected",
+	"convert.go tupleOf":          "a restore's own calls have waited for its start",
+	"greeting.go greeting":        "a time that is too old only has a try refused",
+	"handover.go handOver":        "the peer proves its own snapshot",
+	"health.go canAnswer":         "it also asks whether the head is fresh",
+	"restore.go unlessRestoring":  "it refuses only by the latest",
+	"stream.go awaitRestore":      "it only has a client greet again",
+	"watch.go start":              "it refuses only by the latest",
 }
 
 func TestNoCallGoesRoundTheProofOfItsSnapshot(t *testing.T) {

@@ -18,9 +18,6 @@ import (
 
 // reachOf returns the part of a schema that a call may name.
 func reachOf(ctx context.Context, s *schema.Schema) *schema.Reach {
-	if ctx.Value(handedOver{}) != nil { // The peer has judged it.
-		return nil
-	}
 	return callerOf(ctx).lastKey().Reach(s)
 }
 
@@ -58,12 +55,12 @@ func preconditionSubject(p *write.Precondition) (typeName, relation string) {
 }
 
 // checkImported refuses rows that are out of the call's reach. Like a write, it refuses only by the newest schema.
-func (s *Server) checkImported(ctx context.Context, rows []tuple.Tuple) error {
+func (s *snapshots) checkImported(ctx context.Context, rows []tuple.Tuple) error {
 	return s.proved.Judge(ctx, func(at *replica.Snapshot) error { return checkSubjects(reachOf(ctx, at.Schema), rows, tupleSubject) })
 }
 
 // checkInReach evaluates the checks that are in the call's reach, and gives each of the others its refusal.
-func (s *Server) checkInReach(ctx context.Context, snap *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
+func (s *evaluator) checkInReach(ctx context.Context, snap *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
 	reach := reachOf(ctx, snap.Schema)
 	if checkSubjects(reach, requests, requestSubject) == nil {
 		return s.checkerOf(ctx).CheckAll(ctx, snap, requests)

@@ -33,8 +33,11 @@ const (
 	maxReplyValueBytes = 16 << 20
 )
 
+// readService reads and exports relationships.
+type readService struct{ *snapshots }
+
 // ReadRelationships streams the relationships that match a filter, each with a cursor.
-func (s *Server) ReadRelationships(req *v1.ReadRelationshipsRequest, stream grpc.ServerStreamingServer[v1.ReadRelationshipsResponse]) error {
+func (s *readService) ReadRelationships(req *v1.ReadRelationshipsRequest, stream grpc.ServerStreamingServer[v1.ReadRelationshipsResponse]) error {
 	if err := checkLimit(req.GetOptionalLimit(), maxLimit); err != nil {
 		return err
 	}
@@ -64,7 +67,7 @@ func (s *Server) ReadRelationships(req *v1.ReadRelationshipsRequest, stream grpc
 }
 
 // ExportBulkRelationships streams all relationships, or those that match a filter, in pages that each have a cursor.
-func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest, stream grpc.ServerStreamingServer[v1.ExportBulkRelationshipsResponse]) error {
+func (s *readService) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest, stream grpc.ServerStreamingServer[v1.ExportBulkRelationshipsResponse]) error {
 	err := checkLimit(req.GetOptionalLimit(), maxExportPage)
 	if err != nil {
 		return err
@@ -120,7 +123,7 @@ func (s *Server) ExportBulkRelationships(req *v1.ExportBulkRelationshipsRequest,
 // exportedSlots returns the range of slots of the part that an export asks for.
 func exportedSlots(ctx context.Context) (slots ident.SlotSet, _ error) {
 	var part loading.Member
-	if err := part.Set(cmp.Or(headersOf(ctx)(loading.PartHeader), "1/1")); err != nil {
+	if err := part.Set(cmp.Or(incoming{ctx}.Header(loading.PartHeader), "1/1")); err != nil {
 		return slots, invalidf("the header %s: %v", loading.PartHeader, err)
 	}
 	for slot := part.Index * ident.Slots / part.Of; slot < (part.Index+1)*ident.Slots/part.Of; slot++ {
@@ -131,7 +134,7 @@ func exportedSlots(ctx context.Context) (slots ident.SlotSet, _ error) {
 
 // scan visits the view's matches of a filter in some slots, up to limit unless that is zero. It fetches each page while
 // it visits the one before.
-func (s *Server) scan(ctx context.Context, v *view, filter tuple.Filter, slots ident.SlotSet, limit int, visit func(tuple.Tuple) error) error {
+func (s *readService) scan(ctx context.Context, v *view, filter tuple.Filter, slots ident.SlotSet, limit int, visit func(tuple.Tuple) error) error {
 	if err := checkFilter(ctx, v.Schema, filter); err != nil {
 		return err
 	}

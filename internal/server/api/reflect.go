@@ -12,7 +12,7 @@ import (
 )
 
 // chargedSnapshot returns a snapshot once the call has the memory for some work on its schema.
-func (s *Server) chargedSnapshot(ctx context.Context, at *v1.Consistency, workBytes func(*schema.Schema) int) (*replica.Snapshot, error) {
+func (s *schemaService) chargedSnapshot(ctx context.Context, at *v1.Consistency, workBytes func(*schema.Schema) int) (*replica.Snapshot, error) {
 	snap, err := s.snapshot(ctx, at)
 	if err != nil {
 		return nil, err
@@ -21,7 +21,7 @@ func (s *Server) chargedSnapshot(ctx context.Context, at *v1.Consistency, workBy
 }
 
 // ReflectSchema returns the definitions and caveats that match any of the filters.
-func (s *Server) ReflectSchema(ctx context.Context, req *v1.ReflectSchemaRequest) (*v1.ReflectSchemaResponse, error) {
+func (s *schemaService) ReflectSchema(ctx context.Context, req *v1.ReflectSchemaRequest) (*v1.ReflectSchemaResponse, error) {
 	snap, err := s.chargedSnapshot(ctx, req.GetConsistency(), (*schema.Schema).DescriptionBytes)
 	if err != nil {
 		return nil, err
@@ -34,7 +34,7 @@ func (s *Server) ReflectSchema(ctx context.Context, req *v1.ReflectSchemaRequest
 }
 
 // DiffSchema returns what would change if the given schema were written.
-func (s *Server) DiffSchema(ctx context.Context, req *v1.DiffSchemaRequest) (*v1.DiffSchemaResponse, error) {
+func (s *schemaService) DiffSchema(ctx context.Context, req *v1.DiffSchemaRequest) (*v1.DiffSchemaResponse, error) {
 	next, err := schema.CompileInTurns(ctx, req.GetComparisonSchema(), s.turns.diffs, budget.Payer(ctx))
 	if err != nil {
 		return nil, err
@@ -51,7 +51,7 @@ func (s *Server) DiffSchema(ctx context.Context, req *v1.DiffSchemaRequest) (*v1
 }
 
 // ComputablePermissions returns the permissions and relations that depend on a relation.
-func (s *Server) ComputablePermissions(ctx context.Context, req *v1.ComputablePermissionsRequest) (*v1.ComputablePermissionsResponse, error) {
+func (s *schemaService) ComputablePermissions(ctx context.Context, req *v1.ComputablePermissionsRequest) (*v1.ComputablePermissionsResponse, error) {
 	snap, err := s.chargedSnapshot(ctx, req.GetConsistency(), (*schema.Schema).GraphBytes)
 	if err != nil {
 		return nil, err
@@ -65,7 +65,7 @@ func (s *Server) ComputablePermissions(ctx context.Context, req *v1.ComputablePe
 }
 
 // DependentRelations returns the relations and permissions that a permission depends on.
-func (s *Server) DependentRelations(ctx context.Context, req *v1.DependentRelationsRequest) (*v1.DependentRelationsResponse, error) {
+func (s *schemaService) DependentRelations(ctx context.Context, req *v1.DependentRelationsRequest) (*v1.DependentRelationsResponse, error) {
 	snap, err := s.chargedSnapshot(ctx, req.GetConsistency(), (*schema.Schema).GraphBytes)
 	if err != nil {
 		return nil, err

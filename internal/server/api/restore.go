@@ -23,17 +23,17 @@ import (
 
 // unlessRestoring refuses the calls of applications while a restore is unfinished. A node that has no schema to
 // serve from asks the log first, so that it neither misses the end of a restore nor misreads the tokens since.
-func (s *Server) unlessRestoring(ctx context.Context, method string) error {
+func (s *snapshots) unlessRestoring(ctx context.Context, m methods.Method) error {
 	head := s.Replica.Head()
 	whole := head.HasSchema() && !head.Restoring
-	if whole || methods.Of(method).Has(methods.InRestore) {
+	if whole || m.Has(methods.InRestore) {
 		return nil
 	}
 	_, err := s.proved.Latest(ctx)
 	return err
 }
 
-func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (loading.Snapshot, error) {
+func (s *importService) chooseBackup(ctx context.Context, request loading.Backup) (loading.Snapshot, error) {
 	if request.AsOf.After(time.Now()) {
 		return loading.Snapshot{}, invalidf("%s is in the future", request.AsOf.UTC().Format(time.RFC3339))
 	}
@@ -49,7 +49,7 @@ func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (load
 		return loading.Snapshot{}, fault.New(codes.FailedPrecondition, "",
 			"this program's bases lack the names of imports, so a job could commit again after a restore; restart the backup on the cluster's version")
 	}
-	key, err := s.authorize(ctx, "")
+	key, err := callerOf(ctx).key()
 	if err != nil {
 		return loading.Snapshot{}, err
 	}
@@ -60,7 +60,7 @@ func (s *Server) chooseBackup(ctx context.Context, request loading.Backup) (load
 	}, nil
 }
 
-func (s *Server) snapshotToBackUp(ctx context.Context, request loading.Backup) (*replica.Snapshot, error) {
+func (s *importService) snapshotToBackUp(ctx context.Context, request loading.Backup) (*replica.Snapshot, error) {
 	if request.After != "" {
 		revision, err := s.revisionOf(ctx, &v1.ZedToken{Token: request.After})
 		if err != nil {
@@ -77,16 +77,16 @@ func (s *Server) snapshotToBackUp(ctx context.Context, request loading.Backup) (
 	case !request.AsOf.IsZero():
 		asOf := tuple.TimeOf(request.AsOf)
 		snap, err := s.Replica.AsOf(ctx, present.Timeless(), asOf)
-		if err != nil {
-			return nil, err
+		if err != nil || request.AcceptTimes {
+			return snap, err
 		}
-		return snap, s.trail.CheckAsOf(ctx, snap, asOf)
+		return snap, s.trail.CheckAsOf(ctx, snap, present.Timeless(), asOf)
 	}
 	return present.Rows()
 }
 
 // beginRestore takes any schema that a cluster may have stored, even one with an arrow that WriteSchema would refuse.
-func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore) (loading.Begun, error) {
+func (s *importService) beginRestore(ctx context.Context, request loading.BeginRestore) (loading.Begun, error) {
 	if request.Backup = cmp.Or(request.Backup, request.HeirOf); request.Backup == "" {
 		return loading.Begun{}, invalidf(loading.NoBackup)
 	}
@@ -94,8 +94,7 @@ func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore)
 		return loading.Begun{}, err
 	}
 	clients := change.ClientsOf(string(request.Clients))
-	heritage := bulk.Heritage{Clients: clients, Renamed: s.areRenamed(clients), Loads: request.BringsLoads}
-	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup, heritage)
+	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup, clients)
 	if err == nil { // A restore that this one has replaced may have got further meanwhile.
 		err = s.checkRestorable(ctx, request.Backup)
 	}
@@ -103,7 +102,7 @@ func (s *Server) beginRestore(ctx context.Context, request loading.BeginRestore)
 }
 
 // checkRestorable refuses a backup if the log has the idempotency keys of another.
-func (s *Server) checkRestorable(ctx context.Context, backup token.Lineage) error {
+func (s *importService) checkRestorable(ctx context.Context, backup token.Lineage) error {
 	snap, err := s.latestEvenIfRestoring(ctx)
 	if err != nil || !snap.Restoring {
 		return err
@@ -111,7 +110,7 @@ func (s *Server) checkRestorable(ctx context.Context, backup token.Lineage) erro
 	return s.trail.CheckNothingInherited(ctx, snap, backup)
 }
 
-func (s *Server) latestEvenIfRestoring(ctx context.Context) (*replica.Snapshot, error) {
+func (s *importService) latestEvenIfRestoring(ctx context.Context) (*replica.Snapshot, error) {
 	present, err := s.proved.Latest(ctx)
 	snap := present.Timeless()
 	if snap != nil && snap.Restoring {
@@ -120,7 +119,7 @@ func (s *Server) latestEvenIfRestoring(ctx context.Context) (*replica.Snapshot, 
 	return snap, err
 }
 
-func (s *Server) inherit(ctx context.Context, request loading.Inherit) (struct{}, error) {
+func (s *importService) inherit(ctx context.Context, request loading.Inherit) (struct{}, error) {
 	chunk, err := trail.DecodeChunk(request.Chunk)
 	if err != nil || request.Backup == "" {
 		return struct{}{}, invalidf("a restore needs the snapshot of its backup, and a sound chunk of changes")
@@ -136,10 +135,10 @@ func (s *Server) inherit(ctx context.Context, request loading.Inherit) (struct{}
 	return struct{}{}, s.trail.Inherit(ctx, snap, request.Backup, chunk)
 }
 
-func (s *Server) finishRestore(ctx context.Context, request loading.FinishRestore) (loading.Outcome, error) {
+func (s *importService) finishRestore(ctx context.Context, request loading.FinishRestore) (loading.Outcome, error) {
 	if request.Backup == "" || len(request.Parts) == 0 {
 		return loading.Outcome{}, invalidf("a restore needs the snapshot of its backup, and at least one part")
 	}
 	// Nothing else has been written, so no row need be looked for.
-	return s.commit(ctx, bulk.Load{Overwrite: true, Backup: request.Backup, Resending: request.Resending}, request.Pile, request.Parts)
+	return s.commit(ctx, bulk.Load{Overwrite: true, Backup: request.Backup, Resending: request.Resending}, request.Spill, request.Parts)
 }

@@ -12,12 +12,26 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
+// schemaService reads, writes and describes the schema.
+type schemaService struct {
+	v1.UnimplementedSchemaServiceServer
+	*snapshots
+	retries idempotency
+	writer  *write.Writer
+	turns   schemaTurns
+}
+
 // ReadSchema returns the newest schema, as it was written.
-func (s *Server) ReadSchema(ctx context.Context, _ *v1.ReadSchemaRequest) (*v1.ReadSchemaResponse, error) {
+func (s *schemaService) ReadSchema(ctx context.Context, _ *v1.ReadSchemaRequest) (*v1.ReadSchemaResponse, error) {
 	present, err := s.proved.Latest(ctx)
 	if err != nil {
 		return nil, err
@@ -35,33 +49,85 @@ func (s *Server) ReadSchema(ctx context.Context, _ *v1.ReadSchemaRequest) (*v1.R
 	return &v1.ReadSchemaResponse{SchemaText: snap.Schema.Text, ReadAt: s.token(snap.Revision)}, nil
 }
 
-// WriteSchema replaces the schema, unless the new one has a dead arrow that widens access.
-func (s *Server) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*v1.WriteSchemaResponse, error) {
-	if size := len(req.GetSchema()); size > maxSchemaBytes {
-		return nil, invalidf("the schema is %d bytes, but the maximum is %d", size, maxSchemaBytes)
+// WriteSchema replaces the schema or, if the key is limited to types, the part that has those.
+func (s *schemaService) WriteSchema(ctx context.Context, req *v1.WriteSchemaRequest) (*v1.WriteSchemaResponse, error) {
+	text := req.GetSchema()
+	if len(text) > maxSchemaBytes {
+		return nil, invalidf("the schema is %d bytes, but the maximum is %d", len(text), maxSchemaBytes)
 	}
-	compiled, err := schema.CompileInTurns(ctx, req.GetSchema(), s.turns.writes, budget.Payer(ctx))
-	if err == nil {
-		err = compiled.CheckArrows()
-	}
+	retry, err := s.retries.idempotencyKeyOf(ctx)
 	if err != nil {
 		return nil, err
 	}
-	key, err := s.idempotencyKeyOf(ctx)
-	if err != nil {
+	key := callerOf(ctx).lastKey()
+	if _, err := callerOf(ctx).require(key.RequireSameTypes); err != nil { // The types decide what the text replaces.
 		return nil, err
 	}
-	rev, err := s.writer.Schema(ctx, req.GetSchema(), key)
+	replace := s.replaceWhole
+	if key.Limited() {
+		replace = s.replacePart
+	}
+	rev, err := replace(ctx, schemaWrite{text, key, retry})
 	if err != nil {
 		return nil, err
 	}
 	return &v1.WriteSchemaResponse{WrittenAt: s.token(rev)}, nil
 }
 
+// schemaWrite is a call of WriteSchema.
+type schemaWrite struct {
+	text  string
+	key   *auth.Key
+	retry write.IdempotencyKey
+}
+
+func (s *schemaService) replaceWhole(ctx context.Context, w schemaWrite) (tuple.Revision, error) {
+	next, err := schema.CompileInTurns(ctx, w.text, s.turns.writes, budget.Payer(ctx))
+	if err == nil {
+		err = next.CheckArrows()
+	}
+	if err != nil {
+		return 0, err
+	}
+	return s.commit(ctx, w, func(*schema.Schema) (*schema.Schema, error) { return next, nil })
+}
+
+func (s *schemaService) replacePart(ctx context.Context, w schemaWrite) (tuple.Revision, error) {
+	part, err := schema.ParsePartInTurns(ctx, w.text, w.key.Covers, s.turns.writes, budget.Payer(ctx))
+	if err != nil {
+		return 0, err
+	}
+	select {
+	case s.turns.merge <- struct{}{}:
+		defer func() { <-s.turns.merge }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	defer held.Release()
+	rev, err := s.commit(ctx, w, func(old *schema.Schema) (*schema.Schema, error) { return part.Merge(old, held.Payer(ctx)) })
+	if err == nil {
+		_, _ = s.Replica.Await(ctx, rev) // This only spares the next merge an attempt.
+	}
+	return rev, err
+}
+
+// commit writes what next makes of the schema, if the call's condition holds.
+func (s *schemaService) commit(ctx context.Context, w schemaWrite, next func(old *schema.Schema) (*schema.Schema, error)) (tuple.Revision, error) {
+	readAt := incoming{ctx}.Header(wire.SchemaReadAtHeader)
+	return s.writer.EditSchema(ctx, write.SchemaEdit{Text: w.text, ReadAt: readAt, Partial: w.key.Limited(), Apply: func(at *replica.Snapshot) (*schema.Schema, error) {
+		if err := s.requireUnchanged(ctx, readAt, at); err != nil {
+			return nil, err
+		}
+		return next(at.Schema)
+	}}, w.retry)
+}
+
 // schemaTurns holds compiling caveats to a part of the cores. Writes have their own, since a read-only key can ask for diffs.
-type schemaTurns struct{ writes, diffs chan struct{} }
+// A node merges one part at a time, because of all that are merged with one schema only the first can commit.
+type schemaTurns struct{ writes, diffs, merge chan struct{} }
 
 func newSchemaTurns() schemaTurns {
 	places := max(1, runtime.GOMAXPROCS(0)/4)
-	return schemaTurns{writes: make(chan struct{}, places), diffs: make(chan struct{}, places)}
+	return schemaTurns{writes: make(chan struct{}, places), diffs: make(chan struct{}, places), merge: make(chan struct{}, 1)}
 }

@@ -16,7 +16,7 @@ import (
 // A key that is limited to types reads and changes only relationships whose resources are of those types. Its answers
 // follow the schema wherever that leads, so whatever shows how an answer was reached is cut at the other types.
 //
-// The guard applies this to every message. The calls that bypass it or carry bytes ask the key themselves.
+// The guard applies this to every message, and admit to a scanned request. The calls that carry bytes or a schema ask the key themselves.
 
 // permit refuses a request that goes beyond its key. It comes before any look at the schema or the data.
 func permit(key *auth.Key, method string, request any) error {
@@ -32,10 +32,8 @@ func permit(key *auth.Key, method string, request any) error {
 	switch r := request.(type) {
 	case aboutResource:
 		return key.RequireType(resourceType(r))
-	case *v1.CheckBulkPermissionsRequest:
+	case checksMessage:
 		return requireTypes(key, r.GetItems(), resourceType)
-	case *v1.BulkCheckPermissionRequest:
-		return requireTypes(key, r.GetItems(), resourceType) //nolint:staticcheck // The deprecated call is still served.
 	case resourcesMessage:
 		return key.RequireType(r.GetResourceObjectType())
 	case *v1.ReadRelationshipsRequest:
@@ -56,7 +54,7 @@ func permit(key *auth.Key, method string, request any) error {
 		return cmp.Or(key.RequireType(r.GetRelationshipFilter().GetResourceType()), requireTypes(key, r.GetOptionalPreconditions(), preconditionType))
 	case *v1.ImportBulkRelationshipsRequest:
 		return requireTypes(key, r.GetRelationships(), resourceType)
-	case *wrapperspb.BytesValue:
+	case *wrapperspb.BytesValue, *v1.WriteSchemaRequest:
 		return nil
 	default:
 		return key.RequireType("")
@@ -66,6 +64,11 @@ func permit(key *auth.Key, method string, request any) error {
 func permitWrite(key *auth.Key, r writeMessage) error {
 	return cmp.Or(requireTypes(key, r.GetUpdates(), func(u *v1.RelationshipUpdate) string { return resourceType(u.GetRelationship()) }),
 		requireTypes(key, r.GetOptionalPreconditions(), preconditionType))
+}
+
+// checksMessage is a request with the items of a bulk check.
+type checksMessage interface {
+	GetItems() []*v1.CheckBulkPermissionsRequestItem
 }
 
 type aboutResource interface{ GetResource() *v1.ObjectReference }
@@ -93,12 +96,6 @@ func confine(key *auth.Key, response any) {
 			confineDebug(key, pair.GetItem().GetDebugTrace())
 			if failure := pair.GetError(); failure != nil && key.Limited() {
 				pair.Response = &v1.CheckBulkPermissionsPair_Error{Error: withoutData(status.FromProto(failure)).Proto()}
-			}
-		}
-	case *v1.BulkCheckPermissionResponse:
-		for _, pair := range r.GetPairs() {
-			if failure := pair.GetError(); failure != nil && key.Limited() {
-				pair.Response = &v1.BulkCheckPermissionPair_Error{Error: withoutData(status.FromProto(failure)).Proto()}
 			}
 		}
 	case *v1.ExpandPermissionTreeResponse:

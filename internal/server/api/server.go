@@ -1,8 +1,7 @@
 // Package api serves authzed.api.v1, SpiceDB's API, from one node.
 //
-// A handler validates its request, picks a snapshot (consistency.go), calls the package that does the
-// work and converts the result. Every handler is reached through the guard (guard.go), which
-// authenticates the caller first and gives each error its gRPC code.
+// Every call is admitted and released by the two functions of admit.go. In between, a handler validates its request,
+// picks a snapshot (consistency.go), calls the package that does the work and converts the result.
 package api
 
 import (
@@ -10,7 +9,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -30,13 +28,15 @@ import (
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/protocol/changing"
-	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
+	"quillhouse.example/pemba/internal/protocol/reducing"
+	"quillhouse.example/pemba/internal/protocol/watching"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/query/cover"
 	"quillhouse.example/pemba/internal/query/lookup"
 	"quillhouse.example/pemba/internal/server/api/proved"
 	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/decisions"
 	"quillhouse.example/pemba/internal/server/gateway"
 	"quillhouse.example/pemba/internal/server/methods"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -47,6 +47,7 @@ type Log interface {
 	write.Log
 	audit.Log
 	Epochs() token.Epochs
+	LogTimeAt(time.Time) tuple.Time
 	proved.Log
 	ReadEncoded(ctx context.Context, after tuple.Revision, mayRead func() error) (sizeBytes int, decode func() ([]change.Record, error), _ error)
 }
@@ -72,53 +73,72 @@ type Config struct {
 	SlowCheck time.Duration
 	// Tracer, if set, gets a span for each call that its caller traces.
 	Tracer trace.Tracer
-	Logger *slog.Logger
+	// Decisions, if set, gets each check and lookup.
+	Decisions *decisions.Log
+	Logger    *slog.Logger
+	// HasPeers says that clients may have other nodes of the region to turn to.
+	HasPeers bool
 }
 
-// Server implements the services. Calls that it lacks answer UNIMPLEMENTED.
+// Server assembles the services, and gives them to the client port and to HTTP.
 type Server struct {
-	v1.UnimplementedPermissionsServiceServer
-	v1.UnimplementedSchemaServiceServer
-	v1.UnimplementedWatchServiceServer
-	listing.UnimplementedListServiceServer
-	changing.UnimplementedChangeServiceServer
-
 	Config
-	proved    proved.Source
-	writer    *write.Writer
-	trail     *audit.Trail
-	lookups   *lookup.Engine
-	covers    *cover.Engine
-	helpers   helpers
-	slow      slowLog
-	turns     schemaTurns
-	stretches *stretches
-	clock     func() checkstream.Clock
-	tenure    atomic.Pointer[tenure]
-	// draining ends when the node starts to stop.
-	draining context.Context
-	drain    context.CancelFunc
+	gate        *gate
+	permissions permissionsService
+	schemas     *schemaService
+	watches     *watchService
+	audit       *auditService
+	drain       context.CancelFunc
+}
+
+// permissionsService is SpiceDB's service of that name, which has calls of five kinds.
+type permissionsService struct {
+	unimplemented
+	*checkService
+	*lookupService
+	*readService
+	*writeService
+	*importService
+}
+
+// unimplemented is embedded one level deeper than the services, so that their methods take precedence.
+type unimplemented struct {
+	v1.UnimplementedPermissionsServiceServer
 }
 
 // New returns a server. It starts nothing.
 func New(cfg Config) *Server {
-	if cfg.Logger == nil {
-		cfg.Logger = slog.Default()
-	}
-	if cfg.Meter == nil {
-		cfg.Meter = new(meter.Meter)
-	}
+	cfg.Logger, cfg.Meter = cmp.Or(cfg.Logger, slog.Default()), cmp.Or(cfg.Meter, new(meter.Meter))
 	cfg.SlowCheck = cmp.Or(cfg.SlowCheck, DefaultSlowCheck)
-	s := &Server{Config: cfg, proved: proved.NewSource(cfg.Replica, cfg.Feed), writer: write.New(cfg.Replica, cfg.Feed), turns: newSchemaTurns(), clock: startClock()}
-	s.stretches = newStretches(cfg.Budget.Open("all watchers", budget.Watches))
-	s.trail = &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: s.writer}
-	s.lookups = lookup.New(cfg.Replica, cfg.Checker, cfg.Replica.Store().Governor().Busy)
+	draining, drain := context.WithCancel(context.Background())
+	snaps := &snapshots{cfg.Replica, cfg.Feed, proved.NewSource(cfg.Replica, cfg.Feed)}
+	ready, retries := &readiness{snaps, cfg.Checker, draining}, idempotency{snaps, cfg.Keys}
+	g := &gate{
+		evaluator: &evaluator{snaps, cfg.Checker, cfg.Meter},
+		observer:  &observer{cfg.Tracer, cfg.Logger, cfg.SlowCheck, cfg.Decisions, slowLog{lines: rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)}},
+		Keys:      cfg.Keys, node: &greeter{readiness: ready, Keys: cfg.Keys, clock: startClock()}, version: cfg.Version,
+	}
+	writer := write.New(cfg.Replica, cfg.Feed)
+	trail := &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: writer}
 	tables := cover.NewCache(cfg.Budget.Open("all covers", budget.Lookups))
 	cfg.Replica.Observe(tables)
-	s.covers = cover.New(cfg.Replica, cfg.Checker, tables)
-	s.slow.lines = rate.NewLimiter(slowLinesPerSecond, slowLinesPerSecond)
-	s.draining, s.drain = context.WithCancel(context.Background())
-	mesh.Handle(cfg.Endpoint, handoverMethod, s.takeOver)
+	s := &Server{
+		Config: cfg, gate: g, drain: drain,
+		permissions: permissionsService{
+			checkService: &checkService{gate: g, Endpoint: cfg.Endpoint, Budget: cfg.Budget, helpers: newHelpers()},
+			lookupService: &lookupService{
+				evaluator: g.evaluator, covers: cover.New(cfg.Replica, cfg.Checker, tables),
+				lookups: lookup.New(cfg.Replica, cfg.Checker, cfg.Replica.Store().Governor().Busy),
+			},
+			readService:   &readService{snaps},
+			writeService:  &writeService{gate: g, retries: retries, writer: writer},
+			importService: &importService{snaps, cfg.Keys, cfg.Importer, retries, trail},
+		},
+		schemas: &schemaService{snapshots: snaps, retries: retries, writer: writer, turns: newSchemaTurns()},
+		watches: &watchService{readiness: ready, stretches: newStretches(cfg.Budget.Open("all watchers", budget.Watches))},
+		audit:   &auditService{snaps, cfg.Keys, cfg.Meter, trail},
+	}
+	mesh.Handle(cfg.Endpoint, handoverMethod, s.permissions.takeOver)
 	return s
 }
 
@@ -126,26 +146,28 @@ func New(cfg Config) *Server {
 // a graceful stop can finish. Other calls are still answered.
 func (s *Server) Drain() {
 	s.drain()
-	s.lookups.DropWalks()
+	s.permissions.lookups.DropWalks()
 }
 
 // Register adds every service to a server. Only health answers without a key.
 func (s *Server) Register(registrar grpc.ServiceRegistrar) {
-	grpc_health_v1.RegisterHealthServer(registrar, health{server: s, poll: &healthPoller{serving: s.Serving}})
-	guarded := &guard{server: s, registrar: registrar, services: map[string]grpc.ServiceInfo{
+	grpc_health_v1.RegisterHealthServer(registrar, health{server: s.gate.node, poll: &healthPoller{serving: s.Serving}})
+	guarded := &guard{gate: s.gate, registrar: registrar, services: map[string]grpc.ServiceInfo{
 		grpc_health_v1.Health_ServiceDesc.ServiceName: {},
 	}}
-	v1.RegisterPermissionsServiceServer(guarded, s)
-	v1.RegisterSchemaServiceServer(guarded, s)
-	v1.RegisterWatchServiceServer(guarded, s)
-	v1.RegisterExperimentalServiceServer(guarded, deprecated{server: s})
-	listing.RegisterListServiceServer(guarded, s)
-	changing.RegisterChangeServiceServer(guarded, s)
+	v1.RegisterPermissionsServiceServer(guarded, &s.permissions)
+	v1.RegisterSchemaServiceServer(guarded, s.schemas)
+	v1.RegisterWatchServiceServer(guarded, s.watches)
+	guarded.RegisterService(experimentalDesc(), experimentalService{PermissionsServiceServer: &s.permissions, SchemaServiceServer: s.schemas})
+	listing.RegisterListServiceServer(guarded, s.permissions.lookupService)
+	changing.RegisterChangeServiceServer(guarded, s.permissions.writeService)
+	reducing.RegisterTokenServiceServer(guarded, &tokenService{snapshots: s.schemas.snapshots})
+	watching.RegisterWatchedCheckServiceServer(guarded, &watchedService{gate: s.gate})
+	guarded.RegisterService(checkStreamDesc, s.permissions.checkService)
+	guarded.RegisterService(loadingDesc, s.permissions.importService)
+	guarded.RegisterService(auditDesc, s.audit)
 	reflection.Register(guarded)
 	describeOwnServices()
-	for _, service := range ownServices() {
-		guarded.RegisterService(service, s)
-	}
 }
 
 // HTTP returns the handler of the same services as JSON, under /v1/, and of /healthz.
@@ -153,15 +175,15 @@ func (s *Server) HTTP() http.Handler {
 	return gateway.New(gateway.Config{
 		Register: s.Register,
 		Authenticate: func(header string) error {
-			_, err := s.Keys.Authorize(header, "")
+			_, err := s.Identify(header)
 			return err
 		},
 		Open: func(header, method string) *budget.Grant {
 			client, _ := s.Identify(header)
 			return s.Budget.Open(client, methods.Of(method).Memory)
 		},
-		Greet:           s.greetOverHTTP,
-		ValidateChecks:  s.validateChecks,
+		Greet:           s.gate.node.greetOverHTTP,
+		ValidateChecks:  s.permissions.validateChecks,
 		MaxMessageBytes: MaxMessageBytes,
 	})
 }

@@ -13,9 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
-	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/front"
 )
 
@@ -32,71 +30,63 @@ const (
 	maxInlineQueries = 1024
 )
 
-func checkStreamService() *grpc.ServiceDesc {
-	return &grpc.ServiceDesc{
-		ServiceName: checkstream.Service,
-		HandlerType: (*any)(nil),
-		Streams: []grpc.StreamDesc{{
-			StreamName: checkstream.Stream, ClientStreams: true, ServerStreams: true,
-			Handler: func(impl any, stream grpc.ServerStream) error { return impl.(*Server).streamChecks(stream) },
-		}},
-	}
-}
+var errCannotAnswer = fault.Unavailable("this node is starting, being restored or cut off from the log; try another")
 
 // checkStream is one client's stream of batched checks (see package checkstream).
 //
 // Nearly every message is served on the port's loop, and its replies leave with the same slice. A goroutine
 // reads those that must wait or fail, and the handler's own sends what could not be sent at once.
 type checkStream struct {
-	*Server
-	stream  grpc.ServerStream
-	ctx     context.Context
-	end     context.CancelCauseFunc
-	caller  *caller
-	client  string
-	checks  *meter.Method
+	*checkService
+	stream grpc.ServerStream
+	ctx    context.Context
+	end    context.CancelCauseFunc
+	caller *caller
+	client string
+	// checks is the method that each of the stream's checks is a call of.
+	checks  *method
 	grant   *budget.Grant
 	replies *streamReplies
 	// level2 is as in package checkstream.
 	level2 bool
-	// epoch and lineage are those of the history which the client was told of.
-	epoch   token.EpochID
-	lineage token.Lineage
+	// epoch, lineage and promotion are those of the history which the client was told of.
+	epoch     token.EpochID
+	lineage   token.Lineage
+	promotion uint32
 	// placement is the revision of the last directory sent.
 	placement atomic.Uint64
 	// waiting counts the checks that wait, as for a token, in memory that the node can spare. They never keep the stream from being read.
 	waiting atomic.Int32
 	// Only the reader uses these.
-	batch     *check.Batch
+	batch     portBatch
 	takeTurn  func() (end func())
 	sinceTurn int
 }
 
 // streamChecks ends the stream as soon as this node cannot answer, which sends the client elsewhere. So does the notice
 // of a stop. But a balancer may send the client back, so a stream that begins after that may go on: its client ends it when the port closes.
-func (s *Server) streamChecks(stream grpc.ServerStream) error {
+func (s *checkService) streamChecks(stream grpc.ServerStream) error {
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
-	c := &checkStream{Server: s, stream: stream, ctx: ctx, end: end, caller: callerOf(ctx), batch: s.Checker.NewBatch()}
-	c.checks, c.client = s.Meter.Method(v1.PermissionsService_CheckPermission_FullMethodName), s.clientOf(ctx)
+	c := &checkStream{checkService: s, stream: stream, ctx: ctx, end: end, caller: callerOf(ctx), batch: *s.newPortBatch()}
+	c.checks, c.client = s.methodNamed(v1.PermissionsService_CheckPermission_FullMethodName), c.caller.keyName
 	c.takeTurn, c.grant = front.Turns(ctx), budget.FromContext(ctx)
-	inline, header := front.InlineStream(ctx), headersOf(ctx)
+	inline, header := front.InlineStream(ctx), incoming{ctx}.Header
 	c.level2 = header(checkstream.LevelHeader) == "2"
 	c.replies = newStreamReplies(inline, c.grant, c.isRoutine, c.level2)
-	if header(checkstream.CatchUpHeader) != "" && s.canAnswer() {
+	if header(checkstream.CatchUpHeader) != "" && s.node.canAnswer() {
 		if _, err := s.proved.Latest(ctx); err != nil {
 			return err
 		}
 	}
-	notice := s.draining.Done()
-	if s.draining.Err() != nil {
+	notice := s.node.draining.Done()
+	if s.node.draining.Err() != nil {
 		if header(checkstream.StoppingHeader) == "" {
 			return errStopping()
 		}
 		notice = nil
 	}
-	c.epoch, c.lineage = s.Feed.Epochs().Last().ID, s.Replica.Head().Lineage
-	if err := stream.SetHeader(s.greeting(c.level2, header(checkstream.RoutingKeyHeader))); err != nil {
+	if err := c.greet(); err != nil {
 		return err
 	}
 	if err := c.send(); err != nil {
@@ -106,7 +96,6 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 		inline.Offer(c.serveInline)
 	}
 	go func() { end(c.read()) }()
-	go c.awaitRestore()
 	for {
 		select {
 		case <-c.replies.backlogged:
@@ -124,28 +113,40 @@ func (s *Server) streamChecks(stream grpc.ServerStream) error {
 	}
 }
 
-// awaitRestore ends the stream of a cluster with no schema once a restore begins. Even an idle client must greet again,
-// and learn which cluster it may never go back to.
-func (c *checkStream) awaitRestore() {
-	head, err := c.Replica.Head(), error(nil)
-	for err == nil && !head.HasSchema() && !head.Restoring {
-		head, err = c.Replica.Await(c.ctx, head.Revision+1)
+// greet sets the response's headers, and notes the history that they name.
+func (c *checkStream) greet() error {
+	if !c.node.canAnswer() {
+		return errCannotAnswer
 	}
-	if err == nil && (head.Restoring || head.Lineage != c.lineage) {
-		c.end(checkstream.ErrOtherHistory)
+	// If the history changes while the client's position is judged, the first send ends the stream.
+	header, cluster := incoming{c.ctx}.Header, c.node.succession()
+	c.epoch, c.lineage, c.promotion = cluster.Epochs.Last().ID, cluster.Lineage, cluster.Promotion.Number
+	relation, err := c.node.relationTo(c.ctx, checkstream.ParsePosition(header(checkstream.PositionHeader)))
+	if err != nil {
+		return err
 	}
+	greeting := c.node.greeting(cluster, c.level2, header(checkstream.RoutingKeyHeader))
+	if relation != "" {
+		greeting.Set(checkstream.RelationHeader, string(relation))
+	}
+	return c.stream.SetHeader(greeting)
 }
 
 // serveInline adds a message to a worker's batch without waiting for anything, or leaves it to read, which also makes every refusal.
-func (c *checkStream) serveInline(encoded []byte, batch front.Batch) (checks int, taken bool) {
+func (c *checkStream) serveInline(encoded string, batch front.Batch) (checks int, taken bool) {
 	if c.replies.inline.Overdue() {
 		c.replies.busy.Store(true)
 	}
-	if c.ctx.Err() != nil || c.isFull() {
+	shared, own := batch.(*portBatch) // The port of `pemba serve-testing` belongs to no node.
+	if !own || c.ctx.Err() != nil || c.isFull() {
 		return 0, false
 	}
-	b := newStreamBatch(len(encoded))
-	if message, ok := checkstream.Unwrap(b.hold(encoded)); !ok || c.readBatch(b, message) != nil {
+	message, ok := checkstream.Unwrap(encoded)
+	if !ok {
+		return 0, false
+	}
+	b, err := c.readBatch(message)
+	if err != nil {
 		return 0, false
 	}
 	if len(b.queries) > maxInlineQueries || c.grant.Spare(len(b.queries)*openCheckBytes) != nil {
@@ -153,7 +154,6 @@ func (c *checkStream) serveInline(encoded []byte, batch front.Batch) (checks int
 		return 0, false
 	}
 	c.replies.beginBatch(len(b.queries))
-	shared := batch.(*portBatch)
 	shared.messages = append(shared.messages, b)
 	return len(b.queries), true
 }
@@ -173,7 +173,7 @@ func (c *checkStream) isFull() bool {
 }
 
 func (c *checkStream) read() (err error) {
-	defer c.finish(checkstream.Method, &err)
+	defer fault.Contain(&err)
 	for {
 		var message wrapperspb.BytesValue
 		if err := c.stream.RecvMsg(&message); err != nil {
@@ -188,8 +188,8 @@ func (c *checkStream) read() (err error) {
 }
 
 func (c *checkStream) serve(message string) error {
-	b := newStreamBatch(len(message))
-	if err := c.readBatch(b, message); err != nil {
+	b, err := c.readBatch(message)
+	if err != nil {
 		return err
 	}
 	if err := c.grant.Await(c.ctx, len(b.queries)*openCheckBytes); err != nil {
@@ -201,18 +201,17 @@ func (c *checkStream) serve(message string) error {
 		defer c.takeTurn()()
 	}
 	c.replies.beginBatch(len(b.queries))
-	b.startChecks(c.batch)
+	c.batch.messages = append(c.batch.messages, b)
 	c.batch.Flush()
-	b.sendReady()
 	return nil
 }
 
 // checkNode returns an error if this node may no longer answer on the stream.
 func (c *checkStream) checkNode() error {
-	if !c.canAnswer() {
+	if !c.node.canAnswer() {
 		return fault.Unavailable("this node is starting, being restored or cut off from the log; try another")
 	}
-	if c.Feed.Epochs().Last().ID != c.epoch || c.Replica.Head().Lineage != c.lineage {
+	if c.Feed.Epochs().Last().ID != c.epoch || c.Replica.Head().Lineage != c.lineage || c.Replica.Routes().Placement.Promotion().Number != c.promotion {
 		return checkstream.ErrOtherHistory
 	}
 	return nil
@@ -224,7 +223,7 @@ func (c *checkStream) checkClock(message string) (queries string, _ error) {
 		return message, nil
 	}
 	expected, queries, err := checkstream.CutClock(message)
-	if c.clock().Trails(expected) {
+	if c.node.clock().Trails(expected) {
 		return "", checkstream.ErrClockStopped
 	}
 	return queries, invalid(err)

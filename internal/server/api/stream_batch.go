@@ -3,21 +3,17 @@ package api
 import (
 	"cmp"
 	"context"
-	"math/bits"
-	"sync"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/invariants"
-	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
-	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/platform/sized"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
@@ -27,16 +23,13 @@ import (
 // streamBatch is the checks of one message on a stream.
 type streamBatch struct {
 	*checkStream
-	pool    *sync.Pool
 	key     *auth.Key
 	arrived time.Time
 	// token names the snapshot of the checks that could start at once.
 	token   string
 	queries []checkstream.Query
-	// message may hold the bytes of the queries' strings. A check that is answered at once keeps none of them, so
-	// the next message may overwrite those. Any other check might keep one, in a hedged request or a report.
-	message  []byte
-	reported bool
+	// message holds the bytes of the queries' strings, which the next message overwrites.
+	message sized.Text
 	// prompt holds the answers that came at once, until sendReady. They share its lock, clock and counters.
 	prompt []promptAnswer
 	// users counts the queries that have no reply yet, and whoever read the batch until it has started them all.
@@ -48,105 +41,88 @@ type promptAnswer struct {
 	answer check.Answer
 }
 
-// streamBatches has a pool for each length of message, in bits, so that a batch usually has about the room that it needs.
-var streamBatches [bits.UintSize]sync.Pool
+var idleBatches sized.Pool[streamBatch]
 
-func newStreamBatch(sizeBytes int) *streamBatch {
-	pool := &streamBatches[bits.Len(uint(sizeBytes))]
-	if b, ok := pool.Get().(*streamBatch); ok {
-		return b
-	}
-	return &streamBatch{pool: pool}
-}
-
-// hold returns a copy of a message, in the batch's own memory.
-func (b *streamBatch) hold(message []byte) string {
-	b.message = append(b.message[:0], message...)
-	return unsafe.String(unsafe.SliceData(b.message), len(b.message))
-}
-
+// release recycles the batch once its last user is done. No check keeps a name beyond its outcome.
 func (b *streamBatch) release() {
 	if b.users.Add(-1) == 0 {
-		if b.reported || len(b.prompt) < len(b.queries) {
-			b.message, b.reported = nil, false
-		}
-		if invariants.Enabled { // So that any test shows up a string that is kept.
-			clear(b.message)
-		}
-		clear(b.queries)
+		b.message.Release()
 		b.checkStream, b.key, b.queries, b.prompt = nil, nil, b.queries[:0], b.prompt[:0]
-		b.pool.Put(b)
+		idleBatches.Put(b, b.message.Len())
 	}
 }
 
 // readBatch parses a message into a new batch, under the stream's key as that is now.
-func (c *checkStream) readBatch(b *streamBatch, message string) error {
+func (c *checkStream) readBatch(message string) (*streamBatch, error) {
 	if len(message) > 2*checkstream.BatchBytes {
-		return invalidf("a batch of checks is %d bytes, but the maximum is %d", len(message), 2*checkstream.BatchBytes)
+		return nil, invalidf("a batch of checks is %d bytes, but the maximum is %d", len(message), 2*checkstream.BatchBytes)
 	}
 	key, err := c.caller.key()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	queries, err := c.checkClock(message)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if b.queries, err = checkstream.ReadQueries(b.queries, queries); err != nil {
-		return invalid(err)
+	b := idleBatches.Get(len(queries))
+	if b.queries, err = checkstream.ReadQueries(b.queries, b.message.Hold(queries)); err != nil {
+		return nil, invalid(err)
 	}
 	if cap(b.queries) > 4*len(b.queries) { // A few checks that wait would keep room that nobody is charged for.
 		b.queries, b.prompt = append([]checkstream.Query(nil), b.queries...), nil
 	}
 	b.checkStream, b.key = c, key
 	b.users.Store(1)
-	return nil
+	return b, nil
+}
+
+// streamCall is each of a message's checks in turn, as a call. A single check holds no charge that must be given back.
+type streamCall struct {
+	call
+	message wire.Checks
+	items   [1]wire.Check
 }
 
 // startChecks starts the valid checks that need not wait at the node's head, without a goroutine.
 // CheckPermission gets all others, as it does from inline.go. The caller flushes the batch, and then calls sendReady.
-func (b *streamBatch) startChecks(batch *check.Batch) {
-	c, key := b.checkStream, b.key
+func (b *streamBatch) startChecks(batch *check.Batch, one *streamCall) {
+	c, together := b.checkStream, group{key: b.key}
 	var bug error
 	defer func() {
 		if bug != nil {
 			c.end(bug)
 		}
 	}()
-	defer c.finish(checkstream.Method, &bug)
-	var reach *schema.Reach
-	head := c.proved.Now()
-	if head != nil {
-		head = c.proved.Rather(c.Checker.Snapshot(head, 0), head)
-		reach, b.token = key.Reach(head.Schema), head.Lineage.Encode(c.Replica.Cluster(), c.stamp(head.Revision))
+	defer fault.Contain(&bug)
+	at := together.preferredSnapshot(c.gate)
+	if at != nil {
+		b.token = c.checkedAtOf(at).token
 	}
 	b.arrived = time.Now()
 	b.users.Add(int32(len(b.queries)))
-	request, admitted := check.Request{Client: c.client}, 0
+	one.method, one.began, one.checks, one.message.Items = c.checks, b.arrived, &one.message, one.items[:]
+	item, request := &one.items[0], check.Request{Client: c.client}
 	for i := range b.queries {
 		q := &b.queries[i]
-		if !key.May(auth.Check) || !key.Covers(q.Resource.Type) {
-			b.refuse(q, permitQuery(key, q))
-			continue
-		}
-		if err := key.Spend(1); err != nil {
+		one.message.Token, item.Resource, item.Permission, item.Subject = q.Token, q.Resource, q.Relation, q.Subject
+		if err := one.admit(&together); err != nil {
 			b.refuse(q, err)
 			continue
 		}
-		admitted++
-		_, ready := c.readyFor(q.Token, head)
-		ready = ready && !q.FullyConsistent && inReach(reach, q.Subject) && isValidCheck(head.Schema, &q.Resource, q.Relation, &q.Subject)
+		ready := at != nil && one.snapshot == at && !q.FullyConsistent
 		if ready {
 			request.Context, ready = argumentsOf(q.Context)
 		}
 		if ready {
 			request.Resource, request.Permission, request.Subject = q.Resource, q.Relation, q.Subject
-			batch.Start(head, &request, b, i)
+			batch.Start(at, &request, b, i)
 		} else {
 			b.startSlowly(q)
 		}
 	}
-	key.Account.Count(pace.Checks, admitted)
+	*one = streamCall{}
+	together.flush()
 }
 
 func permitQuery(key *auth.Key, q *checkstream.Query) error {
@@ -157,24 +133,20 @@ func permitQuery(key *auth.Key, q *checkstream.Query) error {
 func (b *streamBatch) sendReady() {
 	took := time.Since(b.arrived)
 	b.Meter.Checked(0, len(b.prompt))
-	b.checks.ObserveAll(codes.OK, took, len(b.prompt))
-	b.replies.endBatch(len(b.queries) == 0, b.promptReplies)
+	b.checks.calls.ObserveAll(codes.OK, took, len(b.prompt))
+	b.replies.endBatch(len(b.queries) == 0, len(b.prompt), b.promptReply)
 	for i := 0; i < len(b.prompt) && b.isSlow(took); i++ {
-		b.reported = true
 		b.reportSlow(int(b.prompt[i].query), check.Outcome{Result: check.Result{Answer: b.prompt[i].answer}}, took)
+	}
+	for i := 0; i < len(b.prompt) && b.Decisions != nil; i++ {
+		b.recordQuery(&b.queries[b.prompt[i].query], permissionshipOf(b.prompt[i].answer), nil, b.token, nil)
 	}
 	b.users.Add(-int32(len(b.prompt)))
 	b.release()
 }
 
-func (b *streamBatch) promptReplies(yield func(*checkstream.Reply) bool) {
-	var r checkstream.Reply
-	for _, p := range b.prompt {
-		b.fillReply(&r, &b.queries[p.query], permissionshipOf(p.answer), b.token)
-		if !yield(&r) {
-			return
-		}
-	}
+func (b *streamBatch) promptReply(i int, r *checkstream.Reply) {
+	b.fillReply(r, &b.queries[b.prompt[i].query], permissionshipOf(b.prompt[i].answer), b.token)
 }
 
 func (b *streamBatch) refuse(q *checkstream.Query, err error) {
@@ -199,7 +171,7 @@ func (b *streamBatch) Checked(i int, o check.Outcome) {
 }
 
 func (b *streamBatch) reportSlow(i int, o check.Outcome, took time.Duration) {
-	b.report(context.Background(), checked{b.client, headersOf(b.ctx), took, b.queries[i].Key, 1, []check.Outcome{o}})
+	b.report(context.Background(), checked{b.client, incoming{b.ctx}, took, b.queries[i].Key, 1, []check.Outcome{o}})
 }
 
 func slowBytes(q *checkstream.Query) int { return budget.CallBytes + budget.Copies*len(q.Context) }
@@ -212,7 +184,7 @@ func (b *streamBatch) startSlowly(q *checkstream.Query) {
 		b.refuse(q, err)
 		return
 	}
-	go b.checkSlowly(q, spared)
+	go b.checkSlowly(q.Clone(), spared) // If the stream ends, the check may outlast the batch.
 }
 
 func (b *streamBatch) checkSlowly(q *checkstream.Query, spared bool) {
@@ -227,7 +199,7 @@ func (b *streamBatch) checkSlowly(q *checkstream.Query, spared bool) {
 		missing := response.GetPartialCaveatInfo().GetMissingRequiredContext()
 		b.answer(q, response.GetPermissionship(), missing, response.GetCheckedAt().GetToken(), err)
 	}()
-	defer b.finish(checkstream.Method, &err)
+	defer fault.Contain(&err)
 	request := &v1.CheckPermissionRequest{Resource: wire.Object(q.Resource), Permission: q.Relation, Subject: wire.Subject(q.Subject)}
 	if q.Token != "" {
 		request.Consistency = wire.AtLeast(&v1.ZedToken{Token: q.Token})
@@ -255,17 +227,21 @@ func (b *streamBatch) answer(q *checkstream.Query, answer v1.CheckPermissionResp
 		err = cmp.Or(permitQuery(key, q), err)
 	}
 	r := checkstream.Reply{Missing: missing}
+	var failure *status.Status
 	if err == nil {
 		b.fillReply(&r, q, answer, at)
 	} else {
-		status := statusOf(conceal(key, v1.PermissionsService_CheckPermission_FullMethodName, err))
-		r = checkstream.Reply{ID: q.ID, Code: status.Code(), Reason: fault.ReasonOf(status), Message: status.Message()}
+		failure = statusOf(conceal(key, v1.PermissionsService_CheckPermission_FullMethodName, err))
+		r = checkstream.Reply{ID: q.ID, Code: failure.Code(), Reason: fault.ReasonOf(failure), Message: failure.Message()}
 		if b.level2 {
-			r.Metadata = fault.MetadataOf(status)
+			r.Metadata = fault.MetadataOf(failure)
 		}
 	}
+	if b.Decisions != nil {
+		b.recordQuery(q, answer, missing, at, failure)
+	}
 	took := time.Since(b.arrived)
-	b.checks.Observe(r.Code, took)
+	b.checks.calls.Observe(r.Code, took)
 	b.replies.add(&r)
 	return took
 }

@@ -2,7 +2,7 @@ package api
 
 import (
 	"context"
-	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,8 +19,8 @@ import (
 // replyDelay is the most that a late reply waits to share a message. A packet costs as much as several checks.
 const replyDelay = time.Millisecond
 
-// keptReplyBytes bounds the buffer that a stream keeps for its next message, which is not charged.
-const keptReplyBytes = 2 << 10
+// idleMessages holds the memory of messages that have been sent. A stream keeps none while it owes no reply.
+var idleMessages = sync.Pool{New: func() any { return new(streamMessage) }}
 
 // streamReplies gathers a check stream's replies into messages. Those that are ready when their batch has
 // been started leave at once, so a check that waits for a token or a peer holds up no other.
@@ -41,10 +41,12 @@ type streamReplies struct {
 	open, unanswered int
 	// read counts the client's messages.
 	read uint16
-	// growing is empty unless the client is owed a message.
-	growing   streamMessage
+	// growing is nil unless the client is owed a message.
+	growing   *streamMessage
 	lastToken string // in growing
 	backlog   []streamMessage
+	// prompt is room for each reply that has come at once.
+	prompt checkstream.Reply
 	// starting counts the batches that are being started.
 	starting int
 	// timer sends the growing message, and runs while delaying is set.
@@ -79,16 +81,17 @@ func (r *streamReplies) beginBatch(checks int) {
 
 // endBatch adds the replies that came at once, and sends all that are ready. A batch of no checks is a ping, and gets a message of no replies.
 // So, at level 2, does a batch that still has no reply after replyDelay.
-func (r *streamReplies) endBatch(isPing bool, prompt iter.Seq[*checkstream.Reply]) {
+func (r *streamReplies) endBatch(isPing bool, prompt int, fill func(i int, _ *checkstream.Reply)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for reply := range prompt {
-		r.append(reply)
+	for i := range prompt {
+		fill(i, &r.prompt)
+		r.append(&r.prompt)
 	}
 	r.starting--
 	r.read++
 	switch {
-	case isPing, len(r.growing.bytes) > 0:
+	case isPing, r.growing != nil:
 		r.beginMessage()
 		r.flush()
 	case r.level2:
@@ -98,7 +101,8 @@ func (r *streamReplies) endBatch(isPing bool, prompt iter.Seq[*checkstream.Reply
 }
 
 func (r *streamReplies) beginMessage() {
-	if len(r.growing.bytes) == 0 {
+	if r.growing == nil {
+		r.growing = idleMessages.Get().(*streamMessage)
 		r.growing.bytes, r.lastToken = checkstream.BeginReplies(r.growing.bytes, r.level2), ""
 	}
 }
@@ -141,28 +145,24 @@ func (r *streamReplies) flush() {
 		r.delaying = false
 		r.timer.Stop()
 	}
-	if len(r.growing.bytes) == 0 {
+	m := r.growing
+	if m == nil {
 		return
 	}
-	checkstream.Acknowledge(r.growing.bytes, r.read)
+	checkstream.Acknowledge(m.bytes, r.read)
 	if r.busy.CompareAndSwap(true, false) {
-		checkstream.MarkBusy(r.growing.bytes)
+		checkstream.MarkBusy(m.bytes)
 	}
-	if r.trySend() {
-		r.settle(r.growing.replies)
-		r.growing = streamMessage{bytes: r.growing.bytes[:0]}
-		if cap(r.growing.bytes) > keptReplyBytes {
-			r.growing.bytes = nil
-		}
-		return
+	sizeBytes := len(m.bytes)
+	m.bytes = checkstream.AppendWrapped(m.bytes, m.bytes)
+	if r.inline != nil && r.routine() && r.inline.TrySend(m.bytes[sizeBytes:]) {
+		r.settle(m.replies)
+	} else {
+		r.backlog = append(r.backlog, streamMessage{slices.Clone(m.bytes[:sizeBytes]), m.replies})
+		pause.Wake(r.backlogged)
 	}
-	r.backlog, r.growing = append(r.backlog, r.growing), streamMessage{}
-	pause.Wake(r.backlogged)
-}
-
-func (r *streamReplies) trySend() bool {
-	var room [keptReplyBytes]byte
-	return r.inline != nil && r.routine() && r.inline.TrySend(checkstream.AppendWrapped(room[:0], r.growing.bytes))
+	r.growing, *m = nil, streamMessage{bytes: m.bytes[:0]}
+	idleMessages.Put(m)
 }
 
 func (r *streamReplies) settle(replies int) {

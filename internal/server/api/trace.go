@@ -39,7 +39,7 @@ const (
 )
 
 // explain gives each answered item its trace, if the call asks for those.
-func (s *Server) explain(ctx context.Context, call checkCall, snap *replica.Snapshot, requests []check.Request, outcomes []check.Outcome) ([]*v1.DebugInformation, error) {
+func (s *checkService) explain(ctx context.Context, call checkCall, snap *replica.Snapshot, requests []check.Request, outcomes []check.Outcome) ([]*v1.DebugInformation, error) {
 	traces := make([]*v1.DebugInformation, len(requests))
 	if !call.GetWithTracing() {
 		return traces, nil

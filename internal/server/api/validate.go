@@ -15,7 +15,7 @@ import (
 var errByHead = errors.New("an item is refused by a snapshot that may be old")
 
 // validateChecks is an authzen.Validate.
-func (s *Server) validateChecks(
+func (s *checkService) validateChecks(
 	ctx context.Context, items []*v1.CheckBulkPermissionsRequestItem, tokens []string,
 ) (refusals []error, covering string, _ error) {
 	if s.Replica.Cluster() == nil {
@@ -52,21 +52,32 @@ type newestToken struct {
 }
 
 // judgeToken refuses a token of at_least_as_fresh unless a snapshot holds all its parts. It may be empty.
-func (s *Server) judgeToken(at *replica.Snapshot, text string, newest *newestToken) error {
-	if err := checkJoined(text); err != nil || text == "" {
-		return err
+func (s *snapshots) judgeToken(at *replica.Snapshot, text string, newest *newestToken) error {
+	switch {
+	case text == "":
+		return nil
+	case !strings.Contains(text, token.Separator):
+		return s.judgePart(at, text, newest)
 	}
+	err := checkJoined(text)
 	for part := range strings.SplitSeq(text, token.Separator) {
-		switch stamp, err := at.Lineage.AtLeast(s.Replica.Cluster(), part); {
-		case errors.Is(err, token.ErrSpiceDB):
-			newest.ofSpiceDB = part
-		case err != nil:
-			return err
-		case !s.proved.Holds(at, stamp):
-			return token.ErrLost
-		case stamp.Revision > newest.Revision:
-			newest.Stamp, newest.text = stamp, part
+		if err == nil {
+			err = s.judgePart(at, part, newest)
 		}
+	}
+	return err
+}
+
+func (s *snapshots) judgePart(at *replica.Snapshot, part string, newest *newestToken) error {
+	switch stamp, err := at.Lineage.AtLeast(s.Replica.Cluster(), part); {
+	case errors.Is(err, token.ErrSpiceDB):
+		newest.ofSpiceDB = part
+	case err != nil:
+		return err
+	case !s.proved.Holds(at, stamp):
+		return token.ErrLost
+	case stamp.Revision > newest.Revision:
+		newest.Stamp, newest.text = stamp, part
 	}
 	return nil
 }

@@ -31,9 +31,16 @@ const shortMessageBytes = 256 << 10
 // A batch is up to 4 MiB, as it arrives and once more, unless it is one larger record.
 const turnBytes = 8 << 20
 
+// watchService streams changes.
+type watchService struct {
+	v1.UnimplementedWatchServiceServer
+	*readiness
+	stretches *stretches
+}
+
 // Watch streams the changes after a token, in order. It never skips one: where it cannot go on, it ends
 // with an error that says what to do.
-func (s *Server) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v1.WatchResponse]) error {
+func (s *watchService) Watch(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v1.WatchResponse]) error {
 	w, err := s.newWatcher(req, stream)
 	if err != nil {
 		return err
@@ -122,7 +129,7 @@ func grow(held *budget.Part, sizeBytes int) error {
 
 // resetOnRecords keeps a watch's silence timer from firing while the node applies records, so that one
 // that waits for memory still learns when the node is cut off.
-func (s *Server) resetOnRecords(ctx context.Context, silence *time.Timer) (stop func()) {
+func (s *watchService) resetOnRecords(ctx context.Context, silence *time.Timer) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var looking sync.WaitGroup
 	looking.Go(func() {
@@ -145,7 +152,7 @@ func errWatchTooOld(cause string) error {
 }
 
 type watcher struct {
-	server *Server
+	server *watchService
 	stream grpc.ServerStreamingServer[v1.WatchResponse]
 	// An update is sent if it matches any of the filters, or if there are none.
 	filters []tuple.Filter
@@ -158,7 +165,7 @@ type watcher struct {
 	silence *time.Timer
 }
 
-func (s *Server) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v1.WatchResponse]) (*watcher, error) {
+func (s *watchService) newWatcher(req *v1.WatchRequest, stream grpc.ServerStreamingServer[v1.WatchResponse]) (*watcher, error) {
 	types, filters, kinds := req.GetOptionalObjectTypes(), req.GetOptionalRelationshipFilters(), req.GetOptionalUpdateKinds()
 	if len(types) > 0 && len(filters) > 0 {
 		return nil, invalidf("a watch takes object types or relationship filters, not both")
@@ -243,6 +250,3 @@ func (w *watcher) checkFilters(snap *replica.Snapshot) error {
 func (w *watcher) wants(k *tuple.Key) bool {
 	return len(w.filters) == 0 || w.index.Matches(k)
 }
-
-// authorize is repeated because a watch may outlive the key that began it.
-func (w *watcher) authorize() error { return callerOf(w.stream.Context()).check() }

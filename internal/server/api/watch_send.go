@@ -164,7 +164,7 @@ func encodeUpdates(updates []*tuple.Update) string {
 }
 
 func (w *watcher) sendEvents(ctx context.Context, events []event, last tuple.Revision) error {
-	if err := w.authorize(); err != nil {
+	if err := callerOf(ctx).check(); err != nil { // A watch may outlive the key that began it.
 		return err
 	}
 	step := pace.Pacer(ctx)
@@ -299,7 +299,7 @@ func (w *watcher) sendImport(ctx context.Context, e event) error {
 		return held.AwaitTurn(ctx, turnBytes)
 	}
 	err := w.server.Replica.EachImportedInTurns(ctx, e.revision, w.filters, awaitTurn, func(page []tuple.Update) error {
-		err := w.authorize()
+		err := callerOf(ctx).check()
 		if err == nil {
 			err = held.Resize(ctx, heldBytes(page))
 		}

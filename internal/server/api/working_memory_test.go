@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
@@ -73,8 +75,9 @@ func TestTheChecksOfOneCallDoNotCrowdEachOtherOut(t *testing.T) {
 
 func TestALongSearchOfTheSkeletonIsCharged(t *testing.T) {
 	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
-		c.MustWriteSchema(`definition user {}
-			definition group { relation member: user | group#member }
+		c.MustWriteSchema(`use expiration
+			definition user {}
+			definition group { relation member: user | group#member | group#member with expiration }
 			definition doc {
 				relation viewer: group#member
 				permission view = viewer
@@ -84,8 +87,10 @@ func TestALongSearchOfTheSkeletonIsCharged(t *testing.T) {
 		for i := range depth {
 			rows = append(rows, fmt.Sprintf("group:%d#member@group:%d#member", i, i+1))
 		}
-		for page := range slices.Chunk(rows, 1000) {
-			c.MustWrite(testcluster.Touch(page...))
+		updates := testcluster.Touch(rows...)
+		updates[depth/2].Expires = tuple.TimeOf(time.Now().Add(24 * time.Hour)) // No hub has such a link, so every search goes all the way.
+		for page := range slices.Chunk(updates, 1000) {
+			c.MustWrite(page)
 		}
 		for range 3 {
 			if !c.MustAllow(wire.Latest(), anaMayView) {

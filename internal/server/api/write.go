@@ -17,13 +17,22 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/pace"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
+// writeService writes, changes and deletes relationships.
+type writeService struct {
+	changing.UnimplementedChangeServiceServer
+	*gate
+	retries idempotency
+	writer  *write.Writer
+}
+
 // WriteRelationships applies a set of updates atomically.
-func (s *Server) WriteRelationships(ctx context.Context, req *v1.WriteRelationshipsRequest) (*v1.WriteRelationshipsResponse, error) {
+func (s *writeService) WriteRelationships(ctx context.Context, req *v1.WriteRelationshipsRequest) (*v1.WriteRelationshipsResponse, error) {
 	if n := len(req.GetUpdates()); n > maxUpdates {
 		return nil, exceeds("TOO_MANY_UPDATES_IN_REQUEST", "the number of updates", n, maxUpdates, "update_count", "maximum_updates_allowed")
 	}
@@ -45,7 +54,7 @@ type writeMessage interface {
 	GetOptionalTransactionMetadata() *structpb.Struct
 }
 
-func (s *Server) fillWrite(ctx context.Context, request *write.Request, req writeMessage) error {
+func (s *writeService) fillWrite(ctx context.Context, request *write.Request, req writeMessage) error {
 	*request = write.Request{Updates: make([]tuple.Update, len(req.GetUpdates())), Exact: true}
 	step := pace.Pacer(ctx)
 	for i, update := range req.GetUpdates() {
@@ -74,7 +83,7 @@ func (s *Server) fillWrite(ctx context.Context, request *write.Request, req writ
 	if request.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
 		return err
 	}
-	if request.IdempotencyKey, err = s.idempotencyKeyOf(ctx); err != nil {
+	if request.IdempotencyKey, err = s.retries.idempotencyKeyOf(ctx); err != nil {
 		return err
 	}
 	request.Admit = admitInReach(ctx, request)
@@ -96,7 +105,7 @@ func admitInReach(ctx context.Context, request *write.Request) write.Admit {
 }
 
 // DeleteRelationships removes the relationships that match a filter, atomically.
-func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelationshipsRequest) (*v1.DeleteRelationshipsResponse, error) {
+func (s *writeService) DeleteRelationships(ctx context.Context, req *v1.DeleteRelationshipsRequest) (*v1.DeleteRelationshipsResponse, error) {
 	deletion := write.Deletion{Limit: int(req.GetOptionalLimit()), AllowPartial: req.GetOptionalAllowPartialDeletions()}
 	err := checkLimit(req.GetOptionalLimit(), maxLimit)
 	if err != nil {
@@ -111,7 +120,7 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 	if deletion.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
 		return nil, err
 	}
-	if deletion.IdempotencyKey, err = s.idempotencyKeyOf(ctx); err != nil {
+	if deletion.IdempotencyKey, err = s.retries.idempotencyKeyOf(ctx); err != nil {
 		return nil, err
 	}
 	query := token.QueryOf(s.Replica.Cluster(), "delete", deletion.Filter.String())
@@ -146,14 +155,20 @@ func (s *Server) DeleteRelationships(ctx context.Context, req *v1.DeleteRelation
 
 const maxIdempotencyKeyBytes = 255
 
+// idempotency reads the keys by which a repeated request is known.
+type idempotency struct {
+	*snapshots
+	Keys *auth.Keyring
+}
+
 // idempotencyKeyOf reads a call's Idempotency-Key, if it has one, bare or in the IETF draft's quotes. It belongs
 // to the name of the caller's key and not to its secret, which may be replaced between a request and its repeat.
-func (s *Server) idempotencyKeyOf(ctx context.Context) (write.IdempotencyKey, error) {
+func (s idempotency) idempotencyKeyOf(ctx context.Context) (write.IdempotencyKey, error) {
 	values := metadata.ValueFromIncomingContext(ctx, wire.IdempotencyKey)
 	if len(values) == 0 {
 		return write.IdempotencyKey{}, nil
 	}
-	client, err := s.authorize(ctx, "")
+	client, err := callerOf(ctx).key()
 	if err != nil {
 		return write.IdempotencyKey{}, err
 	}
@@ -165,16 +180,25 @@ func (s *Server) idempotencyKeyOf(ctx context.Context) (write.IdempotencyKey, er
 	if err != nil {
 		return write.IdempotencyKey{}, err
 	}
-	return s.idempotencyKey(head, values, client)
+	key, err := parseIdempotencyKey(values)
+	return s.bind(key, client.Name, head), err
 }
 
-func (s *Server) idempotencyKey(head *replica.Snapshot, values []string, client *auth.Key) (write.IdempotencyKey, error) {
+// bind gives a key, unless it is empty, its client and the names that the client may have had before a restore.
+func (s idempotency) bind(key write.IdempotencyKey, client string, head *replica.Snapshot) write.IdempotencyKey {
+	if key.Key != "" {
+		key.Client, key.Former, key.RestoredAt = client, s.formerNames(formerClients(head), client), head.RestoredAt()
+	}
+	return key
+}
+
+func parseIdempotencyKey(values []string) (write.IdempotencyKey, error) {
 	if len(values) == 0 {
 		return write.IdempotencyKey{}, nil
 	}
-	key := write.IdempotencyKey{Key: values[0], Client: client.Name, Former: s.formerNames(formerClients(head), client.Name), RestoredAt: head.RestoredAt()}
+	key := write.IdempotencyKey{Key: values[0]}
 	if strings.HasPrefix(key.Key, `"`) {
-		item, err := httpsfv.UnmarshalItem(values[:1])
+		item, err := httpsfv.UnmarshalItem([]string{key.Key})
 		if err != nil {
 			return key, invalidf("the header Idempotency-Key begins with a quote, but is not a string as RFC 9651 defines it: %v", err)
 		}

@@ -31,21 +31,23 @@ const (
 	WriteSchema
 	// Administer is whatever no other kind covers. Only a read-write key for all types has it.
 	Administer
-	// Route lets a client know the cluster's hash key. Only a key that names it has it.
+	// Route lets a client know the key by which objects get their slots. Only a key that names it has it.
 	Route
 	// Assume lets a call bring relationships of its own. Only a key that names it has it.
 	Assume
+	// HashKey is Route even in a cluster whose slots have no key of their own, where that gives away objects' whole IDs.
+	HashKey
 
 	readOnly  = Write - 1
 	readWrite = Administer<<1 - 1
-	// untyped calls concern every type at once.
+	// untyped calls concern every type at once, or the schema. A key that is limited to types has one only if it names that.
 	untyped = ReadSchema | Status | WriteSchema | Administer
 )
 
 var callNames = map[string]Calls{
 	"check": Check, "explain": Explain, "lookup": Lookup, "read": Read, "export": Export, "watch": Watch, "audit": Audit,
 	"read-schema": ReadSchema, "status": Status, "write": Write, "delete": Delete, "import": Import, "write-schema": WriteSchema,
-	"route": Route, "assume": Assume,
+	"route": Route, "assume": Assume, "hash-key": HashKey,
 }
 
 // String returns the name of one kind, as a key file has it.
@@ -71,13 +73,15 @@ func Needs(method string) Calls {
 type access struct {
 	calls Calls
 	Quota pace.Quota
-	// types and prefixes name the resource types that the key is limited to. If both are empty it has all.
-	types, prefixes []string
+	Types
 }
+
+// Types names the resource types that a key is limited to. The zero value has all.
+type Types struct{ types, prefixes []string }
 
 // parseAccess reads "CALL,..." or "CALL,...:TYPE,...", where a type that ends in * is a prefix and a CALL may be a quota.
 // Its errors quote nothing, since a misplaced word may be a secret.
-func parseAccess(text string) (a access, _ error) {
+func parseAccess(text string) (a access, err error) {
 	calls, types, limited := strings.Cut(text, ":")
 	var implied Calls
 	for name := range strings.SplitSeq(calls, ",") {
@@ -94,6 +98,8 @@ func parseAccess(text string) (a access, _ error) {
 			return a, errors.New("expected read-only, read-write or a list of calls, such as check,lookup, after the name")
 		case kind == Explain:
 			a.calls |= Explain | Check
+		case kind == HashKey:
+			a.calls |= HashKey | Route
 		default:
 			a.calls |= kind
 		}
@@ -105,10 +111,14 @@ func parseAccess(text string) (a access, _ error) {
 		a.calls |= implied
 		return a, nil
 	}
-	if a.calls |= implied &^ untyped; a.calls&WriteSchema != 0 {
-		return a, errors.New("a key that is limited to types cannot have write-schema, which governs all types")
-	}
-	for name := range strings.SplitSeq(types, ",") {
+	a.calls |= implied &^ untyped
+	a.Types, err = ParseTypes(types)
+	return a, err
+}
+
+// ParseTypes reads "TYPE,...", where a type that ends in * is a prefix.
+func ParseTypes(text string) (a Types, _ error) {
+	for name := range strings.SplitSeq(text, ",") {
 		switch prefix, isPrefix := strings.CutSuffix(name, "*"); {
 		case isPrefix && prefix != "" && tuple.ValidType(prefix+"any"):
 			a.prefixes = append(a.prefixes, prefix)
@@ -125,15 +135,15 @@ func parseAccess(text string) (a access, _ error) {
 func (a *access) May(calls Calls) bool { return a.calls&calls == calls }
 
 // Limited reports whether the key has only some types.
-func (a *access) Limited() bool { return len(a.types)+len(a.prefixes) > 0 }
+func (a *Types) Limited() bool { return len(a.types)+len(a.prefixes) > 0 }
 
 // Scope returns a text that is the same for keys with the same types.
-func (a *access) Scope() string {
+func (a *Types) Scope() string {
 	return strings.Join(slices.Sorted(slices.Values(a.types)), ",") + ":" + strings.Join(slices.Sorted(slices.Values(a.prefixes)), ",")
 }
 
 // Covers reports whether the key has a resource type. Only a key for all types has the empty one.
-func (a *access) Covers(resourceType string) bool {
+func (a *Types) Covers(resourceType string) bool {
 	for _, name := range a.types {
 		if name == resourceType {
 			return true
@@ -146,3 +156,6 @@ func (a *access) Covers(resourceType string) bool {
 	}
 	return !a.Limited()
 }
+
+// SeesDeclaration reports whether the key may be shown what the schema declares under a name.
+func (a *access) SeesDeclaration(name string) bool { return a.Covers(name) || a.May(ReadSchema) }

@@ -2,6 +2,7 @@
 package auth
 
 import (
+	"crypto/sha256"
 	"crypto/subtle"
 	"hash/maphash"
 	"strings"
@@ -20,7 +21,9 @@ type Key struct {
 	access
 	// Account is shared by the keys of one name, and outlasts changes of the file.
 	Account *pace.Account
-	secret  string
+	// secret is the rest of the key's line. If that is a hash or the claims of tokens, the key is indirect, and no caller may send it.
+	secret   string
+	indirect bool
 	// lastReach spares each check a walk through the schema.
 	lastReach atomic.Pointer[cachedReach]
 }
@@ -33,6 +36,12 @@ func (k *Key) String() string { return k.Name }
 type table struct {
 	seed maphash.Seed
 	keys map[uint64]*Key
+	// hashed finds keys by the SHA-256 of their secrets.
+	hashed map[[sha256.Size]byte]*Key
+	// These are nil unless the file has a line for tokens. The issuers are by their URLs.
+	rules    []tokenRule
+	issuers  map[string]*issuer
+	verdicts *verdicts
 	// writers has the names of those that may change anything.
 	writers map[string]bool
 }
@@ -49,11 +58,39 @@ func (t *table) add(key *Key) {
 }
 
 func (t *table) find(secret string) *Key {
-	key := t.keys[maphash.String(t.seed, secret)]
+	return t.findWithHash(secret, maphash.String(t.seed, secret))
+}
+
+func (t *table) findWithHash(secret string, hash uint64) *Key {
+	key := t.keys[hash]
 	if key == nil || subtle.ConstantTimeCompare([]byte(key.secret), []byte(secret)) != 1 {
 		return nil
 	}
 	return key
+}
+
+// identify returns the key of a caller's secret or token.
+func (t *table) identify(secret string) (*Key, error) {
+	hash := maphash.String(t.seed, secret)
+	if key := t.findWithHash(secret, hash); key != nil && !key.indirect {
+		return key, nil
+	}
+	var refusal error
+	if t.isToken(secret) {
+		key, err := t.verdictOn(secret, hash).now()
+		if refusal = err; err == nil {
+			return key, nil
+		}
+	}
+	if t.hashed != nil {
+		if key := t.hashed[sha256.Sum256([]byte(secret))]; key != nil {
+			return key, nil
+		}
+	}
+	if refusal != nil {
+		return nil, refusal
+	}
+	return nil, fault.New(codes.PermissionDenied, "", "invalid key: it is not one of this server's keys")
 }
 
 // Authorize returns the key in an authorization header if it may call the gRPC method, given by its full
@@ -63,9 +100,9 @@ func (r *Keyring) Authorize(header, method string) (*Key, error) {
 	if secret == "" || !strings.EqualFold(scheme, "bearer") {
 		return nil, fault.New(codes.Unauthenticated, "", `missing key: send the header "authorization: Bearer KEY"`)
 	}
-	key := r.table.Load().find(strings.TrimSpace(secret))
-	if key == nil {
-		return nil, fault.New(codes.PermissionDenied, "", "invalid key: it is not one of this server's keys")
+	key, err := r.table.Load().identify(strings.TrimSpace(secret))
+	if err != nil {
+		return nil, err
 	}
 	if err := key.Require(Needs(method)); err != nil {
 		return nil, err
@@ -95,4 +132,12 @@ func (k *Key) RequireType(resourceType string) error {
 	default:
 		return fault.New(codes.PermissionDenied, "", "the key %q has no access to the type %.140q", k.Name, resourceType)
 	}
+}
+
+// RequireSameTypes refuses a key that has taken this one's place in the key file, if it has other types.
+func (k *Key) RequireSameTypes(later *Key) error {
+	if later.Scope() != k.Scope() {
+		return fault.New(codes.PermissionDenied, "", "the types of the key %q have changed during the call", k.Name)
+	}
+	return nil
 }

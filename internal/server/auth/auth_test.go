@@ -65,7 +65,6 @@ func TestBadFileIsRefusedWithoutQuotingIt(t *testing.T) {
 		"a check:doc, hunter2\n":               "expected types",
 		"a check:doc, user hunter2\n":          "no space",
 		"a check,hunter2 x\n":                  "list of calls",
-		"a write-schema:doc hunter2\n":         "write-schema",
 		"a rate=5 hunter2\n":                   "no calls",
 		"a check,rate=0 hunter2\n":             "rate=N",
 		"a check,rate=1,rate=2 hunter2\n":      "rate=N",
@@ -87,7 +86,7 @@ func TestKeysChangeWithoutRestart(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		go keys.Run(t.Context(), slog.New(slog.DiscardHandler))
+		go keys.Run(t.Context(), nil, slog.New(slog.DiscardHandler))
 		time.Sleep(pollInterval / 2)
 
 		save(t, path, "web read-write n\n")
@@ -112,7 +111,7 @@ func TestARemovalTakesEffectWhileTheFileGoesOnChanging(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		go keys.Run(t.Context(), slog.New(slog.DiscardHandler))
+		go keys.Run(t.Context(), nil, slog.New(slog.DiscardHandler))
 		time.Sleep(pollInterval / 2)
 		for i := range 10 {
 			save(t, path, fmt.Sprintf("web read-write secret-%d\n", i))
@@ -137,7 +136,7 @@ func TestAKeyFileThatIsCutToNothingIsAnError(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		go keys.Run(t.Context(), slog.New(slog.DiscardHandler))
+		go keys.Run(t.Context(), nil, slog.New(slog.DiscardHandler))
 		save(t, path, "")
 		time.Sleep(3 * pollInterval)
 		if e := keys.FileErrors(); !strings.Contains(e.Summary, "no client key") {
@@ -169,7 +168,7 @@ func TestRemovalTakesEffectWhateverElseIsWrong(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				go keys.Run(t.Context(), slog.New(slog.DiscardHandler))
+				go keys.Run(t.Context(), nil, slog.New(slog.DiscardHandler))
 				if save(t, path, c.text); c.text == "" && os.Remove(path) != nil {
 					t.Fatal("the file is still there")
 				}

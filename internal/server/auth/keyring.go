@@ -3,10 +3,14 @@ package auth
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,8 +34,11 @@ type Keyring struct {
 	first keyFile
 	// accounts holds that of each name that the file has given. Only load uses it.
 	accounts map[string]*pace.Account
-	table    atomic.Pointer[table]
-	errors   atomic.Pointer[FileErrors]
+	// issuers holds those that the file has named, for load and Run. following has a goroutine for each.
+	issuers   map[issuerSettings]*issuer
+	following sync.WaitGroup
+	table     atomic.Pointer[table]
+	errors    atomic.Pointer[FileErrors]
 }
 
 // FileErrors is what is wrong with the key file. It quotes nothing from the file, where any word may be a secret.
@@ -56,7 +63,8 @@ func (e *FileErrors) add(description string) {
 // NewKeyring accepts secret as a read-write key, and the keys in the file at path. One may be empty.
 // It fails on any error in the file.
 //
-// Each line of the file is "NAME ACCESS SECRET". Blank lines and lines that start with # are ignored.
+// Each line of the file is "NAME ACCESS SECRET", "NAME ACCESS sha256 HASH", "NAME ACCESS oidc ISSUER CLAIM=VALUE..." or
+// "issuer ISSUER SETTING=VALUE...". An earlier release takes none of the last three for a secret. Blank lines and lines that start with # are ignored.
 // A name may have several lines, so that its secret can be replaced.
 func NewKeyring(secret, path string) (*Keyring, error) {
 	r := &Keyring{secret: strings.TrimSpace(secret), path: path, accounts: map[string]*pace.Account{}}
@@ -70,23 +78,38 @@ func NewKeyring(secret, path string) (*Keyring, error) {
 	return r, nil
 }
 
+// FixedKeyring has the keys of a text in the form of a key file, which the program itself has written.
+func FixedKeyring(text string) *Keyring {
+	r := &Keyring{accounts: map[string]*pace.Account{}}
+	r.table.Store(newTable())
+	r.load(keyFile{text: text})
+	return r
+}
+
 // FileErrors returns what is wrong with the key file now.
 func (r *Keyring) FileErrors() FileErrors { return *r.errors.Load() }
 
 // Run follows changes to the key file until ctx ends. A change takes effect at the read after the one that
 // first sees it, so that its writer has time to finish, even if the file has changed again by then. A key is valid
 // only while a good line is known to give it, so no mistake elsewhere in the file can keep a removed key alive.
-func (r *Keyring) Run(ctx context.Context, log *slog.Logger) {
+func (r *Keyring) Run(ctx context.Context, memory Memory, log *slog.Logger) {
 	if r.path == "" {
 		return
 	}
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
 	applied, previous := r.first, r.first
-	for {
+	defer r.following.Wait()
+	for signingChanged := make(chan struct{}, 1); ; {
+		r.followIssuers(ctx, memory, signingChanged, log)
 		select {
 		case <-ctx.Done():
 			return
+		case <-signingChanged:
+			if err := r.rememberIssuers(memory); err != nil {
+				log.Warn("the issuers' keys could not be saved, so after a restart tokens must wait for their issuers", "error", err)
+			}
+			continue
 		case <-ticker.C:
 		}
 		file := previous.reread(r.path)
@@ -111,10 +134,20 @@ func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
 	if file.failure != "" {
 		bad.add(file.failure)
 	}
-	lines := file.lines()
-	for i, line := range lines {
-		if err := r.addLine(next, line, i == len(lines)-1); err != nil {
-			bad.add(fmt.Sprintf("key file %s, line %d: %v", r.path, i+1, err))
+	lines, settings := file.lines(), map[string]*issuerSettings{}
+	for _, ofIssuers := range []bool{true, false} { // An issuer's line may follow those that name it.
+		for i, line := range lines {
+			var err error
+			switch words, unended := strings.Fields(line), i == len(lines)-1; {
+			case len(words) == 0 || strings.HasPrefix(words[0], "#") || isIssuerLine(words) != ofIssuers:
+			case ofIssuers:
+				err = r.addIssuerLine(settings, words, unended)
+			default:
+				err = r.addLine(next, settings, line, unended)
+			}
+			if err != nil {
+				bad.add(fmt.Sprintf("key file %s, line %d: %v", r.path, i+1, err))
+			}
 		}
 	}
 	if len(next.keys) == 0 && bad.Count == 0 {
@@ -129,32 +162,98 @@ func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
 	return len(next.keys), bad
 }
 
-// addLine adds a line's key. The secret comes last, so that a cut anywhere else leaves no key at all.
-func (r *Keyring) addLine(to *table, line string, unended bool) (err error) {
-	fields := strings.Fields(line)
-	if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
-		return nil
+func isIssuerLine(words []string) bool {
+	return len(words) > 1 && words[0] == "issuer" && isURL(words[1])
+}
+
+// addIssuerLine notes an issuer's settings. Those of a bad line are nil, so that its keys are not sought elsewhere.
+func (r *Keyring) addIssuerLine(to map[string]*issuerSettings, words []string, unended bool) error {
+	_, repeated := to[words[1]]
+	settings, err := parseIssuer(words[1:], filepath.Dir(r.path))
+	if repeated {
+		err = errors.New("another line has the same issuer")
+	} else if unended {
+		err = errors.New("the file may be cut short inside this line; if the line is whole, end it with a newline")
 	}
+	if to[words[1]] = nil; err == nil {
+		to[words[1]] = &settings
+	}
+	return err
+}
+
+// addLine adds a line's key. The secret comes last, so that a cut anywhere else leaves no key at all.
+func (r *Keyring) addLine(to *table, settings map[string]*issuerSettings, line string, unended bool) (err error) {
 	if strings.ContainsRune(line, 0) { // What is left of a secret that a crash has zeroed can be guessed.
 		return errors.New("the line has a zero byte, so the file is damaged, or is not in UTF-8")
 	}
-	if len(fields) != 3 {
-		return errors.New(`expected "NAME ACCESS SECRET", with no space in the access, such as read-only, read-write or check,lookup:doc`)
+	fields := strings.Fields(line)
+	indirect := len(fields) >= 3 && (fields[2] == "sha256" || fields[2] == "oidc")
+	if len(fields) < 3 || indirect != (len(fields) > 3) {
+		return errors.New(`expected "NAME ACCESS SECRET", with no space in the access, such as read-only, read-write or check,lookup:doc. ` +
+			`In place of the secret may be "sha256 HASH" or "oidc ISSUER CLAIM=VALUE..."`)
 	}
-	key := &Key{Name: fields[0], secret: fields[2]}
+	key := &Key{Name: fields[0], secret: strings.Join(fields[2:], " "), indirect: indirect}
 	switch key.access, err = parseAccess(fields[1]); {
 	case err != nil:
 		return err
 	case to.find(key.secret) != nil:
 		return errors.New("another key has the same secret")
+	case !unended || (!indirect && !strings.HasSuffix(line, key.secret)):
+		return r.addKey(to, settings, key)
+	case r.table.Load().find(key.secret) != nil:
+		// Nothing tells a whole secret from the beginning of one. One that is in force is not made any weaker by staying.
+		err = r.addKey(to, settings, key)
 	}
-	if !unended || !strings.HasSuffix(line, key.secret) {
-		to.add(key)
-		return nil
+	return cmp.Or(err, errors.New("the file may be cut short inside this secret; if the secret is whole, end the line with a newline"))
+}
+
+func (r *Keyring) addKey(to *table, settings map[string]*issuerSettings, key *Key) error {
+	switch words := strings.Fields(key.secret); {
+	case !key.indirect:
+	case words[0] == "sha256":
+		hash, err := hex.DecodeString(words[1])
+		if err != nil || len(hash) != sha256.Size || len(words) != 2 {
+			return errors.New("expected 64 hexadecimal digits after sha256")
+		}
+		if to.hashed[[sha256.Size]byte(hash)] != nil {
+			return errors.New("another key has the same secret")
+		}
+		if to.hashed == nil {
+			to.hashed = map[[sha256.Size]byte]*Key{}
+		}
+		to.hashed[[sha256.Size]byte(hash)] = key
+	default:
+		rule, err := parseTokenRule(key, words[1:])
+		if err == nil {
+			err = r.addIssuer(to, settings, rule.issuer)
+		}
+		if err != nil {
+			return err
+		}
+		to.rules = append(to.rules, rule)
 	}
-	// Nothing tells a whole secret from the beginning of one. One that is in force is not made any weaker by staying.
-	if r.table.Load().find(key.secret) != nil {
-		to.add(key)
+	to.add(key)
+	return nil
+}
+
+// addIssuer gives a table an issuer, with the signing keys that are known from earlier versions of the file.
+func (r *Keyring) addIssuer(to *table, settings map[string]*issuerSettings, url string) error {
+	found, hasLine := settings[url]
+	if !hasLine {
+		found = &issuerSettings{URL: url}
+	} else if found == nil {
+		return errors.New("the line of this key's issuer is bad")
 	}
-	return errors.New("the file may be cut short inside this secret; if the secret is whole, end the line with a newline")
+	if err := found.checkSecure(); err != nil {
+		return err
+	}
+	if r.issuers == nil {
+		r.issuers = map[issuerSettings]*issuer{}
+	}
+	if to.issuers == nil {
+		to.issuers, to.verdicts = map[string]*issuer{}, newVerdicts()
+	}
+	r.issuers[*found] = cmp.Or(r.issuers[*found], &issuer{issuerSettings: *found, wanted: make(chan struct{}, 1)})
+	to.issuers[url] = r.issuers[*found]
+	return nil
 }

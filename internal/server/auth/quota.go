@@ -59,6 +59,15 @@ func (k *Key) Begin(ctx context.Context) error {
 	return err
 }
 
+// RequireRoomToWatch refuses a number of watched checks that the key's rate cannot pay for.
+func (k *Key) RequireRoomToWatch(checks int) error {
+	if k.Quota.Rate == 0 || checks <= k.Quota.Rate {
+		return nil
+	}
+	return fault.New(codes.ResourceExhausted, fault.OverQuota,
+		"the key %q would watch %d checks on this node, but each counts as a request a second, and its quota is %d", k.Name, checks, k.Quota.Rate)
+}
+
 func (k *Key) overQuota(limit int, unit string, wait time.Duration) error {
 	return fault.New(codes.ResourceExhausted, fault.OverQuota, "the key %q is over its quota of %d %s on this node, so nothing was done; try again in %v", k.Name, limit, unit, wait).
 		With(fault.RetryAfterMillis, strconv.FormatInt(wait.Milliseconds(), 10))

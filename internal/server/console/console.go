@@ -14,11 +14,15 @@ import (
 	"strconv"
 	"time"
 
+	"quillhouse.example/pemba/internal/cluster/revocation"
 	"quillhouse.example/pemba/internal/cluster/status"
+	"quillhouse.example/pemba/internal/model/succession"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/decisions"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
@@ -36,20 +40,27 @@ var page embed.FS
 
 // Config names the parts of a node that the console shows.
 type Config struct {
-	Keys    *auth.Keyring
-	Status  *status.Gatherer
-	Meter   *meter.Meter
-	Budget  *budget.Budget
-	Replica *replica.Replica
-	Engine  *check.Engine
+	// Decisions may be nil.
+	Decisions *decisions.Log
+	Keys      *auth.Keyring
+	Status    *status.Gatherer
+	Meter     *meter.Meter
+	Budget    *budget.Budget
+	Replica   *replica.Replica
+	Engine    *check.Engine
 	// API is the JSON API, which authenticates for itself and takes every path that the console does not.
 	API     http.Handler
 	Serving func() bool
 	// Expiries gives the end of each certificate in use, by what it is for.
 	Expiries Expiries
 	Version  string
-	// AcceptClock is voter.Admin's.
-	AcceptClock func(context.Context) (outcome string, _ error)
+	// Commands holds those for administrators, by their paths.
+	Commands map[string]Command
+	// Promote is node.Node's.
+	Promote     func(context.Context, []succession.ID) (succession.Identity, error)
+	Revocations *revocation.Confirmer
+	// RevisionOf is api.Server's.
+	RevisionOf func(ctx context.Context, token string) (tuple.Revision, error)
 }
 
 // New returns the handler of all of a node's HTTP.
@@ -58,11 +69,12 @@ func New(c Config) http.Handler {
 	mux.Handle("/", c.API)
 	mux.HandleFunc(LivePattern, Live)
 	for pattern, handler := range map[string]http.HandlerFunc{
-		"GET /{$}":          func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/index.html") },
-		"GET /page/{file}":  http.FileServerFS(page).ServeHTTP,
-		"GET " + StatusPath: c.serveStatus,
-		"POST /explain":     c.explain,
-		"GET /metrics":      c.metrics().ServeHTTP,
+		"GET /{$}":           func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, page, "page/index.html") },
+		"GET /page/{file}":   http.FileServerFS(page).ServeHTTP,
+		"GET " + StatusPath:  c.serveStatus,
+		"GET " + ErasurePath: c.serveErasure,
+		"POST /explain":      c.explain,
+		"GET /metrics":       c.metrics().ServeHTTP,
 	} {
 		mux.Handle(pattern, c.guard(auth.Status, handler))
 	}
@@ -74,28 +86,39 @@ func New(c Config) http.Handler {
 	} {
 		mux.Handle(pattern, c.guard(auth.Administer, handler))
 	}
-	mux.Handle("POST "+AcceptClockPath, bearerOnly(c.guard(auth.Administer, c.acceptClock)))
+	mux.Handle("POST "+RevocationPath, bearerOnly(c.guard(auth.Administer, c.confirmRevocation)))
+	for path, command := range c.Commands {
+		mux.Handle("POST "+path, bearerOnly(c.guard(auth.Administer, command.serve)))
+	}
+	mux.Handle("POST "+PromotePath, bearerOnly(c.guard(auth.Administer, c.promote)))
 	return mux
 }
 
 // guard admits the keys that have a kind of call.
 func (c Config) guard(needs auth.Calls, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if _, password, ok := r.BasicAuth(); ok {
+		_, password, fromBrowser := r.BasicAuth()
+		if fromBrowser {
 			r.Header.Set("Authorization", "Bearer "+password)
 		}
+		opensPage := fromBrowser && r.URL.Path == "/"
 		header := w.Header()
 		header.Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'")
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-store")
-		switch key, err := c.Keys.Authorize(r.Header.Get("Authorization"), ""); {
-		case err != nil:
+		key, err := c.Keys.Authorize(r.Header.Get("Authorization"), "")
+		isKnown := err == nil
+		if isKnown {
+			err = key.Require(needs)
+		}
+		switch {
+		case err == nil:
+			next(w, r)
+		case isKnown && !opensPage:
+			http.Error(w, err.Error(), http.StatusForbidden)
+		default: // Only this status has a browser ask for another key.
 			header.Set("WWW-Authenticate", `Basic realm="Pemba: any user name, and a key as the password"`)
 			http.Error(w, err.Error(), http.StatusUnauthorized)
-		case !key.May(needs):
-			http.Error(w, key.Require(needs).Error(), http.StatusForbidden)
-		default:
-			next(w, r)
 		}
 	}
 }

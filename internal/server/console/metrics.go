@@ -59,6 +59,11 @@ func (c collector) collectNode(out samples) {
 	out.gauge("serving", "1 while the node can answer checks.", oneIf(c.Serving()))
 	out.add(prometheus.CounterValue, "panics_total", "Times that a call hit a bug in Pemba.", float64(fault.Bugs()), nil)
 	out.gauge("key_file_errors", "Bad lines in the key file, plus one if it cannot be read.", float64(c.Keys.FileErrors().Count))
+	if c.Decisions != nil {
+		recorded, dropped := c.Decisions.Counts()
+		out.add(prometheus.CounterValue, "decisions_recorded_total", "Decisions that the decision log has taken.", float64(recorded), nil)
+		out.add(prometheus.CounterValue, "decisions_dropped_total", "Decisions that it had no room for.", float64(dropped), nil)
+	}
 	if age, known := c.Meter.BackupAge(); known {
 		out.gauge("backup_age_seconds", "How far behind a continuous backup is, if it has not called another node since this one.", age.Seconds())
 	}
@@ -199,8 +204,6 @@ func (c collector) collectLog(out samples) {
 		out.add(prometheus.GaugeValue, "voter_leader", "1 if the voter leads the log.", oneIf(v.Name == log.Leader), labels)
 		if v.Reachable {
 			out.add(prometheus.GaugeValue, "voter_records", "Records that the voter keeps.", float64(v.Revision-v.Trimmed), labels)
-		}
-		if v.RoomIsKnown() {
 			out.add(prometheus.GaugeValue, "voter_short_of_space", "1 if the voter's disk lacks room for some writes.", oneIf(v.IsShortOfSpace()), labels)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unsafe"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -48,6 +49,8 @@ type Call struct {
 	client     string
 	identified bool
 	readAt     time.Time
+	// waited is how long a change may have been on its way, or in the socket, before that. See arrival.go.
+	waited time.Duration
 
 	// These are guarded by the connection's lock.
 	stage    stage
@@ -59,8 +62,8 @@ type Call struct {
 	unsent []byte
 	// heldBytes is the call's share of the connection's tally.
 	heldBytes int
-	// reserved, unless it is nil, is what Reserve has taken.
-	reserved *budget.Grant
+	// reserved is what Reserve has taken.
+	reserved budget.Reservation
 	// sentBytes counts the data sent. The watch runs while the call waits for the client, as it has for stalled.
 	sentBytes int
 	watch     *time.Timer
@@ -147,8 +150,7 @@ func (call *Call) release() {
 	}
 	call.leaveInline()
 	c.held.Return(call.heldBytes)
-	call.reserved.Close()
-	call.reserved = nil
+	c.server.config.Budget.Free(&call.reserved)
 	if call.queued != nil {
 		c.replies.Remove(call.queued)
 	}
@@ -174,11 +176,11 @@ func (call *Call) hold(sizeBytes int) error {
 // would have to wait. It may be called once.
 func (call *Call) Reserve(sizeBytes int) bool {
 	c := call.conn
-	grant := c.server.config.Budget.Open(call.client, call.method.kind)
+	reserved, ok := c.server.config.Budget.Reserve(call.client, call.method.kind, sizeBytes)
 	c.mu.Lock()
-	call.reserved = grant
+	call.reserved = reserved
 	c.mu.Unlock()
-	return grant.Spare(sizeBytes) == nil
+	return ok
 }
 
 func (call *Call) leaveInline() {
@@ -301,18 +303,41 @@ func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
 	}
 	whole := ended && len(data) >= prefixBytes && (call.identified || len(data) <= anonymousBytes) &&
 		data[0] == 0 && int(binary.BigEndian.Uint32(data[1:])) == len(data)-prefixBytes
-	if whole {
-		call.stage = inlined
-		c.inlined.add(arrivals{messages: 1, calls: 1})
-		c.mu.Unlock()
-		if call.method.inline(call, string(data[prefixBytes:])) {
-			return
+	switch {
+	case whole && call.method.kind == budget.Writes:
+		c.holdWrite(id, data)
+	case whole:
+		if call.offerInline(data) {
+			return // It has let go of the lock.
 		}
-		c.mu.Lock()
-	}
-	if ended || len(data) > maxInlineBytes {
-		call.received = append(call.received[:0], data...)
-		call.startHandler((*stream).serveGRPC)
+	case ended || len(data) > maxInlineBytes:
+		call.leaveToHandler(data)
 	}
 	c.mu.Unlock()
+}
+
+// offerInline gives a whole request to the inline handler, or to the ordinary one if that declines. The caller holds
+// the connection's lock, and has lost it if the inline handler took the call.
+func (call *Call) offerInline(request []byte) (taken bool) {
+	c := call.conn
+	call.stage = inlined
+	c.inlined.add(arrivals{messages: 1, calls: 1})
+	c.mu.Unlock()
+	if call.method.inline(call, messageIn(request)) {
+		return true
+	}
+	c.mu.Lock()
+	call.leaveToHandler(request)
+	return false
+}
+
+// messageIn returns what follows a message's prefix, without a copy.
+func messageIn(data []byte) string {
+	return unsafe.String(unsafe.SliceData(data), len(data))[prefixBytes:]
+}
+
+// leaveToHandler starts the ordinary handler with what has arrived of the request.
+func (call *Call) leaveToHandler(request []byte) {
+	call.received = append(call.received[:0], request...)
+	call.startHandler((*stream).serveGRPC)
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/hangup"
 )
 
 const (
@@ -57,9 +58,9 @@ type conn struct {
 	decoder decoder
 	opening opening
 	unacked int // Bytes received since the connection's window was last topped up.
-	// client and identified are what Identify last said, for the calls of identifiedFor.
+	// client and anonymous are what Identify last said, for the calls of identifiedFor.
 	client        string
-	identified    bool
+	anonymous     error
 	identifiedFor Origin
 	reads         uint64
 	// cutOffAt is when a call will next ask Config.CutOff.
@@ -77,12 +78,17 @@ type conn struct {
 	backlog            backlog
 	refusals           refusals
 	limit              streamLimit
+	heldCalls          []heldCall
+	arrival            arrival
 
 	mu sync.Mutex // Guards the rest, and the state of every call.
 	output
 	// slices counts those that the connection is in, and batchCost is what its reads have lately cost their batches.
 	slices    int
 	batchCost cost
+	// handled is the socket's position up to which frames have been handled. See catchup.go.
+	handled    uint64
+	catchingUp []catchingUp
 	// readErr is set once the connection is no longer read. It ends with the last of its slices.
 	readErr error
 	calls   callTable
@@ -111,9 +117,9 @@ type conn struct {
 func newConn(s *Server, socket *socket, wire net.Conn) *conn {
 	c := &conn{
 		server: s, socket: socket, wire: wire, ended: make(chan error, 1),
-		window: firstWindow, newWindow: firstWindow, finalStream: math.MaxInt32, cutOffAt: time.Now().Add(cutOffEvery),
+		window: firstWindow, newWindow: firstWindow, finalStream: math.MaxInt32, cutOffAt: time.Now().Add(cutOffEvery), arrival: arrival{drained: true},
 	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.ctx, c.cancel = context.WithCancel(hangup.NewContext(context.Background(), c))
 	c.changed.L = &c.mu
 	socket.closeIfIdle = c.closeIfIdle
 	c.framer = http2.NewFramer(&c.output, &c.frame)
@@ -168,8 +174,7 @@ func (c *conn) feed() {
 		return
 	}
 	for buffer = make([]byte, readBytes/2); ; {
-		n, err := s.await(buffer)
-		if waiting := s.deliver(buffer[:n], err); err != nil || (waiting >= len(buffer) && !c.awaitEmptied()) {
+		if waiting, err := s.fill(buffer); err != nil || (waiting >= len(buffer) && !c.awaitEmptied()) {
 			return
 		}
 	}
@@ -259,6 +264,7 @@ func (c *conn) endSlice(p portion, batchCost cost) {
 // sayGoodbye gives the client a moment to read why the connection ends.
 func (c *conn) sayGoodbye(code http2.ErrCode) {
 	defer time.AfterFunc(goodbyeTimeout, c.socket.abort).Stop()
+	c.withheld = false
 	_ = c.framer.WriteGoAway(min(c.lastStream, c.finalStream), code, nil)
 	for c.flush(); !c.failed && (c.flushing || len(c.pending) > 0 || c.socket.queuedBytes.Load() > 0); {
 		c.changed.Wait()

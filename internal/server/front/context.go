@@ -39,8 +39,9 @@ func (call *Call) newContext() (context.Context, context.CancelFunc) {
 	return context.WithCancel(call.conn.ctx)
 }
 
-// Deadline returns when the caller will give up, if it has said. Over HTTP that is the gateway's to act on, and to report.
+// Deadline returns when the caller will give up, if it has said. That of a change may be early, after a pause.
+// Over HTTP that is the gateway's to act on, and to report.
 func (call *Call) Deadline() (_ time.Time, ok bool) {
-	timeout, _ := parseTimeout(call.timeout) // An ordinary handler refuses a malformed one.
-	return call.readAt.Add(timeout), timeout > 0 && !call.method.web
+	timeout, _ := parseTimeout(call.timeout.String()) // An ordinary handler refuses a malformed one.
+	return call.readAt.Add(timeout - call.waited), timeout > 0 && !call.method.web
 }

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/net/http2"
 )
 
-const frameHeaderBytes = 9
+const frameHeaderBytes, pingBytes = 9, 8
 
 // consume handles the whole frames that a read has completed, and keeps the rest. It returns the read's error, if it has none of its own.
 func (c *conn) consume(w *worker, data []byte, readErr error) error {
@@ -69,6 +69,10 @@ func (c *conn) readFrame(frame []byte) error {
 	case kind == http2.FrameData && flags&^http2.FlagDataEndStream == 0 && stream > 0 && stream <= c.lastStream:
 		c.receive(stream, payload, len(payload), flags != 0)
 		return nil
+	case kind == http2.FramePing && stream == 0 && len(payload) == pingBytes: // grpc-go sends this and the next for nearly every reply.
+		return c.readPing([pingBytes]byte(payload), flags.Has(http2.FlagPingAck))
+	case kind == http2.FrameWindowUpdate && stream <= c.lastStream && len(payload) == 4 && int32(binary.BigEndian.Uint32(payload)) > 0:
+		return c.widenWindow(stream, int(binary.BigEndian.Uint32(payload)))
 	}
 	c.frame.Reset(frame)
 	parsed, err := c.framer.ReadFrame()
@@ -100,9 +104,12 @@ func (c *conn) handle(frame http2.Frame) error {
 	if frame.Header().StreamID > c.lastStream {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
-	if f, ok := frame.(*http2.DataFrame); ok {
+	switch f := frame.(type) {
+	case *http2.DataFrame:
 		c.receive(f.StreamID, f.Data(), int(f.Length), f.StreamEnded())
 		return nil
+	case *http2.WindowUpdateFrame: // Its reserved bit is set.
+		return c.widenWindow(f.StreamID, int(f.Increment))
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -111,37 +118,46 @@ func (c *conn) handle(frame http2.Frame) error {
 		if call := c.calls.get(f.StreamID); call != nil {
 			call.cancel()
 		}
-	case *http2.WindowUpdateFrame:
-		if f.StreamID == 0 {
-			c.window += int(f.Increment)
-			if c.window > math.MaxInt32 {
-				return http2.ConnectionError(http2.ErrCodeFlowControl)
-			}
-		} else if call := c.calls.get(f.StreamID); call != nil {
-			call.window += int(f.Increment)
-			if call.window > math.MaxInt32 {
-				call.reset(http2.ErrCodeFlowControl)
-			}
-		}
-		c.resume()
 	case *http2.SettingsFrame:
 		return c.applySettings(f)
-	case *http2.PingFrame:
-		if !f.IsAck() {
-			c.answerPing(f.Data)
-			return nil
-		}
-		c.confirmed(f.Data)
-		if f.Data == backlogPing {
-			c.backlog.answered(time.Now())
-		}
-		if f.Data == drainPing && c.finalStream == math.MaxInt32 {
-			c.finalStream = c.lastStream
-			return c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
-		}
 	case *http2.PushPromiseFrame:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
+	return nil
+}
+
+func (c *conn) readPing(data [pingBytes]byte, isAck bool) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !isAck {
+		c.answerPing(data)
+		return nil
+	}
+	c.confirmed(data)
+	if data == backlogPing {
+		c.backlog.answered(time.Now())
+	}
+	if data == drainPing && c.finalStream == math.MaxInt32 {
+		c.finalStream = c.lastStream
+		return c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
+	}
+	return nil
+}
+
+// widenWindow lets more be sent on a stream, or on the connection if that is zero.
+func (c *conn) widenWindow(stream uint32, increment int) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if stream == 0 {
+		if c.window += increment; c.window > math.MaxInt32 {
+			return http2.ConnectionError(http2.ErrCodeFlowControl)
+		}
+	} else if call := c.calls.get(stream); call != nil {
+		if call.window += increment; call.window > math.MaxInt32 {
+			call.reset(http2.ErrCodeFlowControl)
+		}
+	}
+	c.resume()
 	return nil
 }
 

@@ -59,9 +59,8 @@ func newEchoServer() *echoServer { return newEchoServerFor(maxFiles) }
 
 func newEchoServerFor(files int) *echoServer {
 	s := &echoServer{entered: make(chan struct{}, 1), release: make(chan struct{}), Server: New(Config{
-		Identify:        func(authorization string) (string, bool) { return authorization, authorization != "" },
+		Identify:        allBut(new("")),
 		Describe:        func(method string) (budget.Kind, bool) { return budget.Checks, method == publicMethod },
-		Refuse:          func(string, string) *status.Status { return status.New(codes.Unauthenticated, "no key") },
 		Budget:          budget.New(1<<30, 0),
 		NewBatch:        func() Batch { return new(replies) },
 		MaxMessageBytes: maxMessage,
@@ -74,6 +73,7 @@ func newEchoServerFor(files int) *echoServer {
 		Streams:     []grpc.StreamDesc{{StreamName: "Chat", Handler: chat}},
 	}, nil)
 	s.RegisterInline(echoMethod, func(call *Call, message string) bool {
+		message = strings.Clone(message)
 		switch {
 		case strings.Contains(message, "now"):
 			batch := call.Batch().(*replies)
@@ -297,4 +297,14 @@ func FuzzConnection(f *testing.F) {
 			}
 		}
 	})
+}
+
+// allBut identifies each client by its authorization, but for one.
+func allBut(anonymous *string) func(string) (string, error) {
+	return func(authorization string) (string, error) {
+		if authorization == *anonymous {
+			return authorization, status.Error(codes.Unauthenticated, "no key")
+		}
+		return authorization, nil
+	}
 }

@@ -2,8 +2,13 @@
 
 package front
 
-// hungUp reports false, since only Linux tells of a close that follows unread bytes.
-func (*socket) hungUp() bool { return false }
+import "time"
+
+// unreadInKernel reports nothing, since only Linux tells of a close that follows unread bytes.
+func (*socket) unreadInKernel() (sizeBytes int, hungUp bool) { return 0, false }
 
 // unacknowledged cannot tell either.
 func (*socket) unacknowledged() bool { return false }
+
+// Nor can sinceLastArrival.
+func (*socket) sinceLastArrival() time.Duration { return 0 }

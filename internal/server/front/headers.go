@@ -62,7 +62,8 @@ func (o *opening) isGRPC() bool {
 
 // request is what a call keeps of its headers.
 type request struct {
-	authorization, timeout, encoding, requestID string
+	authorization, encoding, requestID string
+	timeout                            headerText
 	// extra holds the application's own headers.
 	extra []field
 	// keptBytes is the size of all these.
@@ -157,7 +158,7 @@ func (o *opening) add(f *field) {
 	case authorizationHeader:
 		o.authorization = f.value
 	case timeoutHeader:
-		o.timeout = f.value
+		o.timeout = headerText{f.value, f.short}
 	case encodingHeader:
 		o.encoding = f.value
 	case requestIDHeader:
@@ -196,7 +197,7 @@ func parseTimeout(text string) (time.Duration, error) {
 	count, err := strconv.ParseUint(text[:len(text)-1], 10, 32)
 	switch {
 	case unit < 0 || err != nil:
-		return 0, fmt.Errorf("the grpc-timeout header %q is malformed", text)
+		return 0, fmt.Errorf("the grpc-timeout header %q is malformed", strings.Clone(text)) // The text can then stay on its caller's stack.
 	case time.Duration(count) > 365*24*time.Hour/units[unit]:
 		return 0, nil
 	}

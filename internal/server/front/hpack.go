@@ -15,16 +15,29 @@ var errCompression = errors.New("a malformed block of headers")
 // field is a header, with what its name means to the port.
 type field struct {
 	name, value string
-	role        role
-	allowed     bool
+	// short has a timeout's value in place of value, if that fits. Each call brings a new one, which would be garbage.
+	short   shortText
+	role    role
+	allowed bool
 }
 
 func newField(name, value string) field {
-	r := roleOf(name)
-	return field{name, value, r, r.allows(value)}
+	f := field{name: name, role: roleOf(name)}
+	f.setValue(headerText{long: value})
+	return f
 }
 
-func (f *field) size() int { return len(f.name) + len(f.value) + entryBytes }
+func (f *field) setValue(value headerText) {
+	f.allowed = f.role.allows(value.String())
+	if f.role == timeoutHeader {
+		value = value.shortened()
+		f.value, f.short = value.long, value.short
+	} else {
+		f.value, f.short = value.String(), shortText{}
+	}
+}
+
+func (f *field) size() int { return len(f.name) + len(f.value) + int(f.short.length) + entryBytes }
 
 // staticTable is indexed as on the wire, from 1.
 var staticTable = func() (table [62]field) {
@@ -104,15 +117,14 @@ func (d *decoder) decode(block []byte, o *opening) error {
 
 func (d *decoder) literal(r *blockReader, indexBits int) (f field, ok bool) {
 	if index := r.integer(indexBits); index == 0 {
-		f.name = r.text()
+		f.name = r.text().String()
 		f.role = roleOf(f.name)
 	} else if named := d.at(index); named != nil {
 		f = *named
 	} else {
 		return f, false
 	}
-	f.value = r.text()
-	f.allowed = f.role.allows(f.value)
+	f.setValue(r.text())
 	return f, !r.failed
 }
 
@@ -139,19 +151,19 @@ func (r *blockReader) integer(bits int) uint64 {
 	return 0
 }
 
-func (r *blockReader) text() string {
+func (r *blockReader) text() headerText {
 	huffman := len(r.rest) > 0 && r.rest[0]&0x80 != 0
 	length := r.integer(7)
 	if length > uint64(len(r.rest)) {
 		*r = blockReader{failed: true}
-		return ""
+		return headerText{}
 	}
 	encoded := r.rest[:length]
 	r.rest = r.rest[length:]
 	if !huffman {
-		return string(encoded)
+		return textOf(encoded)
 	}
-	text, err := decodeHuffman(encoded)
+	decoded, err := decodeHuffman(encoded)
 	r.failed = r.failed || err != nil
-	return text
+	return decoded
 }

@@ -23,23 +23,29 @@ var shortCodes = func() (table [256]shortCode) {
 }()
 
 // decodeHuffman reads a few common characters itself, as each call's timeout has, and leaves any other text to the library.
-func decodeHuffman(encoded []byte) (string, error) {
-	const wordBits, shortestCode = 64, 5
+func decodeHuffman(encoded []byte) (headerText, error) {
+	if short, ok := decodeShort(encoded); ok {
+		return headerText{short: short}, nil
+	}
+	long, err := hpack.HuffmanDecodeToString(encoded)
+	return headerText{long: long}, err
+}
+
+func decodeShort(encoded []byte) (t shortText, ok bool) {
+	const wordBits = 64
 	if len(encoded) > wordBits/8 {
-		return hpack.HuffmanDecodeToString(encoded)
+		return t, false
 	}
 	var word uint64
 	for i, b := range encoded {
 		word |= uint64(b) << (wordBits - 8 - 8*i)
 	}
-	text, left := make([]byte, 0, wordBits/shortestCode), uint8(8*len(encoded))
+	left := uint8(8 * len(encoded))
 	for code := shortCodes[word>>(wordBits-8)]; code.bits != 0 && code.bits <= left; code = shortCodes[word>>(wordBits-8)] {
-		text = append(text, code.char)
+		t.chars[t.length] = code.char
+		t.length++
 		word <<= code.bits
 		left -= code.bits
 	}
-	if isPadding := left < 8 && word>>(wordBits-left) == 1<<left-1; !isPadding {
-		return hpack.HuffmanDecodeToString(encoded)
-	}
-	return string(text), nil
+	return t, left < 8 && word>>(wordBits-left) == 1<<left-1 // Only padding is left.
 }

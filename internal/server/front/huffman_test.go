@@ -9,7 +9,7 @@ import (
 
 func compareHuffman(t *testing.T, encoded []byte) {
 	want, wantErr := hpack.HuffmanDecodeToString(encoded)
-	if got, err := decodeHuffman(encoded); got != want || (err == nil) != (wantErr == nil) {
+	if got, err := decodeHuffman(encoded); got.String() != want || (err == nil) != (wantErr == nil) {
 		t.Fatalf("%x gave %q and %v, but the library %q and %v", encoded, got, err, want, wantErr)
 	}
 }

@@ -21,8 +21,7 @@ func InlineStream(ctx context.Context) *Stream {
 }
 
 // MessageHandler runs as an InlineHandler does, and returns how many calls' work the message held. It returns false to leave it to RecvMsg.
-// It must neither change nor keep the message.
-type MessageHandler func(message []byte, batch Batch) (calls int, handled bool)
+type MessageHandler func(message string, batch Batch) (calls int, handled bool)
 
 // Offer has each whole message go first to a function, if it arrives while the handler waits in RecvMsg. Messages stay in
 // order. The function, or its batch, may still be running when the end of the stream's context has made RecvMsg return.
@@ -69,27 +68,39 @@ func (s *stream) isGathering() bool {
 
 // offerMessages returns the data that is left. The caller holds the connection's lock, which is released meanwhile.
 func (s *stream) offerMessages(data []byte) []byte {
-	call, c := s.call, s.call.conn
-	if s.isGathering() && s.offerable(call.received) <= len(call.received)+len(data) {
-		data = slices.Concat(call.received, data)
-		call.received = call.received[:0]
+	call := s.call
+	if missing := s.offerable(call.received) - len(call.received); s.isGathering() && missing <= len(data) {
+		message, room := append(call.received, data[:missing]...), s.room
+		call.received, s.room, data = nil, nil, data[missing:]
 		s.dropBuffer()
+		if !s.offerMessage(message) {
+			return slices.Concat(message, data)
+		}
+		if room != nil {
+			*room = message
+			putRequest(room)
+		}
 	}
 	for len(call.received) == 0 {
-		handle, end := s.offer, s.offerable(data)
-		if end == 0 || end > len(data) {
+		end := s.offerable(data)
+		if end == 0 || end > len(data) || !s.offerMessage(data[:end]) {
 			break
 		}
-		c.mu.Unlock()
-		calls, handled := handle(data[prefixBytes:end], c.batch)
-		c.mu.Lock()
-		if !handled {
-			break
-		}
-		c.gathers = true
-		c.inlined.add(arrivals{messages: 1, calls: calls})
-		s.taken(end)
 		data = data[end:]
 	}
 	return data
+}
+
+// offerMessage takes one whole message with its prefix, and reports whether it was handled.
+func (s *stream) offerMessage(message []byte) bool {
+	c, handle := s.call.conn, s.offer
+	c.mu.Unlock()
+	calls, handled := handle(messageIn(message), c.batch)
+	c.mu.Lock()
+	if handled {
+		c.gathers = true
+		c.inlined.add(arrivals{messages: 1, calls: calls})
+		s.taken(len(message))
+	}
+	return handled
 }

@@ -29,6 +29,7 @@ var (
 func (c *conn) drain() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.withheld = false
 	_ = c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
 	_ = c.framer.WritePing(false, drainPing)
 	c.flushSoon()
@@ -84,7 +85,7 @@ func (c *conn) abandon() {
 
 // refuseLaterStreams must come before the refusal of any stream, or the client would spend its one retry on this connection.
 func (c *conn) refuseLaterStreams() {
-	c.finalStream = min(c.finalStream, c.lastStream)
+	c.finalStream, c.withheld = min(c.finalStream, c.lastStream), false
 	_ = c.framer.WriteGoAway(c.finalStream, http2.ErrCodeNo, nil)
 	c.flushSoon()
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/invariants"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // events says why a connection needs a worker.
@@ -60,7 +61,8 @@ type loop struct {
 	parked               sync.Cond
 	// behind is what the reserve was last told.
 	behind bool
-	// supervised is set while a call of supervise is due.
+	// supervised is set while the supervisor is due to call supervise.
+	supervisor *time.Timer
 	supervised bool
 	// 0 <= parkedWorkers <= workers <= maxWorkers.
 	parkedWorkers, workers, maxWorkers int
@@ -71,6 +73,8 @@ type loop struct {
 type loopState struct {
 	// events holds what has happened since a worker last took the connection.
 	events events
+	// quietAt is that of the poller's first report of bytes since then, or zero.
+	quietAt time.Time
 	// claimed is set while the connection is in the queue, or a worker has it.
 	claimed bool
 	// readyAt and messagesBefore are the loop's polledAt and count of messages when it joined the queue.
@@ -186,10 +190,10 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 	if delay != 0 {
 		l.setBehind(false)
 	}
-	p := l.poller
+	p, limit := l.poller, l.sleepLimit(delay)
 	l.watched = true
 	l.mu.Unlock()
-	found, slept := p.poll(delay)
+	found, slept := p.poll(delay, limit)
 	now := time.Now()
 	if slept && l.reserve != nil {
 		l.reserve.Rested(now)
@@ -199,7 +203,7 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 	l.ticker.update(l.polledAt, l.arrived)
 	l.polledAt = now
 	if delay == untilReady || !now.Before(l.tickAt) {
-		l.tickAt = now.Add(tick)
+		l.tickAt = now.Add(l.ticker.period())
 	}
 	if l.usage.update(now) {
 		l.ticker.noteLoad(l.usage.cores / float64(l.maxWorkers))
@@ -208,8 +212,25 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 		w.rested(now)
 	}
 	for _, r := range found {
+		if state := &r.conn.loopState; r.events != writable && state.quietAt.IsZero() {
+			state.quietAt = r.quietAt
+		}
 		l.enqueue(r.conn, r.events)
 	}
+}
+
+// sleepLimit returns when a busy loop on the only processor must wake, whether or not Go has reported its sockets or its tick.
+// See pause.Limit. With more processors an idle one polls, and would be woken to watch the timer.
+func (l *loop) sleepLimit(delay time.Duration) time.Duration {
+	switch {
+	case l.maxWorkers > 1:
+		return 0
+	case delay > 0:
+		return delay + pause.PollDelay
+	case l.ticker.freeRate >= minTickRate:
+		return tick
+	}
+	return 0
 }
 
 func (l *loop) serveSlice(w *worker) {
@@ -273,10 +294,13 @@ func (l *loop) callHelp(w *worker, expected time.Duration) (called bool) {
 
 // superviseSoon has supervise run after stuckTime.
 func (l *loop) superviseSoon() {
-	if !l.supervised {
-		l.supervised = true
-		time.AfterFunc(stuckTime, l.supervise)
+	switch {
+	case l.supervisor == nil:
+		l.supervisor = time.AfterFunc(stuckTime, l.supervise)
+	case !l.supervised:
+		l.supervisor.Reset(stuckTime)
 	}
+	l.supervised = true
 }
 
 func (l *loop) supervise() {
@@ -298,11 +322,11 @@ func (l *loop) read(w *worker, c *conn) {
 		invariants.Assert(state.claimed && state.next == nil, "a worker has a connection that another could take")
 		invariants.Assert(0 <= l.parkedWorkers && l.parkedWorkers < l.workers && l.workers <= l.maxWorkers, "%d of %d workers are parked", l.parkedWorkers, l.workers)
 	}
-	e := state.events
-	state.events = 0
+	e, quietAt := state.events, state.quietAt
+	state.events, state.quietAt = 0, time.Time{}
 	overdue := l.arrived.messages-state.messagesBefore > overdueCalls && time.Since(state.readyAt) > overdueDelay
 	l.mu.Unlock()
-	left, arrived := w.read(c, e, overdue)
+	left, arrived := w.read(c, e, quietAt, overdue)
 	l.mu.Lock()
 	state.events |= left
 	l.arrived.add(arrived)

@@ -30,7 +30,7 @@ import (
 // shareTicked plays ten seconds of traffic, which says how many messages arrive in a millisecond with ticks or without.
 func shareTicked(traffic func(ticking bool) int, callsEach int) float64 {
 	const steps = 10_000
-	var t ticker
+	t := ticker{load: 1}
 	ticked, total, now := 0, arrivals{}, time.Unix(1, 0)
 	for range steps {
 		if t.on {
@@ -281,6 +281,7 @@ func flushingSlowly() *echoServer {
 	server := newEchoServer()
 	server.loop.maxWorkers = 3
 	server.RegisterInline(echoMethod, func(call *Call, message string) bool {
+		message = strings.Clone(message)
 		batch := call.Batch().(*replies)
 		*batch = append(*batch, func() {
 			time.Sleep(must.Get(time.ParseDuration(message[2:])))
@@ -485,8 +486,8 @@ func TestAnInlineStreamKeepsItsOrder(t *testing.T) {
 		server := newEchoServer()
 		server.methods[chatMethod].stream = func(_ any, stream grpc.ServerStream) error {
 			inline := InlineStream(stream.Context())
-			inline.Offer(func(message []byte, _ Batch) (int, bool) {
-				handled := !strings.HasSuffix(string(message), "7") && inline.TrySend(message)
+			inline.Offer(func(message string, _ Batch) (int, bool) {
+				handled := !strings.HasSuffix(message, "7") && inline.TrySend([]byte(message))
 				if handled {
 					inlined.Add(1)
 				}
@@ -523,9 +524,9 @@ func TestAMessageThatSpansFramesIsStillInline(t *testing.T) {
 		server := newEchoServer()
 		server.methods[chatMethod].stream = func(_ any, stream grpc.ServerStream) error {
 			inline := InlineStream(stream.Context())
-			inline.Offer(func(message []byte, _ Batch) (int, bool) {
+			inline.Offer(func(message string, _ Batch) (int, bool) {
 				var got text
-				must.Do(proto.Unmarshal(message, &got))
+				must.Do(proto.Unmarshal([]byte(message), &got))
 				return 1, inline.TrySend(must.Get(proto.Marshal(wrapperspb.String(fmt.Sprint("inline ", strings.Count(got.Value, "x"))))))
 			})
 			return chat(nil, stream)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // Headers that are too long must still be decoded, or the connection's table would be lost. This is where that stops.
@@ -21,8 +22,13 @@ func (s *Server) otherMethod(name string) *method {
 		return unknownMethod
 	}
 	m := &method{name: name, stream: s.config.Other}
-	m.kind, m.public = s.config.Describe(name)
+	s.describe(m)
 	return m
+}
+
+func (s *Server) describe(m *method) {
+	m.kind, m.public = s.config.Describe(m.name)
+	m.changes = methods.Of(m.name).Effect != methods.OnlyReads
 }
 
 // readHeaders takes a part of a header block, and opens a call with the last.
@@ -62,10 +68,10 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 		return nil
 	}
 	if origin := c.originOf(authorization); origin != c.identifiedFor {
-		c.client, c.identified = c.server.config.Identify(authorization)
+		c.client, c.anonymous = c.server.config.Identify(authorization)
 		c.identifiedFor = origin
 	}
-	client, identified := c.client, c.identified
+	client, identified := c.client, c.anonymous == nil
 	c.setHasCalls(true) // From here on another connection may ask.
 	crowded, dismissed := c.server.requested(c.socket, identified)
 	if dismissed { // The client is told that this stream was not served.
@@ -122,6 +128,7 @@ func (c *conn) open(o *opening, m *method) *Call {
 	var call *Call
 	if last := len(c.spare) - 1; last >= 0 {
 		call, c.spare = c.spare[last], c.spare[:last]
+		c.trimPostponed = c.trimPostponed || c.calls.count >= max(last/4, idleSpareCalls) // Its spare calls are in proportion.
 	} else {
 		call = new(Call)
 	}
@@ -131,6 +138,12 @@ func (c *conn) open(o *opening, m *method) *Call {
 		window: c.newWindow, received: call.received[:0], requestEnded: o.ended, expectedBytes: o.contentLength,
 	}
 	call.extra = extra
+	if m.changes {
+		call.waited = c.arrival.waited(c.readAt)
+		if sentAgo := c.server.config.SentAgo; sentAgo != nil {
+			call.waited = max(call.waited, sentAgo(call))
+		}
+	}
 	c.calls.add(call)
 	return call
 }
@@ -156,7 +169,7 @@ func (call *Call) begin(o *opening) {
 	case m == unknownMethod:
 		call.refuse(status.Newf(codes.Unimplemented, "unknown method %q", o.path))
 	case !call.identified && !m.public:
-		call.refuse(c.server.config.Refuse(o.path, o.authorization))
+		call.refuse(status.Convert(c.anonymous))
 	case m.inline == nil || o.ended:
 		call.startHandler((*stream).serveGRPC)
 	default:

@@ -16,7 +16,7 @@ import (
 // A proxy puts many keys' calls on one connection, and a key may be removed between two reads.
 func TestCallsShareAnIdentityOnlyWithinOneReadAndOneKey(t *testing.T) {
 	s, revoked := newEchoServer(), ""
-	s.config.Identify = func(authorization string) (string, bool) { return authorization, authorization != revoked }
+	s.config.Identify = allBut(&revoked)
 	var served []string
 	var origins []Origin
 	s.RegisterInline(echoMethod, func(call *Call, _ string) bool {

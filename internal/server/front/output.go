@@ -26,8 +26,10 @@ type output struct {
 	// While either of these is set, whatever is appended will be sent without telling the loop.
 	flushDue, flushing bool
 	failed             bool
-	// trimming is set while a trim is due.
-	trimming bool
+	// trimming is set while a trim is due, and trimPostponed once the connection has shown that it still needs what it keeps.
+	trimming, trimPostponed bool
+	// withheld keeps everything back until the client begins a call, or the connection is ending.
+	withheld bool
 	// tableResized is set until a header block has acknowledged the client's new table size.
 	tableResized bool
 }
@@ -78,6 +80,9 @@ func (o *output) fail() {
 // to drain first, and reports whether it did. It releases c.mu meanwhile, but does not wait for the client.
 func (c *conn) flush() bool {
 	c.answerHeldPing()
+	if c.withheld && c.lastStream == 0 && c.readErr == nil {
+		return false
+	}
 	if c.flushing || c.failed || len(c.pending) == 0 || c.socket.queuedBytes.Load() > 0 {
 		return false
 	}
@@ -100,19 +105,25 @@ func (c *conn) flush() bool {
 }
 
 // trimSoon has the connection drop what it keeps for reuse, which may be megabytes and is not charged.
+// One whose load goes on keeps that.
 func (c *conn) trimSoon() {
-	if c.trimming {
+	if !c.trimming {
+		c.trimming, c.trimPostponed = true, false
+		time.AfterFunc(trimTime, c.trim)
+	}
+}
+
+func (c *conn) trim() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.trimming = false; c.trimPostponed {
+		c.trimSoon()
 		return
 	}
-	c.trimming = true
-	time.AfterFunc(trimTime, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.trimming, c.spare, c.pending = false, nil, append([]byte(nil), c.pending...)
-		if !c.flushing {
-			c.written = nil
-		}
-	})
+	c.spare, c.pending = nil, append([]byte(nil), c.pending...)
+	if !c.flushing {
+		c.written = nil
+	}
 }
 
 func (c *conn) wrote(err error) {

@@ -53,16 +53,19 @@ func (p pairPoller) watch(fd uintptr, c *conn) (watched, error) {
 	return watchedEnd{must.Get(p.poller.watch(fd, c)), p.pairs}, nil
 }
 
-func (p pairPoller) poll(delay time.Duration) (found []readiness, slept bool) {
+func (p pairPoller) poll(delay, limit time.Duration) (found []readiness, slept bool) {
 	if delay == untilReady {
 		select {
 		case <-p.pairs.stirred:
 		case <-p.interrupted:
 		}
 	} else {
-		p.interrupted.poll(delay)
+		p.interrupted.poll(delay, limit)
 	}
-	found, _ = p.poller.poll(0)
+	found, _ = p.poller.poll(0, 0)
+	for i := range found {
+		found[i].quietAt = time.Now() // The simulated clock stands still while a socket is ready.
+	}
 	return found, delay != 0
 }
 

@@ -17,7 +17,8 @@ type poller interface {
 	// watch returns a copy of a connection's descriptor, whose readiness is reported once for each change.
 	watch(fd uintptr, c *conn) (watched, error)
 	// poll sleeps for a delay, and returns what is ready then. One goroutine at a time may call it.
-	poll(delay time.Duration) (found []readiness, slept bool)
+	// Unless the limit is zero, one of Go's own timers ends the sleep after that long.
+	poll(delay, limit time.Duration) (found []readiness, slept bool)
 	// interrupt makes the current poll return, or else the next.
 	interrupt()
 	close()
@@ -36,6 +37,8 @@ type watched interface {
 type readiness struct {
 	conn   *conn
 	events events
+	// quietAt is the time of the look before, which had not found these events.
+	quietAt time.Time
 }
 
 // sleeper is a poller that watches nothing. Each connection then has a goroutine to read it: see conn.feed.
@@ -45,7 +48,7 @@ func newSleeper() sleeper { return make(sleeper, 1) }
 
 func (sleeper) watch(uintptr, *conn) (watched, error) { return nil, errors.ErrUnsupported }
 
-func (s sleeper) poll(delay time.Duration) (_ []readiness, slept bool) {
+func (s sleeper) poll(delay, _ time.Duration) (_ []readiness, slept bool) {
 	var elapsed <-chan time.Time
 	switch {
 	case delay == 0:

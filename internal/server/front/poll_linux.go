@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // epoll watches sockets in a set of its own, and waits in Go's poller, so that a waiting worker holds no thread.
@@ -21,18 +23,25 @@ type epoll struct {
 	sockets, timer, gate int
 	gateFile             *os.File
 	gateConn             syscall.RawConn
+	// atGate is step, made into a function only once.
+	atGate func(uintptr) bool
 
 	// These belong to poll.
-	muted    bool
-	reported [256]unix.EpollEvent
-	found    []readiness
+	delay        time.Duration
+	limit        pause.Limit
+	muted, slept bool
+	reported     [256]unix.EpollEvent
+	found        []readiness
+	// lookedAt is when the last collect began, and timerAt when the timer expires.
+	lookedAt, timerAt time.Time
 
 	mu    sync.Mutex // Guards conns.
 	conns map[int32]*conn
 }
 
 func newPoller() (poller, error) {
-	p := &epoll{conns: map[int32]*conn{}}
+	p := &epoll{conns: map[int32]*conn{}, lookedAt: time.Now()}
+	p.atGate = p.step
 	var errs [7]error
 	p.sockets, errs[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.gate, errs[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -68,30 +77,47 @@ func (p *epoll) watch(original uintptr, c *conn) (watched, error) {
 	return d, nil
 }
 
-func (p *epoll) poll(delay time.Duration) (_ []readiness, slept bool) {
+func (p *epoll) poll(delay, limit time.Duration) (_ []readiness, slept bool) {
 	if delay == 0 {
 		p.collect()
 		return p.found, false
 	}
 	p.mute(delay > 0)
-	p.found = p.found[:0]
-	// Go calls the function, parks until the gate has an event each time that it returns false, and calls it again.
-	err := p.gateConn.Read(func(uintptr) (done bool) {
-		if delay > 0 && !slept {
-			spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
-			_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0) // Its arguments are valid.
-		} else {
-			p.collect()
-			done = delay > 0 || len(p.found) > 0
-		}
-		slept = slept || !done
-		return done
-	})
-	if err != nil {
-		_ = p.gateFile.SetReadDeadline(time.Time{}) // It was interrupted.
+	p.delay, p.slept, p.found = delay, false, p.found[:0]
+	if limit > 0 {
+		p.limit.Begin(p.gateFile, limit) // It may replace an interruption, which is then that late.
+	}
+	err := p.gateConn.Read(p.atGate)
+	if limit > 0 {
+		p.limit.End(p.gateFile, err)
+	} else if err != nil {
+		_ = p.gateFile.SetReadDeadline(time.Time{})
+	}
+	if err != nil { // It was interrupted, or has reached its limit.
 		p.collect()
 	}
-	return p.found, slept
+	return p.found, p.slept
+}
+
+// step is called by Go, which parks until the gate has an event each time that it returns false, and then calls it again.
+func (p *epoll) step(uintptr) (done bool) {
+	if p.delay > 0 && !p.slept {
+		p.setTimer(p.delay)
+	} else {
+		p.collect()
+		done = p.delay > 0 || len(p.found) > 0
+	}
+	if !done && p.delay == untilReady && !time.Now().Before(p.timerAt) {
+		p.setTimer(lookEvery)
+	}
+	p.slept = p.slept || !done
+	return done
+}
+
+func (p *epoll) setTimer(delay time.Duration) {
+	p.timerAt = time.Now().Add(delay)
+	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(delay))}
+	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timer), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0) // Its arguments are valid.
 }
 
 func (p *epoll) mute(muted bool) {
@@ -107,7 +133,8 @@ func (p *epoll) mute(muted bool) {
 }
 
 func (p *epoll) collect() {
-	p.found = p.found[:0]
+	quietAt := p.lookedAt
+	p.found, p.lookedAt = p.found[:0], time.Now()
 	for n := len(p.reported); n == len(p.reported); {
 		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.reported)), uintptr(len(p.reported)), 0, 0, 0)
 		if errno != 0 {
@@ -117,7 +144,7 @@ func (p *epoll) collect() {
 		p.mu.Lock()
 		for _, event := range p.reported[:n] {
 			if c := p.conns[event.Fd]; c != nil {
-				p.found = append(p.found, readiness{c, eventsOf(event.Events)})
+				p.found = append(p.found, readiness{c, eventsOf(event.Events), quietAt})
 			}
 		}
 		p.mu.Unlock()

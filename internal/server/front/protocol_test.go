@@ -322,7 +322,7 @@ func TestALongStatusKeepsItsReason(t *testing.T) {
 		failure, _ := status.New(codes.Aborted, long).WithDetails(&errdetails.ErrorInfo{Reason: "WHY", Metadata: map[string]string{"long": long, "short": "kept"}})
 		s.failure.Store(failure)
 		got := status.Convert(client.Invoke(ctx, echoMethod, wrapperspb.String("fail"), new(text)))
-		if size := len(statusBlock(failure)); size > 8000 || len(got.Details()) != 1 || !strings.HasPrefix(got.Message(), "ééé") {
+		if size := len(statusBlock(failure)); size > 3500 || len(got.Details()) != 1 || !strings.HasPrefix(got.Message(), "ééé") {
 			t.Fatalf("%d bytes of trailers gave %.50v with %v", size, got, got.Details())
 		}
 		if info := got.Details()[0].(*errdetails.ErrorInfo); info.Reason != "WHY" || info.Metadata["short"] != "kept" {

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
@@ -38,15 +39,29 @@ func (s *stream) receive(data []byte, ended bool) {
 	case size+s.unacked > streamWindow:
 		call.reset(http2.ErrCodeFlowControl)
 	default:
-		more := max(0, budget.Excess(size)-s.bufferBytes)
-		s.failure = s.grant.Take(more)
-		if s.failure == nil {
-			call.received, s.bufferBytes = append(call.received, data...), s.bufferBytes+more
-		}
+		s.failure = s.buffer(data)
 	}
 	if !s.isGathering() {
 		pause.Wake(s.arrived)
 	}
+}
+
+// buffer adds to what has been received. The start of a message that will be offered gets room for all of it, from a pool.
+func (s *stream) buffer(data []byte) error {
+	call, wholeBytes := s.call, 0
+	if len(call.received) == 0 {
+		wholeBytes = s.offerable(data)
+	}
+	more := max(0, budget.Excess(max(len(call.received)+len(data), wholeBytes))-s.bufferBytes)
+	if err := s.grant.Take(more); err != nil {
+		return err
+	}
+	if wholeBytes > len(data) {
+		s.room = idleRequests.Get(wholeBytes)
+		call.received = slices.Grow((*s.room)[:0], wholeBytes)
+	}
+	call.received, s.bufferBytes = append(call.received, data...), s.bufferBytes+more
+	return nil
 }
 
 // Read takes what has arrived of the request, and waits if that is nothing.
@@ -85,7 +100,7 @@ func (s *stream) Read(p []byte) (int, error) {
 func (s *stream) dropBuffer() {
 	if !s.reserved {
 		s.grant.Return(s.bufferBytes)
-		s.call.received, s.bufferBytes = nil, 0
+		s.call.received, s.room, s.bufferBytes = nil, nil, 0
 	}
 }
 

@@ -30,12 +30,14 @@ func (call *Call) Reply(message []byte) {
 		c.headers(call.id, call.echo(okEnd), true)
 	}
 	call.release()
-	// Once a forwarding port has answered all of a connection's calls, no other reply could share the packet by waiting for the tick.
-	isLast := c.server.config.Forwards && c.calls.count == 0 && c.slices == 0
-	if !isLast || !c.flush() {
+	if !c.server.config.Forwards || !c.flushIfLast() {
 		c.flushSoon()
 	}
 }
+
+// flushIfLast flushes a connection that has no call left, since no other reply could share the packet by waiting for the tick.
+// A node's inline calls do not use it, because the next tick's are likely to be answered at once.
+func (c *conn) flushIfLast() bool { return c.calls.count == 0 && c.slices == 0 && c.flush() }
 
 // fits reports whether a message can be sent now, in one frame.
 func (call *Call) fits(message []byte) bool {

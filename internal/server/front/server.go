@@ -25,6 +25,7 @@ import (
 
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/platform/hangup"
 )
 
 const (
@@ -39,14 +40,13 @@ const (
 
 // Config describes a server.
 type Config struct {
-	// Identify names the client that sent an authorization header, or reports that it is anonymous.
-	Identify func(authorization string) (client string, ok bool)
+	// Identify names the client that sent an authorization header, or returns the refusal of an anonymous client.
+	// Such a client gets that for any method that is not public, and no handler runs.
+	Identify func(authorization string) (client string, refusal error)
 	// Describe says how a method's memory is counted, and whether anonymous clients may call it.
 	Describe func(method string) (kind budget.Kind, public bool)
 	// MethodOf, if set, names the method whose account pays for a request that is not gRPC, by its path.
 	MethodOf func(path string) string
-	// Refuse returns the answer to an anonymous call of any other method, for which no handler runs.
-	Refuse func(method, authorization string) *status.Status
 	// Refused, if set, hears of the calls to a registered method that the port itself ends before any handler has them.
 	Refused func(method string, code codes.Code, calls int)
 	// Budget pays for the calls of clients with keys.
@@ -64,6 +64,10 @@ type Config struct {
 	// CutOff, if set, reports that the server can answer nothing for now. Its clients are then asked to connect again,
 	// since a balancer leaves the connections that it has made where they are.
 	CutOff func() bool
+	// Warming, if set, reports that clients which have a choice had better use another server for now. See warming.go.
+	Warming func() bool
+	// SentAgo, if set, returns how long ago the client may have stated a change's timeout, if its headers show that.
+	SentAgo func(*Call) time.Duration
 	// Other, if set, serves every gRPC method that has not been registered.
 	Other grpc.StreamHandler
 	// HTTP serves the requests that are not gRPC.
@@ -89,12 +93,15 @@ type Batch interface{ Flush() }
 
 // InlineHandler starts a unary call, or returns false to leave it to the ordinary handler. It must
 // not block. If it returns true, it must end the call exactly once, then or later.
+// The message is valid only until it returns, so it must copy what it keeps.
 type InlineHandler func(call *Call, message string) bool
 
 type method struct {
 	name   string
 	kind   budget.Kind
 	public bool
+	// changes is set unless the method only reads.
+	changes bool
 	// web marks the method that stands for a request that is not gRPC.
 	web     bool
 	service any
@@ -138,7 +145,7 @@ func New(c Config) *Server {
 	s.web = &http.Server{
 		Handler: http.HandlerFunc(s.serveHTTP), ReadHeaderTimeout: greetingTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
-			return context.WithValue(ctx, greetedKey{}, c)
+			return hangup.NewContext(context.WithValue(ctx, greetedKey{}, c), c.(*greeted))
 		},
 		ConnState: s.noteWebState,
 	}
@@ -174,8 +181,8 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	if id := r.Header.Get(RequestID); IsRequestID(id) {
 		w.Header().Set(RequestID, id)
 	}
-	_, identified := s.config.Identify(Bearer(r.Header.Get("Authorization")))
-	switch refusal, dismissed := s.requested(g.socket, identified); {
+	_, anonymous := s.config.Identify(Bearer(r.Header.Get("Authorization")))
+	switch refusal, dismissed := s.requested(g.socket, anonymous == nil); {
 	case dismissed:
 		panic(http.ErrAbortHandler)
 	case refusal != nil:
@@ -202,7 +209,7 @@ func (s *Server) requested(socket *socket, withKey bool) (refusal *status.Status
 func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 	add := func(name string, m *method) {
 		m.name, m.service = "/"+desc.ServiceName+"/"+name, service
-		m.kind, m.public = s.config.Describe(m.name)
+		s.describe(m)
 		s.methods[m.name] = m
 	}
 	for _, m := range desc.Methods {
@@ -214,6 +221,7 @@ func (s *Server) RegisterService(desc *grpc.ServiceDesc, service any) {
 }
 
 // RegisterInline gives a registered unary method an inline handler. If its kind is budget.Checks, the port sheds a flood of it.
+// If it is budget.Writes, the handler gets a call only once the port has seen that it was not cancelled.
 func (s *Server) RegisterInline(fullName string, handler InlineHandler) {
 	s.methods[fullName].inline = handler
 }
@@ -309,6 +317,7 @@ func (s *Server) greetHTTP1(g *greeted) {
 
 func (s *Server) greetHTTP2(c *conn) {
 	c.socket.idleBytes += http2Bytes
+	c.withholdWhileWarming()
 	s.mu.Lock()
 	_ = c.socket.SetDeadline(time.Time{}) // The next read reports a failure.
 	if s.conns[c.socket] = c; s.stopping {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/list"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"sync"
@@ -52,7 +53,9 @@ type socket struct {
 	inbox    []byte
 	inboxErr error
 	fed      bool
-	queue    []byte
+	// taken counts the bytes that workers have taken, and one more for whatever TLS had read before. Only they change it.
+	taken uint64
+	queue []byte
 	// stuck runs while there is a queue.
 	stuck *time.Timer
 	// err is set once the socket has failed or been closed.
@@ -63,7 +66,7 @@ type socket struct {
 func (s *socket) join(notify func(events)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.notify, s.emptied = notify, make(chan struct{}, 1)
+	s.notify, s.emptied, s.taken = notify, make(chan struct{}, 1), 1
 	if descriptor, ok := s.Conn.(syscall.Conn); ok {
 		s.raw, _ = descriptor.SyscallConn() // It stays nil on failure.
 	}
@@ -109,9 +112,39 @@ func (s *socket) await(p []byte) (int, error) {
 func (s *socket) deliver(data []byte, err error) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.deliverLocked(data, err)
+}
+
+func (s *socket) deliverLocked(data []byte, err error) int {
 	s.inbox, s.inboxErr, s.fed = append(s.inbox, data...), err, true
 	s.notify(readable)
 	return len(s.inbox)
+}
+
+// fill waits for a read of a socket that has shown a key, and delivers it. Bytes pass from the kernel to the inbox
+// under the lock, so that arrived always finds them in one or the other.
+func (s *socket) fill(buffer []byte) (waiting int, err error) {
+	if s.raw == nil {
+		n, err := s.Conn.Read(buffer)
+		return s.deliver(buffer[:n], err), err
+	}
+	pollErr := s.raw.Read(func(fd uintptr) (done bool) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		var n int
+		if n, err = unix.Read(int(fd), buffer); errors.Is(err, unix.EAGAIN) {
+			return false
+		}
+		if n == 0 && err == nil {
+			err = io.EOF
+		}
+		waiting = s.deliverLocked(buffer[:max(n, 0)], err)
+		return true
+	})
+	if pollErr != nil {
+		return s.deliver(nil, pollErr), pollErr
+	}
+	return waiting, err
 }
 
 // take returns what has arrived, if anything.
@@ -121,6 +154,7 @@ func (s *socket) deliver(data []byte, err error) int {
 func (s *socket) take(buffer []byte, peek bool) (data []byte, fed bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer func() { s.taken += uint64(len(data)) }()
 	if s.direct == nil || s.err != nil {
 		data, fed = append(buffer[:0], s.inbox...), s.fed
 		s.inbox, s.fed = s.inbox[:0], false
@@ -133,6 +167,20 @@ func (s *socket) take(buffer []byte, peek bool) (data []byte, fed bool, err erro
 	n, err := s.direct.peek(buffer)
 	s.peeked = buffer[:n]
 	return s.peeked, false, err
+}
+
+// arrived returns what taken will be once all that has reached this machine has been taken, and whether the peer may send more.
+func (s *socket) arrived() (position uint64, open bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	unreadBytes, hungUp := s.unreadInKernel()
+	return s.taken + uint64(len(s.inbox)+max(0, unreadBytes-len(s.peeked))), !hungUp && s.err == nil && s.inboxErr == nil
+}
+
+// hungUp reports whether the peer has closed its side, even if some of what it sent is unread.
+func (s *socket) hungUp() bool {
+	_, open := s.arrived()
+	return !open
 }
 
 func (s *socket) discard() {

@@ -47,7 +47,7 @@ func (call *Call) awaitClient() {
 // awaitRequests is called after a read, for the calls whose headers came without their whole request.
 func (c *conn) awaitRequests() {
 	for _, call := range c.opened {
-		if call.stage == awaitingRequest && !call.closed {
+		if call.stage == awaitingRequest && !call.closed && !call.requestEnded {
 			call.awaitClient()
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// Some clients refuse more than 8 KiB of trailers, and would then lose the code too.
-const maxStatusBytes = 7 << 10
+// By default nginx turns a response with over 4 KiB of headers into a 502, which loses the code too. This leaves room for the other headers.
+const maxStatusBytes = 3 << 10
 
 // appendStatus appends a status as headers. One that is too long keeps its code and reason, and loses the ends of its longest texts.
 func appendStatus(block []byte, s *status.Status) []byte {

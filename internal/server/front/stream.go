@@ -46,6 +46,8 @@ type stream struct {
 	// betweenMessages is set while it has taken nothing of the message that it asked for, and offer by InlineStream.
 	betweenMessages bool
 	offer           MessageHandler
+	// room is the pool's, if the call has gathered a message in its memory.
+	room *[]byte
 	// finished is set once the handler has returned, though another of its goroutines may still be sending.
 	finished bool
 	// unacked counts the bytes that the handler has taken since the stream's window was topped up.
@@ -87,39 +89,36 @@ func (call *Call) startHandler(handle func(*stream) error) {
 	})
 }
 
-// Go has a goroutine end an inline call, with a message or else a status. If the call cannot even wait for memory, it ends the
-// call with the refusal that it returns, as it does if the connection has ended. It does not block.
-func (call *Call) Go(handle func(context.Context) ([]byte, *status.Status)) (refusal *status.Status) {
+// Go has a goroutine end an inline call, with a message or else a status. It does not block. The function always runs, so
+// that it can give back what the call holds. If the call gets no memory, or its connection has ended, the function is
+// given that refusal, and must return at once.
+func (call *Call) Go(handle func(_ context.Context, refusal error) ([]byte, *status.Status)) {
 	c := call.conn
+	end := func(ctx context.Context, refusal error) {
+		if reply, failure := handle(ctx, refusal); failure != nil {
+			call.Fail(failure)
+		} else {
+			call.Reply(reply)
+		}
+	}
 	if !c.addHandler() {
-		refusal = status.FromContextError(context.Canceled)
-		call.Fail(refusal)
-		return refusal
+		end(c.ctx, status.FromContextError(context.Canceled).Err())
+		return
 	}
 	defer c.handlers.Done()
 	grant := c.server.config.Budget.Open(call.client, call.method.kind)
 	wait, err := grant.Begin(budget.CallBytes, 0)
-	if refusal = status.Convert(err); refusal != nil {
+	if err != nil {
 		grant.Close()
-		call.Fail(refusal)
-		return refusal
+		end(c.ctx, err)
+		return
 	}
 	ctx := call.Context()
 	c.handlers.Go(func() {
 		growStack()
 		defer grant.Close()
-		var reply []byte
-		failure := status.Convert(wait.Run(ctx))
-		if failure == nil {
-			reply, failure = handle(ctx)
-		}
-		if failure != nil {
-			call.Fail(failure)
-		} else {
-			call.Reply(reply)
-		}
+		end(ctx, wait.Run(ctx))
 	})
-	return nil
 }
 
 // addHandler keeps the connection from ending until handlers.Done, or reports that it is too late for that.
@@ -133,7 +132,10 @@ func (c *conn) addHandler() bool {
 }
 
 // Values returns all those of a header of the application's own.
-func (call *Call) Values(name string) (values []string) {
+func (call *Call) Values(name string) []string { return call.AppendValues(nil, name) }
+
+// AppendValues is Values, into a slice.
+func (call *Call) AppendValues(values []string, name string) []string {
 	for _, f := range call.extra {
 		if f.name == name {
 			values = append(values, f.value)
@@ -169,7 +171,7 @@ func (s *stream) admit() (budget.Wait, error) {
 }
 
 func (s *stream) serveGRPC() error {
-	if _, err := parseTimeout(s.call.timeout); err != nil {
+	if _, err := parseTimeout(s.call.timeout.String()); err != nil {
 		return status.Error(codes.Internal, err.Error())
 	}
 	s.ctx = budget.NewContext(s.ctx, s.grant)
@@ -221,6 +223,7 @@ func (s *stream) finish(err error) {
 	}
 	s.cancel()
 	c.changed.Broadcast()
+	c.flushIfLast()
 }
 
 func (s *stream) SendMsg(m any) error { return s.sendMessage(m, false) }

@@ -6,7 +6,11 @@ import (
 )
 
 const (
-	tick = time.Millisecond
+	// A tick's packets and wake-ups cost the same however many calls it has. So a busy loop has longer ticks, of up to
+	// longestTick: each leaves restTime for the log, the peers and upkeep. journal/longer-ticks.md has the figures.
+	// The Go client takes a node for stalled if it reads a message much later than longestTick.
+	tick, longestTick = time.Millisecond, 2 * time.Millisecond
+	restTime          = 700 * time.Microsecond
 	// Below minTickRate calls a second, a tick would gather too few to pay for their wait.
 	minTickRate = 4000
 	// Below minMessageRate, a tick finds hardly more than one message, and so saves nothing. One client that gathers its own calls stays below it.
@@ -19,6 +23,8 @@ const (
 	sampleTime = 20 * time.Millisecond
 	trialTime  = 100 * time.Millisecond
 	trustTime  = 2 * time.Second
+	// Something else may have slowed the callers during a sample. So a trial counts only if another has passed within confirmTime.
+	confirmTime = 4 * trustTime
 	// The trial fails if the rate falls by trialLoss. Ticks end at any time if it falls by clearLoss, beyond chance.
 	trialLoss, clearLoss = 0.03, 0.2
 )
@@ -46,12 +52,22 @@ type ticker struct {
 	// After a trial that failed, the next waits for backoff, until retryAt. One that passes may have been lucky, so it only shortens backoff.
 	backoff time.Duration
 	retryAt time.Time
-	// slack is the share of its workers' time that the loop has lately been seen to spare.
-	slack float64
+	// passedAt is when a trial last passed.
+	passedAt time.Time
+	// load is the share of its workers' time that the loop has lately used.
+	load float64
 }
 
 // noteLoad takes the share that it used in one sampleTime. It is smoothed, so that one stall does not bring trustTime of ticks.
-func (t *ticker) noteLoad(load float64) { t.slack += (max(1-load, 0) - t.slack) / 8 }
+func (t *ticker) noteLoad(load float64) { t.load += (min(load, 1) - t.load) / 8 }
+
+// period returns the time from one tick to the next. Without ticks, a loop that has a queue looks at its sockets that often.
+func (t *ticker) period() time.Duration {
+	if !t.on {
+		return tick
+	}
+	return max(tick, time.Duration(min(float64(restTime)/(1-t.load), float64(longestTick))))
+}
 
 // update takes all that had arrived by a time.
 func (t *ticker) update(now time.Time, total arrivals) {
@@ -63,13 +79,17 @@ func (t *ticker) update(now time.Time, total arrivals) {
 	switch {
 	case !t.on && elapsed >= sampleTime:
 		t.freeRate, t.callsEach = calls/elapsed.Seconds(), calls/max(messages, 1)
-		needless := t.callsEach >= gatheredCalls && messages <= maxGatheredRate*elapsed.Seconds() && 1-t.slack < busyShare
+		needless := t.callsEach >= gatheredCalls && messages <= maxGatheredRate*elapsed.Seconds() && t.load < busyShare
 		t.on = t.freeRate >= minTickRate && !fewMessages && !needless && !now.Before(t.retryAt)
 		t.onTrial = t.on
 	case t.onTrial && (clearlySlowed || fewMessages || elapsed >= trialTime):
 		t.onTrial = false
 		if calls >= (1-trialLoss)*expected && !fewMessages {
-			return
+			isSecond := now.Sub(t.passedAt) < confirmTime
+			if t.passedAt, t.on = now, isSecond; isSecond {
+				return
+			}
+			break
 		}
 		t.backoff = min(2*t.backoff+sampleTime/2, trustTime)
 		t.on, t.retryAt = false, now.Add(t.backoff)

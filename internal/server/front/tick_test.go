@@ -2,7 +2,10 @@ package front
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"google.golang.org/grpc"
 )
 
 func TestGatheredMessagesWaitForTicksOnlyIfTheyAreManyOrTheLoopIsBusy(t *testing.T) {
@@ -19,7 +22,7 @@ func TestGatheredMessagesWaitForTicksOnlyIfTheyAreManyOrTheLoopIsBusy(t *testing
 	} {
 		var total arrivals
 		now, ticked := time.Now(), 0
-		decider := ticker{since: now, slack: 1}
+		decider := ticker{since: now}
 		const ticks = 10_000
 		for i := range ticks {
 			switch {
@@ -41,4 +44,68 @@ func TestGatheredMessagesWaitForTicksOnlyIfTheyAreManyOrTheLoopIsBusy(t *testing
 			t.Errorf("%s: %d ticks", name, ticked)
 		}
 	}
+}
+
+func TestTicksAreNotKeptForOneSampleThatSomethingElseSlowed(t *testing.T) {
+	steps := 0
+	share := shareTicked(func(ticking bool) int {
+		if steps++; ticking || steps < 50 {
+			return 16 // Each caller makes one call a tick.
+		}
+		return 160
+	}, 1)
+	if share > 0.1 {
+		t.Errorf("callers that wait had ticks for %.2f of the time", share)
+	}
+}
+
+func TestABusyLoopServesTheSameCallsInFewerTicks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, reserve := flushingSlowly(), new(notedReserve)
+		server.loop.maxWorkers, server.loop.reserve, server.loop.ticker = 1, reserve, ticker{on: true, since: time.Now().Add(time.Hour)}
+		p, stream := driver{polled: true, simulated: true}.servePeers(t, server)(), uint32(1)
+		// ticksAt loads the loop for a second, and returns how many ticks its last fifth had.
+		ticksAt := func(load float64) int32 {
+			for range 5 {
+				reserve.rests.Store(0)
+				for range 20 {
+					for range 40 {
+						p.open(stream, echoMethod)
+						p.say(stream, time.Duration(load*float64(tick/4)).String(), true)
+						stream += 2
+						time.Sleep(tick / 4)
+					}
+					for len(p.heard) > 0 {
+						<-p.heard
+					}
+				}
+			}
+			return reserve.rests.Load()
+		}
+		for _, c := range []struct {
+			load        float64
+			least, most int32
+		}{{0.2, 195, 205}, {0.5, 135, 150}, {0.8, 95, 105}, {0.2, 195, 205}} {
+			if ticks := ticksAt(c.load); ticks < c.least || ticks > c.most {
+				t.Errorf("at a load of %v, 200 ms had %d ticks, want %d to %d", c.load, ticks, c.least, c.most)
+			}
+		}
+		time.Sleep(2 * longestTick)
+	})
+}
+
+func TestAHandlersReplyWaitsForNoTickIfItsConnectionHasNoOtherCall(t *testing.T) {
+	simulateEachDriver(t, func(t *testing.T, d driver) {
+		server, entered := newEchoServer(), make(chan struct{})
+		server.loop.ticker = ticker{on: true, since: time.Now().Add(time.Hour)}
+		server.methods[chatMethod].stream = func(any, grpc.ServerStream) error {
+			close(entered)
+			time.Sleep(tick / 4)
+			return nil
+		}
+		p := d.servePeers(t, server)()
+		p.open(1, chatMethod)
+		<-entered
+		p.expect(tick/4, "grpc-status: 0")
+	})
 }

@@ -28,7 +28,7 @@ func (s *Server) webMethod(path string) *method {
 func (o *opening) webRequest() *http.Request {
 	r := &http.Request{Method: o.method, Proto: "HTTP/2.0", ProtoMajor: 2, Host: o.authority, RequestURI: o.path, Header: http.Header{}}
 	r.ContentLength = o.contentLength
-	for name, value := range map[string]string{"Authorization": o.authorization, "Content-Type": o.contentType, "Grpc-Timeout": o.timeout} {
+	for name, value := range map[string]string{"Authorization": o.authorization, "Content-Type": o.contentType, "Grpc-Timeout": o.timeout.String()} {
 		if value != "" {
 			r.Header.Set(name, value)
 		}

@@ -3,6 +3,7 @@ package front
 import (
 	"time"
 
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
@@ -51,7 +52,7 @@ func (w *worker) rested(now time.Time) { w.restedAt, w.yieldedAt = now, now }
 func (w *worker) full() bool { return w.work >= sliceTime }
 
 // read adds a connection to the slice. It returns the events that one read did not settle, and what it brought for inline handlers.
-func (w *worker) read(c *conn, e events, overdue bool) (left events, _ arrivals) {
+func (w *worker) read(c *conn, e events, quietAt time.Time, overdue bool) (left events, _ arrivals) {
 	began := time.Now()
 	mayRead, batchCost := c.beginSlice(e&dismissed != 0)
 	if !mayRead || e == writable {
@@ -65,9 +66,15 @@ func (w *worker) read(c *conn, e events, overdue bool) (left events, _ arrivals)
 		peek = false
 	}
 	data, fed, err := c.socket.take(w.raw, peek)
+	c.arrival.note(c.socket, began, quietAt, len(data), fed)
 	c.beginRead(w.batch, began, len(data), overdue)
 	err = c.consume(w, data, err)
+	if err == nil {
+		c.caughtUp(c.socket.taken)
+	}
 	c.endRead(err)
+	invariants.Poison(data)
+	invariants.Poison(w.plain)
 	if fed && err == nil {
 		pause.Wake(c.socket.emptied)
 	}

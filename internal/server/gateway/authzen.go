@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/authzen"
 )
 
@@ -35,6 +36,9 @@ func registerAuthZEN(mux *runtime.ServeMux, codec *marshaler, service authzen.Se
 			if err != nil {
 				runtime.HTTPError(r.Context(), mux, codec, w, r, err)
 				return
+			}
+			if len(passedHeaders(r.Context(), r)[wire.AssumeHeader]) > 0 { // The calls behind an answer heed that header or fail.
+				w.Header().Set(runtime.MetadataHeaderPrefix+wire.AssumedHeader, "true")
 			}
 			w.Header().Set("Content-Type", "application/json")
 			_, _ = w.Write(append(body, '\n')) // It fails only if the client has gone.

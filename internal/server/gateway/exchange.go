@@ -15,8 +15,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // writeBytes is how much of a response gathers before it is written.
@@ -65,6 +68,8 @@ type exchange struct {
 	unwritten    []byte
 	// withheldBytes of a stream are sent only with what follows them, or at its end.
 	withheldBytes int
+	// wantsToken is set for a proxy, which reads no bodies.
+	wantsToken bool
 	// succeeded is set once the last call has streamed all its replies.
 	succeeded bool
 }
@@ -74,6 +79,16 @@ type exchangeKey struct{}
 func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
 
 // open charges for the call, and waits if there is no room for it.
+// noteToken keeps the newest token of the replies in checkstream.NewestHeader.
+func (x *exchange) noteToken(method string, reply any) {
+	if !x.wantsToken {
+		return
+	}
+	if text := wire.TokenFieldOf(method).In(reply); token.RevisionOf(text) > token.RevisionOf(x.Header().Get(checkstream.NewestHeader)) {
+		x.Header().Set(checkstream.NewestHeader, text)
+	}
+}
+
 func (x *exchange) open(grant *budget.Grant, r *http.Request) {
 	x.grant, x.message.Grant = grant, grant
 	sizeBytes := budget.CallBytes

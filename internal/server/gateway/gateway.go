@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -29,6 +30,8 @@ import (
 	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
+	"quillhouse.example/pemba/internal/protocol/reducing"
+	"quillhouse.example/pemba/internal/protocol/watching"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/authzen"
 )
@@ -72,6 +75,8 @@ func New(cfg Config) http.Handler {
 	_ = v1.RegisterExperimentalServiceHandlerClient(ctx, mux, v1.NewExperimentalServiceClient(conn))
 	_ = listing.RegisterListServiceHandlerClient(ctx, mux, listing.NewListServiceClient(conn))
 	_ = changing.RegisterChangeServiceHandlerClient(ctx, mux, changing.NewChangeServiceClient(conn))
+	_ = reducing.RegisterTokenServiceHandlerClient(ctx, mux, reducing.NewTokenServiceClient(conn))
+	_ = watching.RegisterWatchedCheckServiceHandlerClient(ctx, mux, watching.NewWatchedCheckServiceClient(conn))
 	registerAuthZEN(mux, codec, authzen.Service{
 		Permissions: v1.NewPermissionsServiceClient(conn), Schema: v1.NewSchemaServiceClient(conn), Validate: cfg.ValidateChecks,
 	})
@@ -96,6 +101,7 @@ func New(cfg Config) http.Handler {
 				}
 			}
 			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), body: r.Body, cfg: &cfg, ctx: r.Context()}
+			x.wantsToken = r.Header.Get(checkstream.HistoryHeader) != ""
 			defer func() { x.grant.Close() }()
 			r = r.WithContext(context.WithValue(r.Context(), exchangeKey{}, x))
 			r.Body = requestBody{io.NopCloser(withoutBOM(x)), x}
@@ -171,11 +177,13 @@ func withStatus(err error) error {
 // that is not ASCII, and a write would then go unprotected.
 func passedHeaders(_ context.Context, r *http.Request) metadata.MD {
 	md := metadata.MD{}
-	for _, name := range []string{"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate", checkstream.HistoryHeader, checkstream.ClockHeader, wire.AssumeHeader} {
+	for _, name := range []string{"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate", checkstream.HistoryHeader, checkstream.ClockHeader, wire.NotAfterHeader} {
 		md.Set(name, r.Header.Values(name)...)
 	}
-	// Responses name metadata in this way, so a client may too, and an ignored ban would allow.
-	md.Append(wire.AssumeHeader, r.Header.Values(runtime.MetadataHeaderPrefix+wire.AssumeHeader)...)
+	// Responses name metadata in this way, so a client may too, and none of these is safe to ignore.
+	for _, name := range []string{wire.AssumeHeader, wire.PlainAssumeHeader, wire.SchemaReadAtHeader} {
+		md.Set(name, slices.Concat(r.Header.Values(name), r.Header.Values(runtime.MetadataHeaderPrefix+name))...)
+	}
 	return md
 }
 
@@ -192,6 +200,7 @@ func apiFiles() []protoreflect.FileDescriptor {
 	return []protoreflect.FileDescriptor{
 		v1.File_authzed_api_v1_permission_service_proto, v1.File_authzed_api_v1_schema_service_proto,
 		v1.File_authzed_api_v1_watch_service_proto, v1.File_authzed_api_v1_experimental_service_proto,
-		listing.File_pemba_v1_list_service_proto, changing.File_pemba_v1_change_service_proto,
+		listing.File_pemba_v1_list_service_proto, changing.File_pemba_v1_change_service_proto, reducing.File_pemba_v1_token_service_proto,
+		watching.File_pemba_v1_watched_check_service_proto,
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"reflect"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -56,9 +57,13 @@ func (l *loopback) Invoke(ctx context.Context, method string, req, reply any, op
 	if err == nil {
 		err = exchangeOf(ctx).chargeReply(resp)
 	}
+	if err == nil && reflect.TypeOf(reply) != reflect.TypeOf(resp) {
+		err = exchangeOf(ctx).grant.Await(ctx, budget.Excess(recodedBytes*proto.Size(resp.(proto.Message))))
+	}
 	if err != nil {
 		return err
 	}
+	exchangeOf(ctx).noteToken(method, resp)
 	return transfer(reply, resp)
 }
 
@@ -75,6 +80,9 @@ func (l *loopback) NewStream(ctx context.Context, desc *grpc.StreamDesc, method 
 	}
 	return startStream(ctx, method, handler), nil
 }
+
+// recodedBytes is about the memory that a conversion takes for each byte of the wire form. Parts that a message shares are copied apart.
+const recodedBytes = 10
 
 // transfer gives an empty message the fields of another, which its sender no longer uses. Between a
 // deprecated call and its successor the types differ, and the wire form converts them.

@@ -52,6 +52,8 @@ type stream struct {
 	largeQueued   chan struct{}
 	// request and reply are the charges for the messages that the handler and the encoder last took.
 	request, reply budget.Part
+	// hasReplied is set once the encoder has taken a reply.
+	hasReplied bool
 	// begun is closed once the header is final: it was sent, or a reply was, or the handler returned.
 	begun chan struct{}
 	begin func()
@@ -187,6 +189,10 @@ func (c clientEnd) RecvMsg(into any) error {
 func (c clientEnd) take(reply charged, into any) error {
 	if reply.large {
 		<-c.largeQueued
+	}
+	if !c.hasReplied {
+		c.hasReplied = true
+		c.exchange.noteToken(c.method, reply.message)
 	}
 	return reply.deliver(into, &c.reply)
 }

@@ -55,10 +55,10 @@ const (
 )
 
 // Traits is a set of the ways in which a method differs from most.
-type Traits uint8
+type Traits uint16
 
 const (
-	// Assumes takes the header Pemba-Assume.
+	// Assumes takes the header Pemba-Assume-Base64.
 	Assumes Traits = 1 << iota
 	// Bulk makes many checks, which line up behind single ones.
 	Bulk
@@ -72,6 +72,15 @@ const (
 	LargeReplies
 	// InRestore is answered while a restore is unfinished.
 	InRestore
+	// RateOnly counts towards its key's rate, but not among the key's calls in progress. So a single check is treated
+	// alike whether it comes as a call or on a stream.
+	RateOnly
+	// CarriesCalls counts towards no quota, since each call that it carries does.
+	CarriesCalls
+	// SchemaCondition takes the header Pemba-Schema-Read-At.
+	SchemaCondition
+	// Decides goes to the decision log.
+	Decides
 )
 
 // Has reports whether the method has any of the traits.

@@ -9,13 +9,16 @@ import (
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/reducing"
 	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/protocol/watching"
 )
 
 // These rows are shared, as by a deprecated method and its successor.
 var (
-	bulkCheck   = Method{Check, budget.Checks, OnlyReads, Assumes | Bulk | LogsChecks}
-	lookup      = Method{Lookup, budget.Lookups, OnlyReads, Assumes}
+	bulkCheck   = Method{Check, budget.Checks, OnlyReads, Decides | Assumes | Bulk | LogsChecks}
+	watchChecks = Method{Check, budget.Watches, OnlyReads, Assumes | Waits | Endless}
+	lookup      = Method{Lookup, budget.Lookups, OnlyReads, Decides | Assumes}
 	export      = Method{Export, budget.Exports, OnlyReads, LargeReplies}
 	readSchema  = Method{ReadSchema, budget.Reads, OnlyReads, 0}
 	bulkImport  = Method{Import, budget.Imports, Changes, 0}
@@ -26,19 +29,24 @@ var (
 )
 
 var table = map[string]Method{
-	v1.PermissionsService_CheckPermission_FullMethodName:      {Check, budget.Checks, OnlyReads, Assumes | LogsChecks},
+	v1.PermissionsService_CheckPermission_FullMethodName:      {Check, budget.Checks, OnlyReads, Decides | Assumes | LogsChecks | RateOnly},
 	v1.PermissionsService_CheckBulkPermissions_FullMethodName: bulkCheck,
 	v1.ExperimentalService_BulkCheckPermission_FullMethodName: bulkCheck,
-	listing.ListService_Filter_FullMethodName:                 {Check, budget.Checks, OnlyReads, Assumes | Bulk},
+	listing.ListService_Filter_FullMethodName:                 {Check, budget.Checks, OnlyReads, Decides | Assumes | Bulk},
 	// The Go client finds its nodes through this stream, whatever else it calls. Each check on it needs Check.
-	checkstream.Method: {AnyKey, budget.Checks, OnlyReads, Waits | Endless},
+	checkstream.Method: {AnyKey, budget.Checks, OnlyReads, Waits | Endless | CarriesCalls},
+	// Whoever is given tokens must be able to keep them short.
+	reducing.TokenService_Reduce_FullMethodName: {AnyKey, budget.Reads, OnlyReads, 0},
+
+	watching.WatchedCheckService_WatchChecks_FullMethodName:     watchChecks,
+	watching.WatchedCheckService_WatchChecksBidi_FullMethodName: watchChecks,
 
 	v1.PermissionsService_LookupResources_FullMethodName:      lookup,
 	v1.PermissionsService_LookupSubjects_FullMethodName:       lookup,
 	listing.ListService_Cover_FullMethodName:                  lookup,
 	listing.ListService_Count_FullMethodName:                  lookup,
-	v1.PermissionsService_ExpandPermissionTree_FullMethodName: {Read, budget.Lookups, OnlyReads, Assumes},
-	listing.ListService_Grants_FullMethodName:                 {Read, budget.Lookups, OnlyReads, Assumes},
+	v1.PermissionsService_ExpandPermissionTree_FullMethodName: {Read, budget.Lookups, OnlyReads, Decides | Assumes},
+	listing.ListService_Grants_FullMethodName:                 {Read, budget.Lookups, OnlyReads, Decides | Assumes},
 
 	v1.PermissionsService_ReadRelationships_FullMethodName:        {Read, budget.Reads, OnlyReads, 0},
 	v1.PermissionsService_ExportBulkRelationships_FullMethodName:  export,
@@ -58,7 +66,7 @@ var table = map[string]Method{
 	v1.PermissionsService_WriteRelationships_FullMethodName:       {Write, budget.Writes, ChangesOnce, 0},
 	changing.ChangeService_Change_FullMethodName:                  {Write, budget.Writes, ChangesOnce, 0},
 	v1.PermissionsService_DeleteRelationships_FullMethodName:      {Delete, budget.Writes, ChangesOnce, 0},
-	v1.SchemaService_WriteSchema_FullMethodName:                   {WriteSchema, budget.Writes, ChangesOnce, 0},
+	v1.SchemaService_WriteSchema_FullMethodName:                   {WriteSchema, budget.Writes, ChangesOnce, SchemaCondition},
 	v1.PermissionsService_ImportBulkRelationships_FullMethodName:  bulkImport,
 	v1.ExperimentalService_BulkImportRelationships_FullMethodName: bulkImport,
 

@@ -19,11 +19,12 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"quillhouse.example/pemba/internal/cluster/controller"
+	"quillhouse.example/pemba/internal/cluster/revocation"
 	"quillhouse.example/pemba/internal/cluster/status"
 	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/log/voter"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/succession"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -37,6 +38,7 @@ import (
 	"quillhouse.example/pemba/internal/server/api"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/console"
+	"quillhouse.example/pemba/internal/server/decisions"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/saved"
@@ -50,10 +52,12 @@ type Config struct {
 	// Initial lists the nodes to start with, if the cluster is new.
 	Initial []placement.Member
 	Voters  []voter.Member
-	// ListedVoters, if set, reads the voters' addresses from the config file again.
-	ListedVoters func() []string
+	// ListedVoters, if set, reads the voters from the config file again.
+	ListedVoters func() []voter.Member
 	// Seed, if set, is the address through which the node has joined.
 	Seed string
+	// Rejoin is as in controller.
+	Rejoin bool
 	// Listener accepts clients. The node closes it, even if it fails to start.
 	Listener net.Listener
 	Keys     *auth.Keyring
@@ -69,7 +73,10 @@ type Config struct {
 	Processors pace.Processors
 	// Reserve is the client port's, and may be nil.
 	Reserve front.Reserve
-	// SlowCheck and Tracer are as in api.
+	// NotePacket is as in fetch.Config.
+	NotePacket func()
+	// SlowCheck, Tracer and Decisions are as in api.
+	Decisions *decisions.Log
 	SlowCheck time.Duration
 	Tracer    trace.Tracer
 	Version   string
@@ -127,7 +134,8 @@ func (n *Node) assemble(c Config) error {
 	}
 	n.Feed = feed.Connect(feed.Config{
 		Endpoint: endpoint, Region: c.Self.Region, RegionNodes: c.regionNodes(), HardwareClock: c.HardwareClock,
-		Voters: nearestFirst(c.Voters, c.Self.Region), Listed: c.ListedVoters, Hinted: votersAt(endpoint, c.Seed), Logger: c.Logger,
+		Voters: nearestFirst(c.Voters, c.Self.Region), Configured: c.Voters, Listed: c.ListedVoters,
+		Hinted: votersAt(endpoint, c.Seed), Logger: c.Logger,
 	})
 	n.closeAtEnd(n.Feed.Close)
 	n.failWith(n.Feed.Done(), n.Feed.Err)
@@ -147,14 +155,14 @@ func (n *Node) assemble(c Config) error {
 		return err
 	}
 	n.own(n.Replica.Close)
-	n.Feed.SetFormat(func() format.Level { return n.Replica.Head().Format })
-	endpoint.SetFormat(func() format.Level { return n.Replica.Head().Format })
+	onDisk := n.Replica.Store().Checkpoint()
+	n.Feed.SetDisk(feed.Disk{FS: c.FS, Dir: c.Dir, HasRecords: onDisk.Revision > 0, LastEpoch: onDisk.Epochs().Last().ID})
 	n.Feed.SetProgress(n.Replica.Store().Applied)
 	n.Feed.SetWriteLimit(n.Replica.Store().WriteLimit)
 
 	n.Engine = check.New(check.Config{
 		Replica: n.Replica, Endpoint: endpoint, MemoryBytes: listBytes, Thresholds: c.Thresholds,
-		Budget: n.Budget, FS: c.FS, Dir: c.Dir, Version: c.Version, Logger: c.Logger,
+		Budget: n.Budget, FS: c.FS, Dir: c.Dir, Logger: c.Logger, NotePacket: c.NotePacket,
 	})
 	n.closeAtEnd(n.Engine.Close)
 	importer := bulk.New(bulk.Config{
@@ -162,24 +170,29 @@ func (n *Node) assemble(c Config) error {
 		Writer: write.New(n.Replica, n.Feed), ReadAhead: n.Engine.ReadAhead, Logger: c.Logger,
 	})
 	n.API = api.New(api.Config{
-		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer,
+		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer, HasPeers: c.regionNodes() > 1 || c.Seed != "",
 		Keys: c.Keys, Budget: n.Budget, Meter: n.Meter, Version: c.Version, SlowCheck: c.SlowCheck, Tracer: c.Tracer, Logger: c.Logger,
+		Decisions: c.Decisions,
 	})
 	n.lookout.expiries = c.expiries()
 	n.Controller = controller.New(controller.Config{
-		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Format: c.Format, Load: n.Meter.Load,
+		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Rejoin: c.Rejoin, Format: c.Format, Load: n.Meter.Load,
 		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
 		Complaints: n.complaints, SyncTime: timedFS.SyncTime, Resuming: func() bool { return n.readySeconds.Load() < resumingSeconds },
 		Warnings: n.lookout.warnings, DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
 	})
 	n.Status = status.NewGatherer(status.Config{
 		Name: c.Self.Name, Region: c.Self.Region, Endpoint: endpoint, Controller: n.Controller, Head: n.Replica.Head, Voters: c.Voters, Followed: n.Feed.Voters,
+		ClusterID: n.ClusterID,
 	})
+	admin := func() voter.Admin { return voter.Admin{Endpoint: endpoint, Addrs: n.Feed.Voters()} }
 	n.HTTP = console.New(console.Config{
 		Keys: c.Keys, Status: n.Status, Meter: n.Meter, Budget: n.Budget, Replica: n.Replica, Engine: n.Engine,
-		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: n.lookout.expiries, Version: c.Version,
-		AcceptClock: func(ctx context.Context) (string, error) {
-			return voter.Admin{Endpoint: endpoint, Addrs: n.Feed.Voters()}.AcceptClock(ctx)
+		API: n.API.HTTP(), Serving: n.API.Serving, Expiries: n.lookout.expiries, Version: c.Version, Promote: n.Promote,
+		Decisions: c.Decisions, Revocations: revocation.New(c.Keys, n.Replica, n.Feed, endpoint), RevisionOf: n.API.RevisionOf,
+		Commands: map[string]console.Command{
+			console.AcceptClockPath:   func(ctx context.Context) (string, error) { return admin().AcceptClock(ctx) },
+			console.AcceptRepeatsPath: func(ctx context.Context) (string, error) { return admin().AcceptRepeats(ctx) },
 		},
 	})
 	n.rememberBackup(c.Host)
@@ -190,9 +203,21 @@ func (n *Node) assemble(c Config) error {
 	n.parts.Go(func() { n.Status.StayConnected(n.ctx) })
 	n.parts.Go(func() { n.tend(c.Host) })
 	n.parts.Go(func() { n.API.KeepCoversWarm(n.ctx, saved.File{FS: c.FS, Dir: c.Dir, Name: cover.FileName}) })
-	n.parts.Go(func() { n.API.KeepTenure(n.ctx) })
-	n.parts.Go(func() { c.Keys.Run(n.ctx, c.Logger) })
+	n.parts.Go(func() { c.Keys.Run(n.ctx, saved.File{FS: c.FS, Dir: c.Dir, Name: auth.IssuersFile}, c.Logger) })
 	return nil
+}
+
+// Promote declares the node's cluster to be the successor of the named ones or, if none is named, of those that its data came from.
+func (n *Node) Promote(ctx context.Context, named []succession.ID) (succession.Identity, error) {
+	return n.Controller.Promote(ctx, n.Feed.Epochs, named)
+}
+
+// ClusterID returns "" until the node has heard from the log.
+func (n *Node) ClusterID() succession.ID {
+	if n.Replica.Cluster() == nil {
+		return ""
+	}
+	return n.Replica.Succession(n.Feed.Epochs()).Identity().ID
 }
 
 // leastSortBytes sorts about 130,000 relationships at a time. A sort is brief, so its memory is beside that of the caches.
@@ -221,10 +246,10 @@ const resumingSeconds = 3
 func (n *Node) tend(host Host) {
 	log := host.Logger
 	for was := false; pause.For(n.ctx, time.Second); {
-		n.Meter.Sample()
+		totals := n.Meter.Sample()
 		n.Replica.Store().Governor().SetBusy(n.Meter.Load().ChecksPerSecond > busyChecksPerSecond)
 		usage, _ := host.FS.GetDiskUsage(host.Dir) // A disk that cannot be measured is not called full.
-		n.lookout.sample(usage.AvailBytes, usage.TotalBytes, n.Meter.Totals(), n.Budget.Usage())
+		n.lookout.sample(usage.AvailBytes, usage.TotalBytes, totals, n.Budget.Usage())
 		n.lookout.sampleLag(time.Since(n.Replica.Head().Time.UTC()), n.Replica.Fresh())
 		is := n.Replica.Ready()
 		countRun(&n.readySeconds, is)

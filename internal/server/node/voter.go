@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/log/feed/publisher"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/log/voter/watermark"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -56,6 +57,9 @@ type VoterConfig struct {
 	LogTail, DeadAfter time.Duration
 	// Clock is the wall clock. Nil means the machine's.
 	Clock func() time.Time
+	// Boot and Watermark are those of voter.Config. Only tests set them.
+	Boot      func() voter.Boot
+	Watermark watermark.Memory
 
 	// private is voter.Config.Private.
 	private bool
@@ -90,16 +94,12 @@ func (v *Voter) assemble(c VoterConfig) error {
 	v.Log, err = voter.Open(voter.Config{
 		Name: c.Name, Members: c.Voters, FS: c.FS, Dir: c.Dir, Endpoint: endpoint, Clock: c.Clock, Logger: c.Logger,
 		History: cmp.Or(c.History, replica.DefaultHistory),
-		Format:  c.Format, MemoryBytes: c.VoterBytes, Version: c.Version, Private: c.private,
+		Format:  c.Format, MemoryBytes: c.VoterBytes, Version: c.Version, Private: c.private, Boot: c.Boot, Watermark: c.Watermark,
 	})
 	if err != nil {
 		return err
 	}
 	v.closeAtEnd(v.Log.Close)
-	endpoint.SetFormat(func() format.Level {
-		checkpoint := v.Log.Checkpoint()
-		return checkpoint.Format()
-	})
 	v.closeAtEnd(publisher.Serve(endpoint, v.Log, placement.Count).Close)
 	v.failWith(v.Log.Done(), v.Log.Err)
 	region := v.Log.Status().Region

@@ -16,11 +16,13 @@ import (
 
 // These are the thresholds of deploy/alerts.yaml.
 const (
-	leastFreeShare      = 0.15
-	slowCheckTime       = 10 * time.Millisecond
-	warnAfterSeconds    = 600
-	worryingLag         = 2 * time.Second
-	lagForSeconds       = 120
+	leastFreeShare   = 0.15
+	slowCheckTime    = 10 * time.Millisecond
+	warnAfterSeconds = 600
+	worryingLag      = 2 * time.Second
+	lagForSeconds    = 120
+	// calmSeconds without a refusal end the warning of them, though its window still holds an outage that is over.
+	calmSeconds         = 15
 	certificateLeadTime = 14 * 24 * time.Hour
 )
 
@@ -29,11 +31,13 @@ var rateAlerts = [...]struct {
 	count                     func(meter.Totals, budget.Usage) tally
 	share                     float64
 	windowSeconds, forSeconds int
-	warning                   string
+	// recentSeconds must have had a bad event too.
+	recentSeconds int
+	warning       string
 }{
-	{slowChecks, 0.01, 300, 600, "Checks have taken over 10 ms at p99 for ten minutes, as fully consistent ones always do"},
-	{failedCalls, 0.01, 120, 120, "Over 1% of the calls of the last two minutes were refused, or have run out of time"},
-	{refusedMemory, 0, 120, 300, "For five minutes, some calls have found no memory. A client sends too many at once, or --memory is too low"},
+	{slowChecks, 0.01, 300, 600, 300, "Checks have taken over 10 ms at p99 for ten minutes, as fully consistent ones always do"},
+	{failedCalls, 0.01, 120, 120, calmSeconds, "Over 1% of the calls of the last two minutes were refused, or have run out of time"},
+	{refusedMemory, 0, 120, 300, 120, "For five minutes, some calls have found no memory. A client sends too many at once, or --memory is too low"},
 }
 
 // tally counts events since the node started.
@@ -76,6 +80,8 @@ type lookout struct {
 	// These count the latest samples in a row at which the disk was filling, the node lagged, and each rate was too high.
 	fillingSeconds, laggingSeconds atomic.Int64
 	highSeconds                    [len(rateAlerts)]atomic.Int64
+	// goesOn is set for each alert that has had a recent bad event.
+	goesOn [len(rateAlerts)]atomic.Bool
 }
 
 // sample is called once a second.
@@ -84,8 +90,9 @@ func (l *lookout) sample(freeBytes, totalBytes uint64, totals meter.Totals, memo
 	for i, alert := range rateAlerts {
 		now := alert.count(totals, memory)
 		l.windows[i] = append(l.windows[i][max(len(l.windows[i])+1-alert.windowSeconds, 0):], now)
-		first := l.windows[i][0]
+		first, recent := l.windows[i][0], l.windows[i][max(len(l.windows[i])-alert.recentSeconds, 0)]
 		countRun(&l.highSeconds[i], float64(now.bad-first.bad) > alert.share*float64(now.all-first.all))
+		l.goesOn[i].Store(now.bad > recent.bad)
 	}
 }
 
@@ -110,7 +117,7 @@ func (l *lookout) warnings() (found []string) {
 		found = append(found, "For two minutes, the node's newest record has been over 2 s behind its clock. Unless it lags, correct its clock or the voters'")
 	}
 	for i, alert := range rateAlerts {
-		if l.highSeconds[i].Load() >= int64(alert.forSeconds) {
+		if l.highSeconds[i].Load() >= int64(alert.forSeconds) && l.goesOn[i].Load() {
 			found = append(found, alert.warning)
 		}
 	}

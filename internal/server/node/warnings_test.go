@@ -7,6 +7,7 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
@@ -43,6 +44,29 @@ func TestMemoryThatIsRefusedOnceAMinuteIsAWarning(t *testing.T) {
 		l.sample(1, 1, meter.Totals{}, memory)
 		if got, want := l.warnings(), second >= 6*60-1 && second < 9*60-1; (len(got) > 0) != want {
 			t.Fatalf("after %d s the warnings are %q", second, got)
+		}
+	}
+}
+
+func TestRefusalsAreAWarningOnlyWhileTheyGoOn(t *testing.T) {
+	for outageSeconds, wantsWarning := range map[int]bool{40: false, 150: true} {
+		var l lookout
+		var calls meter.Calls
+		warned := false
+		for second := range outageSeconds + 200 {
+			if second < outageSeconds {
+				calls.ByCode[codes.Unavailable]++
+			} else {
+				calls.ByCode[codes.OK]++
+			}
+			l.sample(1, 1, meter.Totals{Methods: map[string]meter.Calls{"any": calls}}, budget.Usage{})
+			warns := len(l.warnings()) > 0
+			if warned = warned || warns; warns && second > outageSeconds+calmSeconds {
+				t.Fatalf("%d s after an outage of %d s, the warnings are %q", second-outageSeconds, outageSeconds, l.warnings())
+			}
+		}
+		if warned != wantsWarning {
+			t.Errorf("in an outage of %d s, it warned: %v", outageSeconds, warned)
 		}
 	}
 }

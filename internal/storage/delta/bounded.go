@@ -21,8 +21,9 @@ func (r *Reader) takeLongTail(sel Selection, bits, mask uint64) slotRows {
 	r.rows.longTailMu.Lock()
 	defer r.rows.longTailMu.Unlock()
 	c, _ := r.rows.snapshot(sel.Slot, bits, mask, nil, math.MaxInt)
-	sel.Pace = nil
+	r.pace = nil
 	r.take(c.tail, &sel)
+	r.pace = sel.Pace
 	c.tail = nil
 	return c
 }

@@ -3,6 +3,7 @@ package delta
 import (
 	"encoding/binary"
 	"slices"
+	"unsafe"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -77,7 +78,7 @@ func (b *buffer) find(numbers []uint32, slot ident.Slot, bits, mask uint64) []ui
 
 // sort returns, in the memory of numbers, the entries of all chains in order of slot and arrival. It reads the entries
 // from end to end, where following each chain would wait for memory at every link.
-func (b *buffer) sort(numbers []uint32) []uint32 {
+func (b *buffer) sort(numbers []uint32, pace func()) []uint32 {
 	var next, ends [ident.Slots]uint32
 	count := uint32(0)
 	for slot := range b.slots {
@@ -90,17 +91,39 @@ func (b *buffer) sort(numbers []uint32) []uint32 {
 			ends[e.slot]--
 			numbers[ends[e.slot]], next[e.slot] = n, e.previous
 		}
+		if n%(4*quickStepsPerPace) == 0 {
+			pace()
+		}
 	}
 	return numbers
 }
 
-// prefetch begins to load what a reader of some entries will soon need: first an entry, and later its row.
-func (b *buffer) prefetch(numbers []uint32) {
-	const ahead = 8
-	if len(numbers) > 2*ahead {
-		prefetch.One(b.entry(numbers[2*ahead]))
-		prefetch.Slice(b.row(numbers[ahead]), 256)
+// prefetchEnds begins to load what adding a row to each of some slots will touch.
+func (b *buffer) prefetchEnds(slots []ident.Slot) {
+	const usualRowBytes = 128
+	burst := prefetch.AppendSlice(make(prefetch.Burst, 0, 4*rowsAtOnce), b.entries.Spare(), len(slots)*int(unsafe.Sizeof(entry{})))
+	if b.current < len(b.pages) {
+		page := b.pages[b.current]
+		burst = prefetch.AppendSlice(burst, page[len(page):cap(page)], len(slots)*usualRowBytes)
 	}
+	for _, slot := range slots {
+		burst = prefetch.Append(burst, &b.slots[slot])
+	}
+	burst.Start()
+}
+
+// prefetch begins to load what a reader of some entries will soon need: first the entries, and later their rows.
+// It is called for each entry, and acts for one in every few.
+func (b *buffer) prefetch(numbers []uint32) {
+	const few, rowBytes = 16, 192
+	if len(numbers)%few != 0 || len(numbers) < 3*few {
+		return
+	}
+	burst := make(prefetch.Burst, 0, 5*few)
+	for i := few; i < 2*few; i++ {
+		burst = prefetch.AppendSlice(prefetch.Append(burst, b.entry(numbers[few+i])), b.row(numbers[i]), rowBytes)
+	}
+	burst.Start()
 }
 
 // moveAfter moves the rows that came last, and are past a revision, to an empty buffer.

@@ -20,7 +20,7 @@ func TestABufferKeepsRowsOfAnySizeAcrossPagesAndResets(t *testing.T) {
 			want = append(want, r.appendTo(nil))
 			sizeBytes += len(want[i])
 		}
-		numbers := b.sort(nil)
+		numbers := b.sort(nil, func() {})
 		if len(numbers) != rows || b.sizeBytes != sizeBytes {
 			t.Fatalf("round %d has %d rows in %d bytes, want %d in %d", round, len(numbers), b.sizeBytes, rows, sizeBytes)
 		}

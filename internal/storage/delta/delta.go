@@ -47,21 +47,27 @@ const (
 	firstCells = 16
 )
 
+// chunk is some edits. Those have no pointers, and their payloads are made for the first that has one.
 type chunk struct {
-	// payloads is made for the first edit that has one, so the collector has little to scan.
+	edits    *[chunkEdits]stored
 	payloads *[chunkEdits]tuple.Payload
-	edits    [chunkEdits]stored
 }
 
 // Table is a set of edits. One goroutine at a time may add to it, while any number read. The zero value is empty.
 type Table struct {
 	index  atomic.Pointer[index]
-	chunks atomic.Pointer[[]*chunk]
+	chunks atomic.Pointer[[]chunk]
 	// Readers' fields end here, and the padding keeps the writer's out of their cache line.
 	_ [64]byte
 
-	count, payloadBytes atomic.Int64
-	keys                int
+	// otherBytes counts the payloads and the indexes.
+	count, otherBytes atomic.Int64
+	keys              int
+	// last has the newest edit.
+	last *[chunkEdits]stored
+	// larger, unless it is nil, is about to replace the index. It has all that the first copied cells of that hold.
+	larger *index
+	copied int
 }
 
 // Len returns the number of edits.
@@ -69,17 +75,13 @@ func (t *Table) Len() int { return int(t.count.Load()) }
 
 // SizeBytes returns the memory that the table takes.
 func (t *Table) SizeBytes() int {
-	size := t.Len()*int(unsafe.Sizeof(stored{})) + int(t.payloadBytes.Load())
-	if x := t.index.Load(); x != nil {
-		size += 8 * (len(x.cells) + len(x.filter))
-	}
-	return size
+	return t.Len()*int(unsafe.Sizeof(stored{})) + int(t.otherBytes.Load())
 }
 
 func hashOf(key list.Key) uint64 { return key.Lo >> 32 }
 
 func (t *Table) at(number uint32) (*chunk, uint32) {
-	return (*t.chunks.Load())[(number-1)/chunkEdits], (number - 1) % chunkEdits
+	return &(*t.chunks.Load())[(number-1)/chunkEdits], (number - 1) % chunkEdits
 }
 
 // index finds each list's newest edit.
@@ -115,11 +117,11 @@ func (t *Table) Cell(key list.Key) *atomic.Uint64 {
 	return nil
 }
 
-// find returns the key's cell, or the empty one that it would take, and the number of its newest edit.
-func (t *Table) find(cells []atomic.Uint64, key list.Key) (*atomic.Uint64, uint32) {
+// find returns the place of the key's cell, or of the empty one that it would take, and the number of its newest edit.
+func (t *Table) find(cells []atomic.Uint64, key list.Key) (int, uint32) {
 	for i := hashOf(key); ; i++ {
-		cell := &cells[i&uint64(len(cells)-1)]
-		word := cell.Load()
+		cell := int(i & uint64(len(cells)-1))
+		word := cells[cell].Load()
 		if word == 0 {
 			return cell, 0
 		}
@@ -131,21 +133,29 @@ func (t *Table) find(cells []atomic.Uint64, key list.Key) (*atomic.Uint64, uint3
 	}
 }
 
-// PrefetchIndex begins to load what Add reads first for the key.
-func (t *Table) PrefetchIndex(key list.Key) {
+// AppendIndex adds to a burst what Add touches first for the key. Only the writer may call it.
+func (t *Table) AppendIndex(burst prefetch.Burst, key list.Key) prefetch.Burst {
 	if x := t.index.Load(); x != nil {
 		word, _ := x.bit(hashOf(key))
-		prefetch.Two(word, &x.cells[hashOf(key)&uint64(len(x.cells)-1)])
+		burst = prefetch.Append(prefetch.Append(burst, word), &x.cells[hashOf(key)&uint64(len(x.cells)-1)])
+		burst = prefetch.Append(prefetch.Append(burst, t.chunks.Load()), &t.last[uint(t.count.Load())%chunkEdits].previous)
 	}
+	return burst
 }
 
-// PrefetchNewest begins to load what Add is likely to read next: the list's newest edit.
-func (t *Table) PrefetchNewest(key list.Key) {
-	if cell := t.Cell(key); cell != nil && cell.Load() != 0 && cell.Load()>>32 == hashOf(key) {
-		c, n := t.at(uint32(cell.Load()))
-		prefetch.One(&c.edits[n])
+// AppendNewest adds to a burst what a lookup is likely to read after the index: the list's newest edit.
+func (t *Table) AppendNewest(burst prefetch.Burst, key list.Key) prefetch.Burst {
+	if cell := t.Cell(key); cell != nil {
+		if word := cell.Load(); word != 0 && word>>32 == hashOf(key) {
+			c, n := t.at(uint32(word))
+			return prefetch.AppendSlice(burst, c.edits[n:n+1], int(unsafe.Sizeof(stored{})))
+		}
 	}
+	return burst
 }
+
+// PrefetchNewest is AppendNewest for one list.
+func (t *Table) PrefetchNewest(key list.Key) { t.AppendNewest(make(prefetch.Burst, 0, 2), key).Start() }
 
 // MayHave reports whether a list may have edits. It is seldom wrong, and unlike Newest it loads no edit.
 func (t *Table) MayHave(key list.Key) bool {
@@ -215,60 +225,85 @@ func (t *Table) Add(e *Edit) {
 	}
 	number := uint32(t.count.Load()) + 1
 	if number%chunkEdits == 1 {
-		var chunks []*chunk
+		var chunks []chunk
 		if old := t.chunks.Load(); old != nil {
 			chunks = *old
 		}
-		t.chunks.Store(new(append(chunks, new(chunk))))
+		t.last = new([chunkEdits]stored)
+		t.chunks.Store(new(append(chunks, chunk{edits: t.last})))
 	}
-	c, n := t.at(number)
-	c.edits[n] = stored{key: e.Key, peer: e.ID, word: uint64(e.Revision) << flagBits, tag: e.Tag, previous: previous}
-	c.edits[n].word |= uint64(min(Chain{t, previous}.Len()+1, MaxLen))
+	word := uint64(e.Revision)<<flagBits | uint64(min(Chain{t, previous}.Len()+1, MaxLen))
 	if e.Remove {
-		c.edits[n].word |= removes
-	} else if e.Payload != (tuple.Payload{}) {
-		t.setPayload(c, n, e.Payload)
+		word |= removes
+	} else if !e.Payload.IsPlain() {
+		word |= hasPayload
+		t.setPayload(number, e.Payload)
 	}
+	t.last[(number-1)%chunkEdits] = stored{key: e.Key, peer: e.ID, word: word, tag: e.Tag, previous: previous}
 	t.count.Add(1)
-	cell.Store(hashOf(e.Key)<<32 | uint64(number))
+	newest := hashOf(e.Key)<<32 | uint64(number)
+	if old := x.cells[cell].Swap(newest); cell < t.copied {
+		t.larger.replace(old, newest)
+	}
 }
 
-func (t *Table) setPayload(c *chunk, n uint32, p tuple.Payload) {
+func (t *Table) setPayload(number uint32, p tuple.Payload) {
+	c, n := t.at(number)
 	if c.payloads == nil {
 		c.payloads = new([chunkEdits]tuple.Payload)
-		t.payloadBytes.Add(int64(unsafe.Sizeof(*c.payloads)))
+		t.otherBytes.Add(int64(unsafe.Sizeof(*c.payloads)))
 	}
-	// The strings may be parts of a whole batch of records, which must not be kept for their sake.
-	text := p.Caveat + "\x00" + p.Context
-	c.payloads[n] = tuple.Payload{Caveat: text[:len(p.Caveat)], Context: text[len(p.Caveat)+1:], Expires: p.Expires}
-	c.edits[n].word |= hasPayload
-	t.payloadBytes.Add(int64(len(text)))
+	c.payloads[n] = p.ClonePayload()
+	t.otherBytes.Add(int64(len(p.Caveat) + len(p.Context) + 1))
 }
 
-// reserve returns the index, with room for one more key. A quarter of the cells are kept empty.
+// An index is replaced before three quarters of its cells are taken. Copying a large one at once would keep checks
+// waiting for milliseconds, so that begins at eleven sixteenths, and each Add copies cellsPerAdd.
+const cellsPerAdd = 32
+
+// reserve returns the index, with room for one more key.
 func (t *Table) reserve() *index {
-	old := t.index.Load()
-	if old == nil {
-		old = new(index)
+	x := t.index.Load()
+	if x == nil {
+		x = t.newIndex(firstCells)
+		t.index.Store(x)
 	}
-	if 4*t.keys < 3*len(old.cells) {
-		return old
+	if t.larger == nil {
+		if 16*t.keys < 11*len(x.cells) {
+			return x
+		}
+		t.larger = t.newIndex(2 * len(x.cells))
 	}
-	size := max(2*len(old.cells), firstCells)
-	grown := &index{cells: hugepage.Make[atomic.Uint64](size), filter: hugepage.Make[atomic.Uint64](size / 8)}
-	for i := range old.cells {
-		if cell := old.cells[i].Load(); cell != 0 {
-			home := cell >> 32
-			word, bit := grown.bit(home)
-			word.Or(bit)
-			for grown.cells[home&uint64(size-1)].Load() != 0 {
-				home++
-			}
-			grown.cells[home&uint64(size-1)].Store(cell)
+	for end := min(t.copied+cellsPerAdd, len(x.cells)); t.copied < end; t.copied++ {
+		if cell := x.cells[t.copied].Load(); cell != 0 {
+			t.larger.replace(0, cell)
 		}
 	}
-	t.index.Store(grown)
-	return grown
+	if t.copied == len(x.cells) {
+		t.otherBytes.Add(-x.sizeBytes())
+		x, t.larger, t.copied = t.larger, nil, 0
+		t.index.Store(x)
+	}
+	return x
+}
+
+func (t *Table) newIndex(cells int) *index {
+	x := &index{cells: hugepage.Make[atomic.Uint64](cells), filter: hugepage.Make[atomic.Uint64](cells / 8)}
+	t.otherBytes.Add(x.sizeBytes())
+	return x
+}
+
+func (x *index) sizeBytes() int64 { return 8 * int64(len(x.cells)+len(x.filter)) }
+
+// replace puts a word in the cell that has another of the same key, or in an empty one if that is zero.
+func (x *index) replace(old, word uint64) {
+	i, mask := word>>32, uint64(len(x.cells)-1)
+	filter, bit := x.bit(i)
+	filter.Or(bit)
+	for x.cells[i&mask].Load() != old {
+		i++
+	}
+	x.cells[i&mask].Store(word)
 }
 
 // From yields, in the order in which they were added, the edits after the first n. Each is valid only until the next.

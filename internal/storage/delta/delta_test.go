@@ -105,3 +105,37 @@ func TestReadersSeeEveryEarlierEditWhileTheTableGrows(t *testing.T) {
 	close(added)
 	readers.Wait()
 }
+
+func TestAnIndexGrowsAFewCellsAtATime(t *testing.T) {
+	random := rand.New(rand.NewPCG(71, 2))
+	var table Table
+	var keys []list.Key
+	newest, growing := map[list.Key]tuple.Revision{}, 0
+	for revision := range tuple.Revision(20_000) {
+		if revision == 0 || random.IntN(2) == 0 {
+			keys = append(keys, list.Key{Hi: random.Uint64(), Lo: random.Uint64()})
+		}
+		// Half of the edits are of old lists, whose cells may have been copied already.
+		e := Edit{Key: keys[len(keys)-1], Revision: revision}
+		if _, known := newest[e.Key]; known {
+			e.Key = keys[random.IntN(len(keys))]
+		}
+		copied := table.copied
+		table.Add(&e)
+		newest[e.Key] = revision
+		if table.larger != nil {
+			growing++
+		}
+		if cells := len(table.index.Load().cells); table.copied > copied+cellsPerAdd || 4*len(keys) > 3*cells {
+			t.Fatalf("an edit copied cells %d to %d, and left %d lists in %d", copied, table.copied, len(keys), cells)
+		}
+	}
+	for key, revision := range newest {
+		if edits := chainOf(&table, key); len(edits) == 0 || edits[len(edits)-1].Revision != revision {
+			t.Fatalf("a list has %v, and its newest edit was at %d", edits, revision)
+		}
+	}
+	if growing < 100 {
+		t.Errorf("only %d edits came while the index grew", growing)
+	}
+}

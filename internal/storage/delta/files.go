@@ -46,6 +46,8 @@ type Extent struct {
 	End   int64 `cbor:"2,keyasint"`
 	// Sum is that of the pieces' checksums. It tells the file from another store's.
 	Sum uint32 `cbor:"3,keyasint"`
+	// Oldest is the lowest revision of its rows. It is zero if it has none, or if version 6 or earlier wrote it.
+	Oldest tuple.Revision `cbor:"4,keyasint,omitempty"`
 }
 
 // file is open while it or an earlier one has a holder. So a reader holds them all, and those to come, by the first.
@@ -129,6 +131,7 @@ func Open(fs vfs.FS, dir string, printBytes int, extents []Extent, merged func(i
 		scans[i].addTo(rows)
 		scans[i] = scan{}
 	}
+	rows.fileBytes.Store(int64(rows.Size(rows.Occupied()).FileBytes))
 	return f, rows, nil
 }
 
@@ -183,7 +186,7 @@ func (f *Files) Write(rows *Rows, through tuple.Revision, pace func()) error {
 	rows.draining.moveAfter(through, rows.filling)
 	rows.leftBytes = rows.filling.sizeBytes
 	rows.mu.Unlock()
-	f.numbers = rows.draining.sort(f.numbers)
+	f.numbers = rows.draining.sort(f.numbers, pace)
 	for numbers := f.numbers; len(numbers) > 0; {
 		numbers = f.encode(rows.draining, numbers)
 		if len(f.buffer) >= writeBytes {
@@ -219,6 +222,7 @@ func (f *Files) encode(from *buffer, numbers []uint32) []uint32 {
 			f.fingerprints = append(f.fingerprints, from.entry(numbers[0]).fingerprint)
 			revision, _ := binary.Uvarint(from.row(numbers[0]))
 			p.rows, p.newest = p.rows+1, max(p.newest, tuple.Revision(revision))
+			f.last.Oldest = min(f.last.Oldest-1, tuple.Revision(revision)-1) + 1 // Zero wraps round.
 		}
 		p.offset, p.sizeBytes = f.endPiece(start)
 		p.printed = p.rows
@@ -249,6 +253,7 @@ func (f *Files) publish(rows *Rows) {
 	for _, c := range f.cuts {
 		s := rows.slots[c.slot]
 		s.addPiece(c.piece, fingerprints[:c.rows])
+		rows.fileBytes.Add(int64(c.size()))
 		fingerprints = fingerprints[c.rows:]
 		rows.draining.slots[c.slot] = chain{}
 	}
@@ -281,15 +286,16 @@ func (f *Files) writeBuffer(rows *Rows) (err error) {
 }
 
 // Sync makes all that has been written durable. It returns the extents that hold it, from an offset on.
-// It begins another file if the last has fileBytes.
-func (f *Files) Sync(from int64, fileBytes int) (extents []Extent, _ error) {
+// It begins another file if the last has fileBytes, or a row of a revision up to old.
+func (f *Files) Sync(from int64, fileBytes int, old tuple.Revision) (extents []Extent, _ error) {
 	if f.unsynced {
 		if err := f.out.SyncData(); err != nil {
 			return nil, err
 		}
 		f.unsynced = false
 	}
-	if last := f.last; last.End-last.Start >= int64(fileBytes) || (last.End > last.Start && last.End <= from) {
+	last := f.last
+	if isDone := last.End <= from || last.Oldest <= old; last.End-last.Start >= int64(fileBytes) || (last.End > last.Start && isDone) {
 		f.chain(Extent{Start: last.End, End: last.End})
 	}
 	for each := f.first.Load(); each != nil; each = each.next.Load() {
@@ -298,6 +304,17 @@ func (f *Files) Sync(from int64, fileBytes int) (extents []Extent, _ error) {
 		}
 	}
 	return extents, nil
+}
+
+// Oldest returns a revision that no row in the files is below.
+func (f *Files) Oldest() tuple.Revision {
+	oldest := Everything
+	for each := f.first.Load(); each != nil; each = each.next.Load() {
+		if each.End > each.Start {
+			oldest = min(oldest, max(each.Oldest, 1))
+		}
+	}
+	return oldest
 }
 
 // Remove removes the files that Sync has left out for an offset. Readers that have begun keep them open.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/platform/hugepage"
 )
 
 // preloaded is all the rows of some slots. A merge goes through its slots once for each table, and would read each
@@ -45,7 +46,7 @@ func (r *Reader) Preload(slots ident.SlotSet, pace func()) error {
 	size := r.rows.Size(slots)
 	// The room to spare is for the rows that are still in memory, and for the next merge.
 	if cap(l.data) < size.FileBytes+size.FileBytes/16 || cap(l.places) < size.Rows {
-		l.data, l.places = make([]byte, size.FileBytes+size.FileBytes/4), make([]printedPlace, size.Rows+size.Rows/4)
+		l.data, l.places = hugepage.Room[byte](size.FileBytes+size.FileBytes/2), hugepage.Room[printedPlace](size.Rows+size.Rows/2)
 	}
 	l.data, l.places, l.pieces = l.data[:0], l.places[:0], l.pieces[:0]
 	for slot := range ident.Slot(ident.Slots) {
@@ -55,7 +56,11 @@ func (r *Reader) Preload(slots ident.SlotSet, pace func()) error {
 		}
 		l.starts[slot+1] = len(l.places)
 	}
-	slices.SortFunc(l.pieces, func(a, b loadedPiece) int { return cmp.Compare(a.offset, b.offset) })
+	r.pace = pace
+	slices.SortFunc(l.pieces, func(a, b loadedPiece) int {
+		r.step(quickStepsPerPace)
+		return cmp.Compare(a.offset, b.offset)
+	})
 	for pieces := l.pieces; len(pieces) > 0; pace() {
 		n, err := l.read(r, pieces)
 		if err != nil {
@@ -72,12 +77,13 @@ func (l *preloaded) plan(rows *Rows, slot ident.Slot) {
 	start := len(l.data)
 	s, _ := rows.snapshot(slot, 0, 0, l.data, math.MaxInt)
 	l.data = s.tail
+	prints := printReader{prints: s.prints}
 	for _, p := range s.pieces {
 		l.pieces = append(l.pieces, loadedPiece{p, len(l.places)})
-		for _, bits := range s.fingerprints[:p.printed] {
+		for _, bits := range prints.next(p) {
 			l.places = append(l.places, printedPlace{fingerprint: bits})
 		}
-		l.places, s.fingerprints = append(l.places, make([]printedPlace, p.rows-p.printed)...), s.fingerprints[p.printed:]
+		l.places = append(l.places, make([]printedPlace, p.rows-p.printed)...)
 	}
 	for start < len(l.data) {
 		l.places = append(l.places, printedPlace{})
@@ -116,6 +122,25 @@ func (l *preloaded) read(r *Reader, pieces []loadedPiece) (n int, _ error) {
 		}
 	}
 	return n, nil
+}
+
+// gatherLoaded is Gather, for a slot that has been preloaded. The selected rows' fingerprints have some bits.
+func (r *Reader) gatherLoaded(sel *Selection, bits, mask uint64) {
+	places := r.loaded.of(sel.Slot)
+	for i := range places {
+		if places[i].fingerprint&mask == bits {
+			r.order = append(r.order, places[i].place)
+		}
+	}
+	selected := 0
+	for i, p := range r.order {
+		if each := r.Row(i); sel.has(&each) {
+			r.order[selected] = p
+			selected++
+		}
+		r.step(quickStepsPerPace)
+	}
+	r.order = r.order[:selected]
 }
 
 func (r *Reader) unload() {

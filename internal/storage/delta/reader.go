@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
@@ -23,6 +24,9 @@ type Reader struct {
 	found       []byte
 	order       []place
 	piece, tail []byte
+	// These are the memory of deal.
+	dealt []place
+	ends  []uint32
 	// loaded is set while found is its data.
 	loaded *preloaded
 
@@ -32,12 +36,16 @@ type Reader struct {
 	// These serve one with MaxBytes.
 	rest      []byte
 	postponed int
-	// unpaced counts the rows that have been looked at since a Pace was called.
+	// pace is the last selection's. unpaced counts the rows that have been looked at since it was called.
+	pace    func()
 	unpaced int
 }
 
 // rowsPerPace is at most about 100 µs of gathering, if each row takes a read.
 const rowsPerPace = 64
+
+// quickStepsPerPace is the like for comparisons, and for rows that are in memory.
+const quickStepsPerPace = 1024
 
 type place struct {
 	// anchor is the top of the anchor's ID, which settles most comparisons.
@@ -86,7 +94,7 @@ const keptHashes = 256
 func (r *Reader) Close() {
 	r.first.release()
 	r.unload()
-	if r.rows, r.first = nil, nil; r.HeldBytes() > keptBytes {
+	if r.rows, r.first, r.pace = nil, nil, nil; r.HeldBytes() > keptBytes {
 		*r = Reader{}
 	}
 }
@@ -96,19 +104,11 @@ func (r *Reader) HeldBytes() int { return cap(r.found) + cap(r.piece) + cap(r.ta
 
 // Gather selects rows, in the order of their arrival.
 func (r *Reader) Gather(sel Selection) error {
-	r.order, r.replaced, r.rest, r.postponed = r.order[:0], 0, nil, 0
+	r.order, r.replaced, r.rest, r.postponed, r.pace = r.order[:0], 0, nil, 0, sel.Pace
 	defer r.forgetHashes()
 	bits, mask := fingerprint(sel.Prefix)
 	if r.loaded != nil && r.loaded.slots.Has(sel.Slot) {
-		var each Row
-		for _, p := range r.loaded.of(sel.Slot) {
-			if p.fingerprint&mask != bits {
-				continue
-			}
-			if each.cut(r.found[p.start:]); sel.has(&each) {
-				r.order = append(r.order, p.place)
-			}
-		}
+		r.gatherLoaded(&sel, bits, mask)
 		return nil
 	}
 	r.unload()
@@ -117,9 +117,9 @@ func (r *Reader) Gather(sel Selection) error {
 		c = r.takeLongTail(sel, bits, mask)
 	}
 	matches := func(fingerprint uint64) bool { return fingerprint&mask == bits }
+	prints := printReader{prints: c.prints}
 	for _, p := range c.pieces {
-		fingerprints := c.fingerprints[:p.printed]
-		if c.fingerprints = c.fingerprints[p.printed:]; p.newest <= sel.After || (p.printed > 0 && !slices.ContainsFunc(fingerprints, matches)) {
+		if fingerprints := prints.next(p); p.newest <= sel.After || (p.printed > 0 && !slices.ContainsFunc(fingerprints, matches)) {
 			continue
 		}
 		r.piece = slices.Grow(r.piece[:0], p.size())[:p.size()]
@@ -174,10 +174,15 @@ func (r *Reader) take(rows []byte, sel *Selection) {
 			r.order = append(r.order, r.keep(&each, encoded))
 		}
 		rows = rest
-		if r.unpaced++; r.unpaced >= rowsPerPace && sel.Pace != nil {
-			r.unpaced = 0
-			sel.Pace()
-		}
+		r.step(rowsPerPace)
+	}
+}
+
+// step calls the pacer once in so many calls.
+func (r *Reader) step(perPace int) {
+	if r.unpaced++; r.unpaced >= perPace && r.pace != nil {
+		r.unpaced = 0
+		r.pace()
 	}
 }
 
@@ -219,19 +224,66 @@ func (r *Reader) Replaced() int { return r.replaced }
 
 // Sort orders the selected rows, which must be of one table, by position and then newest first.
 func (r *Reader) Sort() {
-	compare := func(a, b place) int {
-		if a.anchor != b.anchor {
-			return cmp.Compare(a.anchor, b.anchor)
+	start := 0
+	for _, end := range r.deal() {
+		if int(end)-start > 1 {
+			slices.SortFunc(r.order[start:end], r.compare)
 		}
-		if order := bytes.Compare(r.found[a.start:][a.restStart:a.restEnd], r.found[b.start:][b.restStart:b.restEnd]); order != 0 {
-			return order
-		}
-		x, _ := binary.Uvarint(r.found[a.start:])
-		y, _ := binary.Uvarint(r.found[b.start:])
-		return cmp.Compare(y, x)
+		start = int(end)
 	}
-	slices.SortFunc(r.order, func(a, b place) int { return cmp.Or(compare(a, b), b.start-a.start) })
-	r.order = slices.CompactFunc(r.order, func(a, b place) bool { return compare(a, b) == 0 })
+	r.order = slices.CompactFunc(r.order, func(a, b place) bool {
+		r.step(quickStepsPerPace)
+		return a.anchor == b.anchor && r.compareInAnchor(a, b) == 0
+	})
+}
+
+// deal puts the rows into buckets by their anchors, which are spread evenly over the slot, and returns where each bucket ends.
+// Most buckets then have one anchor at most.
+func (r *Reader) deal() (ends []uint32) {
+	const fewRows = 64
+	if len(r.order) <= fewRows {
+		r.ends = append(r.ends[:0], uint32(len(r.order)))
+		return r.ends
+	}
+	r.ends = append(r.ends[:0], make([]uint32, len(r.order))...)
+	bucket := func(p place) *uint32 {
+		r.step(8 * quickStepsPerPace)
+		return &r.ends[p.anchor*ident.Slots>>32*uint64(len(r.ends))>>32]
+	}
+	for _, p := range r.order {
+		*bucket(p)++
+	}
+	start := uint32(0)
+	for i, count := range r.ends {
+		r.ends[i], start = start, start+count
+	}
+	r.dealt = slices.Grow(r.dealt[:0], len(r.order))[:len(r.order)]
+	for _, p := range r.order {
+		next := bucket(p)
+		r.dealt[*next] = p
+		*next++
+	}
+	r.order, r.dealt = r.dealt, r.order
+	return r.ends
+}
+
+func (r *Reader) compare(a, b place) int {
+	if r.step(quickStepsPerPace); a.anchor != b.anchor {
+		return cmp.Compare(a.anchor, b.anchor)
+	}
+	if order := r.compareInAnchor(a, b); order != 0 {
+		return order
+	}
+	return b.start - a.start
+}
+
+func (r *Reader) compareInAnchor(a, b place) int {
+	if order := bytes.Compare(r.found[a.start:][a.restStart:a.restEnd], r.found[b.start:][b.restStart:b.restEnd]); order != 0 {
+		return order
+	}
+	x, _ := binary.Uvarint(r.found[a.start:])
+	y, _ := binary.Uvarint(r.found[b.start:])
+	return cmp.Compare(y, x)
 }
 
 func (r *Reader) at(p place) (found Row) {
@@ -243,7 +295,19 @@ func (r *Reader) at(p place) (found Row) {
 func (r *Reader) Len() int { return len(r.order) }
 
 // Row returns one of them. It is valid until the next Gather.
-func (r *Reader) Row(i int) Row { return r.at(r.order[i]) }
+func (r *Reader) Row(i int) Row {
+	r.prefetch(i + rowsAhead)
+	return r.at(r.order[i])
+}
+
+// rowsAhead is how far ahead of their use rows are prefetched. Those of one slot lie all over what Preload has read.
+const rowsAhead = 8
+
+func (r *Reader) prefetch(i int) {
+	if i < len(r.order) {
+		prefetch.Slice(r.found[r.order[i].start:], 128)
+	}
+}
 
 // Search returns the number of sorted rows whose positions are less than a key.
 func (r *Reader) Search(key []byte) int {

@@ -1,7 +1,6 @@
 package delta
 
 import (
-	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"math"
@@ -26,6 +25,8 @@ type Rows struct {
 	slots [ident.Slots]*slotRows
 	// occupied has a bit for each slot that has rows.
 	occupied slotBits
+	// fileBytes is the sum of the slots'.
+	fileBytes atomic.Int64
 	*common
 }
 
@@ -34,9 +35,7 @@ type common struct {
 	// longTailMu is taken before mu, by a reader that copies many buffered rows.
 	longTailMu sync.Mutex
 
-	// tables holds, in order, the table of every position that has been added. recent has some, by fingerprint, for the writer.
-	tables atomic.Pointer[[][]byte]
-	recent [256][]byte
+	tableSet
 	// tableSlots has, by the top of a table's fingerprint, every slot in which a row of it has been added.
 	tableSlots [1 << tableSlotsBits]slotBits
 	// dropped holds the slots whose earlier pieces are void, until the files say so.
@@ -51,8 +50,7 @@ type common struct {
 
 // slotRows are only appended to, so a copy can be read without a lock.
 type slotRows struct {
-	// fingerprints has those of the pieces, in order.
-	fingerprints    []uint64
+	prints          prints
 	pieces          []piece
 	rows, fileBytes int
 	// Once Without has replaced the slot it is retired, and has in tail the rows that the buffers then had.
@@ -73,7 +71,6 @@ type piece struct {
 // NewRows returns an empty set.
 func NewRows() *Rows {
 	r := &Rows{common: &common{filling: new(buffer), draining: new(buffer)}}
-	r.tables.Store(new([][]byte))
 	for slot := range r.slots {
 		r.slots[slot] = new(slotRows)
 	}
@@ -81,11 +78,7 @@ func NewRows() *Rows {
 }
 
 func (s *slotRows) addPiece(p piece, fingerprints []uint64) {
-	// Memory that is spare here is taken from the delta's budget, and append would leave up to half.
-	if n := len(s.fingerprints) + len(fingerprints); n > cap(s.fingerprints) {
-		s.fingerprints = append(make([]uint64, 0, n+n/4), s.fingerprints...)
-	}
-	s.fingerprints = append(s.fingerprints, fingerprints...)
+	s.prints.add(fingerprints)
 	s.pieces, s.rows, s.fileBytes = append(s.pieces, p), s.rows+int(p.rows), s.fileBytes+p.size()
 }
 
@@ -166,21 +159,34 @@ func (r *Row) cut(b []byte) (rest []byte) {
 	return rest
 }
 
-// Add adds a copy of a row. Those that a Write is to leave must come after those that it is to take.
+// Add adds copies of rows. Those that a Write is to leave must come after those that it is to take.
 // Of two with the same position and revision, the later counts.
-func (r *Rows) Add(added Row) {
-	bits, _ := fingerprint(added.Position)
-	table := added.Position[:row.TableLen(added.Position)]
-	if recent := &r.recent[bits>>56]; !bytes.Equal(*recent, table) {
-		*recent = r.noteTable(table)
+func (r *Rows) Add(added ...Row) {
+	var slots [rowsAtOnce]ident.Slot
+	var fingerprints [rowsAtOnce]uint64
+	for some := range slices.Chunk(added, rowsAtOnce) {
+		for i := range some {
+			position := some[i].Position
+			table := position[:row.TableLen(position)]
+			slots[i] = row.ReadID(position[len(table):]).Slot()
+			fingerprints[i], _ = fingerprint(position)
+			r.noteTable(table, fingerprints[i])
+		}
+		r.mu.Lock()
+		r.filling.prefetchEnds(slots[:len(some)])
+		for i := range some {
+			r.filling.add(&some[i], slots[i], fingerprints[i])
+		}
+		r.mu.Unlock()
+		for i, slot := range slots[:len(some)] {
+			r.occupied.add(slot)
+			r.slotsOfTable(fingerprints[i]).add(slot)
+		}
 	}
-	slot := row.ReadID(added.Position[len(table):]).Slot()
-	r.mu.Lock()
-	r.filling.add(&added, slot, bits)
-	r.mu.Unlock()
-	r.occupied.add(slot)
-	r.slotsOfTable(bits).add(slot)
 }
+
+// rowsAtOnce are added under one lock.
+const rowsAtOnce = 32
 
 func (c *common) slotsOfTable(fingerprint uint64) *slotBits {
 	return &c.tableSlots[fingerprint>>(64-tableSlotsBits)]
@@ -201,18 +207,6 @@ func (b *slotBits) load() (slots ident.SlotSet) {
 	}
 	return slots
 }
-
-// noteTable returns the copy that is kept of a table.
-func (c *common) noteTable(table []byte) []byte {
-	at, known := slices.BinarySearchFunc(c.Tables(), table, bytes.Compare)
-	if !known {
-		c.tables.Store(new(slices.Insert(slices.Clone(c.Tables()), at, bytes.Clone(table))))
-	}
-	return c.Tables()[at]
-}
-
-// Tables returns, in order, all the tables that the rows may be in.
-func (c *common) Tables() [][]byte { return *c.tables.Load() }
 
 // UnwrittenBytes returns the size of the rows that have been added since the last Write began.
 func (c *common) UnwrittenBytes() int {
@@ -241,17 +235,19 @@ const Everything = tuple.Revision(math.MaxUint64)
 // The receiver can still be read, and gets no more rows. No write to the files may be in progress.
 func (r *Rows) Without(slots ident.SlotSet, through tuple.Revision) *Rows {
 	next := &Rows{slots: r.slots, common: r.common}
+	next.fileBytes.Store(r.fileBytes.Load())
 	for i, word := range r.Occupied().Minus(slots) {
 		next.occupied[i].Store(word)
 	}
 	for slot := range slots.All() {
-		kept, buffered := r.retire(slot, through == Everything)
-		for len(kept.pieces) > 0 && kept.pieces[0].newest <= through {
-			p := kept.pieces[0]
-			kept.rows, kept.fileBytes = kept.rows-int(p.rows), kept.fileBytes-p.size()
-			kept.fingerprints, kept.pieces = kept.fingerprints[p.printed:], kept.pieces[1:]
+		old, buffered := r.retire(slot, through == Everything)
+		kept, prints := slotRows{}, printReader{prints: old.prints}
+		for _, p := range old.pieces {
+			if fingerprints := prints.next(p); p.newest > through || len(kept.pieces) > 0 {
+				kept.addPiece(p, fingerprints)
+			}
 		}
-		kept.fingerprints, kept.pieces = append([]uint64(nil), kept.fingerprints...), append([]piece(nil), kept.pieces...)
+		next.fileBytes.Add(int64(kept.fileBytes - r.slots[slot].fileBytes))
 		if next.slots[slot] = &kept; buffered || kept.rows > 0 {
 			next.occupied.add(slot)
 		}
@@ -283,6 +279,9 @@ type Size struct {
 	Offset int64
 }
 
+// FileBytes is that of the Size of all slots, which takes a hundred times as long to find.
+func (r *Rows) FileBytes() int { return int(r.fileBytes.Load()) }
+
 // Size measures some slots.
 func (r *Rows) Size(slots ident.SlotSet) Size {
 	size := Size{Offset: math.MaxInt64}
@@ -291,7 +290,7 @@ func (r *Rows) Size(slots ident.SlotSet) Size {
 	for slot := range slots.Intersect(r.Occupied()).All() {
 		c, buffered := r.slots[slot], int(r.filling.slots[slot].rows+r.draining.slots[slot].rows)
 		size.Rows, size.FileBytes = size.Rows+c.rows+buffered, size.FileBytes+c.fileBytes
-		size.MemoryBytes += fingerprintBytes*(cap(c.fingerprints)+buffered) + cap(c.pieces)*int(unsafe.Sizeof(piece{}))
+		size.MemoryBytes += fingerprintBytes*(c.prints.capacity+buffered) + cap(c.pieces)*int(unsafe.Sizeof(piece{}))
 		if len(c.pieces) > 0 {
 			size.Offset = min(size.Offset, c.pieces[0].offset)
 		}

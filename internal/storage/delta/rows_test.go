@@ -50,7 +50,7 @@ func (r *rig) open() (err error) {
 
 func position(slot ident.Slot, anchorType string, anchor, peer int) row.Position {
 	key := tuple.MustParse(fmt.Sprintf("%s:x#viewer@user:%d", anchorType, peer)).Key
-	return row.AppendPosition(nil, row.ByResource, ident.ID{Hi: slot.FirstID().Hi + uint64(anchor%2), Lo: uint64(anchor) << 26}, &key)
+	return row.AppendPosition(nil, row.ByResource, ident.ID{Hi: slot.FirstID().Hi + uint64(anchor%2) + uint64(anchor/4%4)<<50, Lo: uint64(anchor) << 26}, &key)
 }
 
 func (r *rig) add(revision tuple.Revision, p row.Position) {
@@ -60,9 +60,13 @@ func (r *rig) add(revision tuple.Revision, p row.Position) {
 
 func (r *rig) sync(through tuple.Revision) {
 	r.check(r.files.Write(r.rows, through, func() {}))
-	from := r.rows.Size(ident.AllSlots()).Offset
+	size := r.rows.Size(ident.AllSlots())
+	if got := r.rows.FileBytes(); got != size.FileBytes {
+		r.check(fmt.Errorf("the rows count %d bytes in files, and their slots %d", got, size.FileBytes))
+	}
+	from := size.Offset
 	var err error
-	r.extents, err = r.files.Sync(from, testFileBytes)
+	r.extents, err = r.files.Sync(from, testFileBytes, 0)
 	r.check(cmp.Or(err, r.files.Remove(from)))
 }
 

@@ -93,7 +93,8 @@ func (s *scan) add(slot ident.Slot, offset int64, rows []byte, merged tuple.Revi
 
 func (s *scan) addTo(rows *Rows) {
 	for table, slots := range s.tables {
-		bits, _ := fingerprint(rows.noteTable([]byte(table)))
+		bits, _ := fingerprint([]byte(table))
+		rows.noteTable([]byte(table), bits)
 		for slot := range slots.All() {
 			rows.slotsOfTable(bits).add(slot)
 		}

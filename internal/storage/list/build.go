@@ -88,6 +88,20 @@ func (b *Builder) Add(e Entry) bool {
 	return true
 }
 
+// AddPlain is Add, for so many entries without payloads. The builder must be SizeOnly.
+func (b *Builder) AddPlain(tag plan.Tag, limit, count int) bool {
+	e := Entry{Tag: tag, Limit: limit}
+	more := b.Add(e)
+	if count--; more && count <= limit-b.count && (b.MaxBytes == 0 || b.AddedBytes()+count*idBytes < b.MaxBytes/4) {
+		b.count, b.runBytes = b.count+count, b.runBytes+count*idBytes
+		return true
+	}
+	for ; more && count > 0; count-- {
+		more = b.Add(e)
+	}
+	return more
+}
+
 func (b *Builder) full() bool {
 	if b.limited {
 		return b.MaxBytes != 0 && b.limitedBytes+b.runBytes >= b.MaxBytes/4

@@ -55,7 +55,7 @@ func KindOf(p *plan.Plan, e *row.Edge, wildcard bool) *plan.Kind {
 
 // KindOfKey returns the kind of a relationship, or nil.
 func KindOfKey(p *plan.Plan, k *tuple.Key) *plan.Kind {
-	return p.Type(k.Resource.Type).Relation(k.Relation).Kind(k.Subject.Type, k.Subject.Relation, k.Subject.ID == tuple.Wildcard)
+	return p.RelationOf(k.Resource.Type, k.Relation).Kind(k.Subject.Type, k.Subject.Relation, k.Subject.ID == tuple.Wildcard)
 }
 
 // Change is an update, with its names resolved.
@@ -69,18 +69,24 @@ type Change struct {
 // ChangeOf resolves an update. It reports whether the change has a Kind.
 func ChangeOf(u *tuple.Update, p *plan.Plan, cluster *ident.Cluster) (Change, bool) {
 	kind := KindOfKey(p, &u.Key)
-	return Change{Update: u, Kind: kind, ResourceID: cluster.Of(u.Resource), SubjectID: cluster.Of(u.Subject.Object)}, kind != nil
+	resource, subject := cluster.OfBoth(&u.Resource, &u.Subject.Object)
+	return Change{Update: u, Kind: kind, ResourceID: resource, SubjectID: subject}, kind != nil
+}
+
+// Ends returns the key of the list that the change edits on a side, and the ID of the entry.
+func (c *Change) Ends(side Side) (key Key, peer ident.ID) {
+	switch side {
+	case Subject:
+		return SubjectKey(c.SubjectID), c.ResourceID
+	case Probe:
+		return ProbeKey(c.ResourceID, c.Kind, c.SubjectID), c.SubjectID
+	default:
+		return c.ResourceID, c.SubjectID
+	}
 }
 
 // Edit returns what the change does to the list of a side that Holds its kind, and that list's key.
 func (c *Change) Edit(side Side, limits Limits) (Key, Edit) {
-	key, peer := c.ResourceID, c.SubjectID
-	switch side {
-	case Subject:
-		key, peer = SubjectKey(c.SubjectID), c.ResourceID
-	case Probe:
-		key = ProbeKey(c.ResourceID, c.Kind, c.SubjectID)
-	case Resource:
-	}
+	key, peer := c.Ends(side)
 	return key, Edit{Entry: Entry{Tag: c.Kind.Tag, ID: peer, Payload: c.Payload, Limit: limits.Of(side, c.Kind)}, Remove: c.Delete}
 }

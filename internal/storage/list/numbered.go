@@ -42,6 +42,15 @@ func (n Numbered) At(i int) (plan.Tag, uint32) {
 	return plan.Tag(binary.BigEndian.Uint16(entry)), le.Uint32(entry[2:])
 }
 
+// All is for range. It gives each entry's tag and number.
+func (n Numbered) All(yield func(plan.Tag, uint32) bool) {
+	for i := 0; i <= len(n)-NumberedBytes; i += NumberedBytes {
+		if entry := (*[NumberedBytes]byte)(n[i : i+NumberedBytes]); !yield(plan.Tag(binary.BigEndian.Uint16(entry[:])), binary.LittleEndian.Uint32(entry[2:])) {
+			return
+		}
+	}
+}
+
 // runEnd returns the index after the run that begins with entry i.
 func (n Numbered) runEnd(i int) (_ plan.Tag, end int) {
 	tag, _ := n.At(i)

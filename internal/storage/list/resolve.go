@@ -1,6 +1,8 @@
 package list
 
 import (
+	"slices"
+
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
@@ -13,26 +15,28 @@ type Resolved struct {
 	Changes []Change
 }
 
-// Room is memory for resolving an ordinary batch of records, again and again.
+// Room is memory for resolving one step of a change.RecordDecoder, again and again.
 type Room struct {
-	resolved [128]Resolved
-	changes  [512]Change
+	resolved [change.StepRecords]Resolved
+	changes  []Change
 }
 
 // Take returns room for some records and their changes, in place of what it last returned.
 func (r *Room) Take(records, changes int) ([]Resolved, []Change) {
-	if records > len(r.resolved) || changes > len(r.changes) {
+	if records > len(r.resolved) || changes > change.ReusedUpdates {
 		return make([]Resolved, records), make([]Change, changes)
 	}
+	r.changes = slices.Grow(r.changes[:0], changes)
 	return r.resolved[:records], r.changes[:changes]
 }
 
 // Resolve resolves a record under the plan that was in force before it. It puts the changes in room, if they fit.
 func Resolve(record *change.Record, p *plan.Plan, cluster *ident.Cluster, room []Change) Resolved {
-	changes := room[:0]
-	for i := range record.Updates {
-		c, _ := ChangeOf(&record.Updates[i], p, cluster)
-		changes = append(changes, c)
+	changes := slices.Grow(room[:0], len(record.Updates))[:len(record.Updates)]
+	for i := range changes {
+		c, u := &changes[i], &record.Updates[i]
+		c.Update, c.Kind = u, KindOfKey(p, &u.Key)
+		c.ResourceID, c.SubjectID = cluster.OfBoth(&u.Resource, &u.Subject.Object)
 	}
 	return Resolved{Record: record, Changes: changes}
 }

@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 )
 
 // ShortKey is the low bits of a Key. They find a copy, and stand for another list too seldom to cost anything.
@@ -30,6 +31,9 @@ const maxTouched = 1 << 18
 // Numbers without a size are varints. A set of inner objects' lists alone has the fingerprint's complement, so that it is not taken for a whole one.
 // If even those are too many, it has only its kinds, and the lowest bit of that is flipped.
 type Touched struct {
+	// Pace is called between the steps of a sort.
+	Pace func()
+
 	plan    *plan.Plan
 	cluster *ident.Cluster
 	kinds   map[*plan.Kind]bool
@@ -45,7 +49,7 @@ type Touched struct {
 
 // NewTouched returns an empty set.
 func NewTouched(p *plan.Plan, cluster *ident.Cluster) *Touched {
-	return &Touched{plan: p, cluster: cluster, kinds: map[*plan.Kind]bool{}}
+	return &Touched{Pace: func() {}, plan: p, cluster: cluster, kinds: map[*plan.Kind]bool{}}
 }
 
 // NewInnerTouched returns an empty set that takes only the lists of inner objects as resources, which are all that a halo has.
@@ -114,7 +118,7 @@ func (t *Touched) Join(other *Touched) {
 // bound sorts the keys if there are more than so many, and gives up if too many are left.
 func (t *Touched) bound(unsorted int) {
 	if len(t.keys) > unsorted {
-		slices.Sort(t.keys)
+		pace.Sort(t.keys, t.Pace)
 		if t.keys = slices.Compact(t.keys); len(t.keys) > maxTouched {
 			t.keys, t.kindsOnly, t.unknown = nil, t.innerOnly, !t.innerOnly
 		}

@@ -7,7 +7,6 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
 // The rows of a large import are not in the log, so the nodes' copies are all that there is.
@@ -18,7 +17,7 @@ import (
 //   - Counting. A copy counts only if its node vouches for the slot (Vouch), and only if that node cannot be removed
 //     from the placement before another has the rows (holding.counted in package bulk).
 //   - Dropping. A node that no longer owns a slot keeps it until an owner in its region vouches for it (release).
-//   - Giving. A node gives the imports that it has, even of slots that it does not own or serve (disk.givable), and one
+//   - Giving. A node gives the imports that it has, even of slots that it does not own or serve (holdings.givable), and one
 //     that lacks rows asks every member in the end (Routes.suppliers).
 
 const vouchMethod = "replica.vouch"
@@ -71,9 +70,7 @@ func (r *Replica) release(ctx context.Context, routes *Routes, surplus ident.Slo
 	kept := surplus
 	for _, table := range routes.copyTables()[0] {
 		for owner, slots := range table.Split(kept) {
-			asking, cancel := context.WithTimeout(ctx, connectTimeout)
-			reply, err := mesh.Call[tuple.Revision, pledge](asking, r.config.Endpoint, mesh.Named(owner.Name, owner.Addr), vouchMethod, routes.Revision)
-			cancel()
+			reply, err := callWithin[pledge](ctx, r, connectTimeout, owner, vouchMethod, routes.Revision)
 			if err == nil && reply.Name == owner.Name {
 				kept = kept.Minus(slots.Intersect(reply.Slots))
 			}

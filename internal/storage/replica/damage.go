@@ -3,9 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -18,6 +20,14 @@ const (
 )
 
 func (r *Replica) path(name string) string { return r.config.FS.PathJoin(r.config.Dir, name) }
+
+// Purged is that of the store, but zero while a corrupt one is set aside.
+func (r *Replica) Purged() tuple.Revision {
+	if _, err := r.config.FS.Stat(r.path(corruptDir)); !errors.Is(err, fs.ErrNotExist) {
+		return 0
+	}
+	return r.store.Purged()
+}
 
 // openStore opens the store or, if it is corrupt, sets it aside and starts an empty one.
 func (r *Replica) openStore() (*store.Store, error) {

@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -33,11 +34,11 @@ type disk struct {
 	logger *slog.Logger
 
 	room     *semaphore.Weighted
-	queued   signal
-	advanced signal
+	queued   pause.Signal
+	advanced pause.Signal
 	// needed is the newest revision that should be written without gathering.
 	needed  atomic.Uint64
-	hurried signal
+	hurried pause.Signal
 	queueMu sync.Mutex // guards queue and weight
 	queue   []change.Record
 	weight  int64
@@ -77,13 +78,13 @@ func (d *disk) enqueue(ctx context.Context, records []change.Record) error {
 	}
 	d.queueMu.Lock()
 	for _, record := range records {
-		record.Updates = nil // The store has taken them, and their memory is about to be reused.
+		record.Updates, record.Filter, record.Cleared = nil, nil, nil // The store has taken its rows, and their memory is about to be reused.
 		d.queue = append(d.queue, record)
 	}
 	d.weight += weight
 	crowded := d.weight >= gatherChanges
 	d.queueMu.Unlock()
-	d.queued.notify()
+	d.queued.Notify()
 	// After a schema or an import, caches start again from the disk.
 	if last := &records[len(records)-1]; crowded || (last.Kind != change.Write && last.Kind != change.Tick) {
 		d.hurry(last.Revision)
@@ -95,14 +96,14 @@ func (d *disk) enqueue(ctx context.Context, records []change.Record) error {
 func (d *disk) hurry(through tuple.Revision) {
 	for needed := d.needed.Load(); needed < uint64(through); needed = d.needed.Load() {
 		if d.needed.CompareAndSwap(needed, uint64(through)) {
-			d.hurried.notify()
+			d.hurried.Notify()
 		}
 	}
 }
 
 // take returns all that is queued, once there is something and it has had time to gather. It reuses spare.
 func (d *disk) take(ctx context.Context, spare []change.Record) (batch []change.Record, weight int64, _ error) {
-	err := d.queued.until(ctx, func() bool {
+	err := d.queued.Until(ctx, func() bool {
 		d.queueMu.Lock()
 		defer d.queueMu.Unlock()
 		return len(d.queue) > 0
@@ -112,7 +113,7 @@ func (d *disk) take(ctx context.Context, spare []change.Record) (batch []change.
 	}
 	gathering, cancel := context.WithTimeout(ctx, gatherTime)
 	defer cancel()
-	_ = d.hurried.until(gathering, func() bool { return d.needed.Load() > uint64(d.store.Applied()) }) // Or time is up.
+	_ = d.hurried.Until(gathering, func() bool { return d.needed.Load() > uint64(d.store.Applied()) }) // Or time is up.
 	d.queueMu.Lock()
 	defer d.queueMu.Unlock()
 	clear(spare)
@@ -132,7 +133,7 @@ func (d *disk) run(ctx context.Context) error {
 		if err := d.inTurn(ctx, func() error { return d.apply(batch) }); err != nil {
 			return err
 		}
-		d.advanced.notify()
+		d.advanced.Notify()
 		d.room.Release(weight)
 	}
 }
@@ -140,7 +141,7 @@ func (d *disk) run(ctx context.Context) error {
 func (d *disk) apply(records []change.Record) error {
 	for {
 		err := d.store.Apply(records)
-		missing, ok := errors.AsType[*store.MissingShareError](err)
+		missing, ok := errors.AsType[*store.MissingPartitionError](err)
 		if !ok {
 			return err
 		}
@@ -174,7 +175,7 @@ func (d *disk) reset(ctx context.Context, to change.Checkpoint) error {
 		return err
 	}
 	defer d.room.Release(queueCapacity)
-	defer d.advanced.notify()
+	defer d.advanced.Notify()
 	return d.inTurn(ctx, func() error {
 		if err := d.withdraw(d.held.Whole.Union(d.filling)); err != nil {
 			return err

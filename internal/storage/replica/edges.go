@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -18,7 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-// edgesMethod belongs to format.Level2. Each of a page's rows is
+// Each row of a page of edgesMethod is
 //
 //	index of its kind times two, plus one if a resource follows | the resource's ID, unless it is the last row's | the subject's ID | payload
 const edgesMethod = "replica.edges"
@@ -31,7 +30,7 @@ type EdgeQuery struct {
 	Revision tuple.Revision
 	Kinds    []*plan.Kind
 	Imported bool
-	// Staged holds the parts of an import that has yet to be committed. It needs format.Level4.
+	// Staged holds the parts of an import that has yet to be committed.
 	Staged []store.ImportID
 	// Urgent has an import read without giving way to checks, on half of the cores.
 	Urgent bool
@@ -39,11 +38,10 @@ type EdgeQuery struct {
 
 // edgesRequest names kinds by their filters, so it depends on no plan.
 type edgesRequest struct {
-	Revision tuple.Revision
-	Kinds    []tuple.Filter
-	Slots    ident.SlotSet
-	After    row.Position
-	// These belong to format.Level4.
+	Revision         tuple.Revision
+	Kinds            []tuple.Filter
+	Slots            ident.SlotSet
+	After            row.Position
 	Imported, Urgent bool
 	Staged           []store.ImportID `cbor:",omitempty"`
 }
@@ -54,13 +52,8 @@ func (edgesRequest) ExpectsBulk() {}
 // EachEdge visits the relationships wherever they are held, a page at a time and from several goroutines.
 func (r *Replica) EachEdge(ctx context.Context, q EdgeQuery, visit func([]list.Edge) error) error {
 	defer r.Pin(q.Revision - 1)()
-	head, err := r.Await(ctx, q.Revision)
-	if err != nil {
+	if _, err := r.Await(ctx, q.Revision); err != nil {
 		return err
-	}
-	read := r.readEdges
-	if q.Imported && head.Format < format.Level4 {
-		read = r.readImportedEdges
 	}
 	readers, ctx := errgroup.WithContext(ctx)
 	// Each reader takes a range of slots, which in a wide cell is spread over all the owners.
@@ -73,7 +66,7 @@ func (r *Replica) EachEdge(ctx context.Context, q EdgeQuery, visit func([]list.E
 		for slot := ident.Slots * reader / count; slot < ident.Slots*(reader+1)/count; slot++ {
 			slots.Add(ident.Slot(slot))
 		}
-		readers.Go(func() error { return read(ctx, &q, slots, visit) })
+		readers.Go(func() error { return r.readEdges(ctx, &q, slots, visit) })
 	}
 	return readers.Wait()
 }
@@ -100,27 +93,6 @@ func (r *Replica) readEdges(ctx context.Context, q *EdgeQuery, slots ident.SlotS
 	return readPages(ctx, r, q.Revision, slots, nil, edgesMethod, local, ask, func(rows []byte, slots *ident.SlotSet) (err error) {
 		if edges, err = appendEdges(edges[:0], rows, q.Kinds, slots); err != nil {
 			return err
-		}
-		return visit(edges)
-	})
-}
-
-// readImportedEdges asks for names, which takes several times as long, since that is all that earlier releases send of an import.
-func (r *Replica) readImportedEdges(ctx context.Context, q *EdgeQuery, slots ident.SlotSet, visit func([]list.Edge) error) error {
-	t, cluster := q.Kinds[0].Relation.Type, r.Cluster()
-	request := importedRequest{Revision: q.Revision, Range: tuple.Filter{ResourceType: t.Name}, Filters: q.filters(), Slots: slots}
-	var edges []list.Edge
-	return r.readImported(ctx, request, nil, func(updates []tuple.Update) error {
-		edges = edges[:0]
-		for i := range updates {
-			u := &updates[i]
-			kind := t.Relation(u.Relation).Kind(u.Subject.Type, u.Subject.Relation, u.Subject.ID == tuple.Wildcard)
-			if u.Delete {
-				u.Payload = tuple.Payload{Expires: 1} // It came expired.
-			}
-			if slices.Contains(q.Kinds, kind) {
-				edges = append(edges, list.Edge{Kind: kind, Resource: cluster.Of(u.Resource), Subject: cluster.Of(u.Subject.Object), Payload: u.Payload})
-			}
 		}
 		return visit(edges)
 	})

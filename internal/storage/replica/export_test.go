@@ -5,13 +5,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/platform/mesh"
-	"quillhouse.example/pemba/internal/storage/list"
 )
-
-// EachEdgeByName is EachEdge for an import, as it is read before format.Level4.
-func (r *Replica) EachEdgeByName(ctx context.Context, q EdgeQuery, visit func([]list.Edge) error) error {
-	return r.readImportedEdges(ctx, &q, ident.AllSlots(), visit)
-}
 
 // BeforeEachScan has the node call a function before it scans for a peer.
 func (r *Replica) BeforeEachScan(call func(context.Context)) {
@@ -31,6 +25,6 @@ func (r *Replica) BeforeEachEdgePage(call func(context.Context)) {
 
 // Copied returns the slots that are whole, or lack only imports.
 func (r *Replica) Copied(ctx context.Context) ident.SlotSet {
-	whole, lacking, _ := r.disk.holds(ctx)
-	return whole.Union(lacking)
+	held, _ := r.disk.holdings(ctx)
+	return held.Whole.Union(held.lacking())
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
@@ -18,7 +17,7 @@ import (
 
 // Observer hears of every record, whoever owns it. Calls never overlap, and each comes before its head is
 // published. They must be quick, and must neither modify nor keep the records, their updates or their changes.
-// They may keep the strings in those.
+// They may keep payloads, but no names: those lie in memory that the next records reuse.
 type Observer interface {
 	// Apply gives the next records in order. A Schema, Import or Placement record is always the last of its call,
 	// so all its changes were resolved under the plan of the head before.
@@ -51,13 +50,9 @@ type follower struct {
 	at Snapshot
 	// updates counts those since the store was last asked for room.
 	updates int
-	// spell is the records that have come without a gap, and tookAt is when the last of them had been taken.
-	spell  pace.Spell
-	tookAt time.Time
+	// spell is the records that have come without a gap.
+	spell pace.Spell
 }
-
-// spellGap is longer than decoding the next records takes.
-const spellGap = 200 * time.Microsecond
 
 func (r *Replica) follow(ctx context.Context) error {
 	f := &follower{Replica: r, at: *r.Head()}
@@ -66,13 +61,10 @@ func (r *Replica) follow(ctx context.Context) error {
 	}
 	for {
 		var fatal error
-		err := r.log.Follow(ctx, f.at.Revision, func(records []change.Record) error {
-			if time.Since(f.tookAt) > spellGap {
-				f.spell = pace.Spell{}
-			}
+		err := r.log.FollowBorrowed(ctx, f.at.Revision, func(records []change.Record) error {
 			f.spell.Step()
 			fatal = f.take(ctx, records)
-			f.tookAt = time.Now()
+			f.spell.Pause()
 			return fatal
 		})
 		if fatal == nil && errors.Is(err, change.ErrTrimmed) {
@@ -180,7 +172,7 @@ func (f *follower) jump(to change.Checkpoint) error {
 		return err
 	}
 	if to.PlacementRevision != 0 {
-		if err := f.place(to.PlacementRevision, to.Placement); err != nil {
+		if err := f.place(to.PlacementRevision, to.Time, to.Placement); err != nil {
 			return err
 		}
 	}
@@ -204,7 +196,7 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 		case change.Placement:
 			f.at.Format = record.Format()
 			first := f.Routes().Placement == nil
-			if err = f.place(record.Revision, record.Data); err == nil && first {
+			if err = f.place(record.Revision, record.Time, record.Data); err == nil && first {
 				err = f.disk.begin(ctx, f.Routes().Placement.Slots(f.config.Self.Name))
 			}
 		case change.Import:
@@ -246,12 +238,19 @@ func (f *follower) awaitRoom(ctx context.Context, records []change.Record) error
 	return f.store.AwaitRoom(ctx)
 }
 
-func (f *follower) place(revision tuple.Revision, encoded []byte) error {
+func (f *follower) place(revision tuple.Revision, at tuple.Time, encoded []byte) error {
 	p, err := placement.Decode(encoded)
 	if err != nil {
 		return fmt.Errorf("revision %d: %w", revision, err)
 	}
 	routes := newRoutes(f.config.Self, p, revision)
+	switch routes.Time = at; {
+	case routes.lists(f.config.Self):
+	case f.Routes().lists(f.config.Self):
+		routes.listedAt = f.Head().Time
+	default:
+		routes.listedAt = f.Routes().listedAt
+	}
 	f.router.place(routes)
 	relays := map[string]string{}
 	for _, m := range routes.Region() {
@@ -269,6 +268,7 @@ func (f *follower) publish(records []list.Resolved) {
 		return
 	}
 	head := new(f.at)
+	head.AwaitsUpgrade = head.Format < f.oldest
 	f.observers.mu.Lock()
 	defer f.observers.mu.Unlock()
 	if f.Cluster() == nil {
@@ -283,7 +283,7 @@ func (f *follower) publish(records []list.Resolved) {
 		}
 	}
 	f.head.Store(head)
-	f.newHead.notify()
+	f.newHead.Notify()
 }
 
 // persist repeats a call to the log until it succeeds or the context ends.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
@@ -24,30 +23,26 @@ type gapRequest struct {
 
 // fetchGap fills the gap for as many of its slots as the peer can, and returns those.
 func (r *Replica) fetchGap(ctx context.Context, peer *placement.Member, gap store.Gap) (offered ident.SlotSet, _ error) {
-	opening, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	stream, err := r.config.Endpoint.OpenStream(opening, mesh.Named(peer.Name, peer.Addr), gapService)
-	if err != nil {
-		return offered, err
-	}
-	defer stream.Close()
-	defer context.AfterFunc(ctx, stream.Close)()
-	stalled := time.AfterFunc(stallTimeout, stream.Close)
-	defer stalled.Stop()
-	if err := cmp.Or(stream.SendValue(gapRequest{gap, r.asRecipient()}), stream.RecvValue(&offered)); err != nil {
-		return offered, err
-	}
-	if gap.Slots = gap.Slots.Intersect(offered); gap.Slots.Empty() {
-		return gap.Slots, nil
-	}
-	return gap.Slots, r.store.IngestGap(ctx, gap, func() ([]byte, error) {
-		stalled.Reset(stallTimeout)
-		frame, err := stream.Recv()
-		if err == nil && len(frame) == 0 {
-			return nil, errCannotGive
+	err := r.withStream(ctx, peer, gapService, func(stream *mesh.Stream) error {
+		stalled := closeIfStalled(stream)
+		defer stalled.Stop()
+		if err := cmp.Or(stream.SendValue(gapRequest{gap, r.asRecipient()}), stream.RecvValue(&offered)); err != nil {
+			return err
 		}
-		return frame, err
+		if offered = gap.Slots.Intersect(offered); offered.Empty() {
+			return nil
+		}
+		gap.Slots = offered
+		return r.store.IngestGap(ctx, gap, func() ([]byte, error) {
+			stalled.Reset(stallTimeout)
+			frame, err := stream.Recv()
+			if err == nil && len(frame) == 0 {
+				return nil, errCannotGive
+			}
+			return frame, err
+		})
 	})
+	return offered, err
 }
 
 func (r *Replica) serveGap(ctx context.Context, stream *mesh.Stream) {
@@ -56,8 +51,8 @@ func (r *Replica) serveGap(ctx context.Context, stream *mesh.Stream) {
 		return
 	}
 	withdrawals := r.disk.withdrawals.Load()
-	givable, err := r.disk.givable(ctx, request.Revisions)
-	if request.Slots = request.Slots.Intersect(givable); err != nil || stream.SendValue(request.Slots) != nil || request.Slots.Empty() {
+	held, err := r.disk.holdings(ctx)
+	if request.Slots = request.Slots.Intersect(held.givable(request.Revisions)); err != nil || stream.SendValue(request.Slots) != nil || request.Slots.Empty() {
 		return
 	}
 	ctx = r.upkeep(ctx)

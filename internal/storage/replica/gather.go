@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/peers"
 )
 
 const (
@@ -19,11 +20,12 @@ const (
 	// hedgeGrowth times longer, so that a scan that is merely long does not start on every copy.
 	firstHedge  = 150 * time.Millisecond
 	hedgeGrowth = 4
-	// latestFirstHedge bounds what a hedgeDelay makes of firstHedge.
-	latestFirstHedge = 2 * time.Second
 	// suspicion is how long a member that others had to answer for is asked only as a last resort.
 	suspicion = 2 * time.Second
 )
+
+// scanPatience is what a hedgeDelay makes of firstHedge.
+var scanPatience = peers.Patience{Factor: 2, Most: 2 * time.Second}
 
 // part is one member's answer about some slots.
 type part[T any] struct {
@@ -105,7 +107,7 @@ func gatherAfter[T any](ctx context.Context, r *Replica, hedge time.Duration, at
 	}
 	for p := range unanswered {
 		if p.member != nil && p.round < parts[len(parts)-1].round {
-			r.suspects.add(p.member.Name)
+			r.suspects.Add(p.member.Name, time.Now(), suspicion)
 		}
 	}
 	return parts, nil
@@ -137,7 +139,7 @@ func whyMissing[T any](missing ident.SlotSet, failures []*part[T]) error {
 // rounds chooses whom each round of one read asks.
 type rounds struct {
 	routes   *Routes
-	suspects *suspects
+	suspects *peers.Suspects
 	tried    int // tables
 	deferred map[*placement.Member]*ident.SlotSet
 }
@@ -149,49 +151,28 @@ func (r *rounds) next(missing ident.SlotSet) map[*placement.Member]*ident.SlotSe
 		if r.tried == 0 {
 			local = missing.Intersect(r.routes.served)
 		}
-		shares := tables[r.tried].Split(missing.Minus(local))
+		partitions := tables[r.tried].Split(missing.Minus(local))
 		r.tried++
-		delete(shares, r.routes.Self)
-		for member, slots := range shares {
-			if r.suspects.has(member.Name) {
+		delete(partitions, r.routes.Self)
+		for member, slots := range partitions {
+			if r.suspects.Has(member.Name, time.Now()) {
 				if r.deferred == nil {
 					r.deferred = map[*placement.Member]*ident.SlotSet{}
 				}
 				r.deferred[member] = slots
-				delete(shares, member)
+				delete(partitions, member)
 			}
 		}
 		if !local.Empty() {
-			shares[nil] = &local
+			partitions[nil] = &local
 		}
-		if len(shares) > 0 {
-			return shares
+		if len(partitions) > 0 {
+			return partitions
 		}
 	}
-	shares := r.deferred
+	partitions := r.deferred
 	r.deferred = nil
-	return shares
-}
-
-// suspects remembers which members have lately left a read waiting.
-type suspects struct {
-	mu    sync.Mutex // guards until
-	until map[string]time.Time
-}
-
-func (s *suspects) has(name string) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return time.Now().Before(s.until[name])
-}
-
-func (s *suspects) add(name string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.until == nil {
-		s.until = map[string]time.Time{}
-	}
-	s.until[name] = time.Now().Add(suspicion)
+	return partitions
 }
 
 // hedgeDelay is how long a scan waits for its first round. When every node is short of time, scans are late wherever they
@@ -220,7 +201,7 @@ func (d *hedgeDelay) noteUnaided(began, now time.Time) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if extended := min(2*took, latestFirstHedge); extended >= d.extended || !now.Before(d.until) {
+	if extended := scanPatience.Beside(took); extended >= d.extended || !now.Before(d.until) {
 		d.extended, d.until = extended, now.Add(suspicion)
 	}
 }

@@ -9,12 +9,11 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
 const (
 	getMethod = "replica.get"
-	// maxGetKeys relationships fit one reply, even with the largest contexts. An earlier release always sends those.
+	// maxGetKeys relationships fit one reply, even with the largest contexts.
 	maxGetKeys = 2048
 )
 
@@ -49,43 +48,29 @@ func (r *Replica) get(ctx context.Context, snapshot *Snapshot, keys []tuple.Key,
 }
 
 func (r *Replica) getPage(ctx context.Context, snapshot *Snapshot, keys []tuple.Key, bare bool) ([]Found, error) {
-	var needed ident.SlotSet
-	slotOf := make([]ident.Slot, len(keys))
+	indexes, slots := make([]int, len(keys)), make([]ident.Slot, len(keys))
 	for i, key := range keys {
-		slotOf[i] = r.Cluster().Of(key.Resource).Slot()
-		needed.Add(slotOf[i])
+		indexes[i], slots[i] = i, r.Cluster().Of(key.Resource).Slot()
 	}
-	found := make([]Found, len(keys))
-	type answer struct {
-		indexes []int
-		found   []Found
-	}
-	parts, err := gather(ctx, r, snapshot.Revision, needed, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (a answer, err error) {
+	ask := func(ctx context.Context, m *placement.Member, slots ident.SlotSet, indexes []int) ([]Found, error) {
 		request := getRequest{At: snapshot.Revision, Now: snapshot.Time, Slots: slots, Bare: bare}
-		for i, key := range keys {
-			if slots.Has(slotOf[i]) {
-				a.indexes, request.Keys = append(a.indexes, i), tuple.AppendKey(request.Keys, key)
-			}
+		for _, i := range indexes {
+			request.Keys = tuple.AppendKey(request.Keys, keys[i])
 		}
-		if m == nil {
-			a.found, err = r.getLocal(ctx, request)
-		} else {
-			a.found, err = mesh.Call[getRequest, []Found](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), getMethod, request)
+		found, err := call(ctx, r, m, getMethod, r.getLocal, request)
+		if err == nil && len(found) != len(indexes) {
+			err = fmt.Errorf("asked about %d relationships, and was told of %d", len(indexes), len(found))
 		}
-		if err == nil && len(a.found) != len(a.indexes) {
-			err = fmt.Errorf("asked about %d relationships, and was told of %d", len(a.indexes), len(a.found))
-		}
-		return a, err
-	})
-	if err != nil {
-		return nil, err
+		return found, err
 	}
+	parts, err := gatherItems(ctx, r, snapshot.Revision, indexes, func(i int) ident.Slot { return slots[i] }, ask)
+	found := make([]Found, len(keys))
 	for _, part := range parts {
-		for j, i := range part.value.indexes {
-			found[i] = part.value.found[j]
+		for j, i := range part.value.items {
+			found[i] = part.value.reply[j]
 		}
 	}
-	return found, nil
+	return found, err
 }
 
 type getRequest struct {

@@ -46,11 +46,17 @@ func (r *Replica) Replay(ctx context.Context, after tuple.Revision, through *Sna
 }
 
 // Identify returns what tells the record at a revision from that of any other cluster or history: its term and its time.
+// It waits for as long as the node is behind the log or cannot reach it, since only a fresh node knows that a revision is absent.
 func (r *Replica) Identify(ctx context.Context, revision tuple.Revision) (string, error) {
-	at, err := r.Kept(ctx, revision)
-	if err == nil {
-		err = r.AwaitDisk(ctx, revision)
+	for {
+		wasFresh := r.Fresh()
+		if err := r.AwaitDisk(ctx, revision); err == nil {
+			break
+		} else if ctx.Err() != nil || (wasFresh && r.Head().Revision < revision) {
+			return "", err
+		}
 	}
+	at, err := r.Kept(ctx, revision)
 	if err != nil {
 		return "", err
 	}

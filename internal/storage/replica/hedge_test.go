@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -87,6 +88,45 @@ func TestPagesAreNotMultipliedWhileScansAreLateEverywhere(t *testing.T) {
 		})
 		if err != nil || found.Load() != 1 || servedElsewhere.Load() > 0 {
 			t.Errorf("it found %d edges, and other regions were asked for %d pages: %v", found.Load(), servedElsewhere.Load(), err)
+		}
+	})
+}
+
+func TestAFloodOfExportsReachesOtherRegionsOnlyAFewPagesAtATime(t *testing.T) {
+	simulate(t, testcluster.Options{Regions: 3, Nodes: 2, Cells: 1}, func(t *testing.T, c *testcluster.Cluster) {
+		asker := c.Nodes[0]
+		snapshot := snapshotAt(t, asker, testcluster.NewLedger(asker).Write(20))
+		var crowded atomic.Bool
+		for _, p := range c.Nodes {
+			var scanning atomic.Int64
+			p.Node.Replica.BeforeEachScan(func(ctx context.Context) {
+				if p.Region == asker.Region {
+					pause.For(ctx, time.Hour)
+					return
+				}
+				if scanning.Add(1) > 20 { // Some that have been cancelled may have yet to end.
+					crowded.Store(true)
+				}
+				pause.For(ctx, 100*time.Millisecond)
+				scanning.Add(-1)
+			})
+		}
+		scan := func(rows int) {
+			if _, _, err := asker.Node.Replica.Scan(t.Context(), snapshot, tuple.Filter{Relation: "viewer"}, "", rows); err != nil {
+				t.Error(err)
+			}
+		}
+		var flood sync.WaitGroup
+		for range 100 {
+			flood.Go(func() { scan(10_000) })
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		if scan(100); time.Since(began) > time.Second {
+			t.Errorf("a small read waited %v behind the flood", time.Since(began))
+		}
+		if flood.Wait(); crowded.Load() {
+			t.Error("a node of another region had many of the flood's pages at once")
 		}
 	})
 }

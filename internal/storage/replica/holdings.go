@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -91,21 +92,25 @@ func (d *disk) markEnrolled() error {
 }
 
 // Enrolled reports whether this disk has ever served a member. If so and the placement lacks the node, it has left.
-func (r *Replica) Enrolled(ctx context.Context) (enrolled bool, err error) {
-	err = r.disk.inTurn(ctx, func() error {
-		enrolled = r.disk.held.Enrolled
+func (r *Replica) Enrolled(ctx context.Context) (bool, error) {
+	held, err := r.disk.holdings(ctx)
+	return held.Enrolled, err
+}
+
+// holdings returns a copy of the disk's.
+func (d *disk) holdings(ctx context.Context) (held holdings, _ error) {
+	err := d.inTurn(ctx, func() error {
+		held = d.held
+		held.Missed = slices.Clone(held.Missed) // No list of revisions is ever changed in place.
 		return nil
 	})
-	return enrolled, err
+	return held, err
 }
 
 // tidy empties every partial slot that cannot be mended. No fill may be in progress.
 func (d *disk) tidy(ctx context.Context) error {
-	var slots ident.SlotSet
-	err := d.inTurn(ctx, func() error {
-		slots = d.held.Partial.Minus(d.held.lacking())
-		return nil
-	})
+	held, err := d.holdings(ctx)
+	slots := held.Partial.Minus(held.lacking())
 	if err != nil || slots.Empty() {
 		return err
 	}

@@ -69,7 +69,7 @@ func (r *Replica) rangesOf(filters []tuple.Filter) (ranges []tuple.Filter) {
 }
 
 // slotsByOwner divides the slots that a scan reads, so that only one node's page is in hand at a time.
-func (r *Replica) slotsByOwner(f tuple.Filter) (shares []ident.SlotSet) {
+func (r *Replica) slotsByOwner(f tuple.Filter) (partitions []ident.SlotSet) {
 	slots := ident.AllSlots()
 	if slot, single := store.ScanSlot(r.Cluster(), f); single {
 		slots = ident.SlotSet{}
@@ -79,10 +79,10 @@ func (r *Replica) slotsByOwner(f tuple.Filter) (shares []ident.SlotSet) {
 	if len(tables) == 0 {
 		return []ident.SlotSet{slots}
 	}
-	for _, share := range tables[0].Split(slots) {
-		shares = append(shares, *share)
+	for _, partition := range tables[0].Split(slots) {
+		partitions = append(partitions, *partition)
 	}
-	return shares
+	return partitions
 }
 
 func (r *Replica) readImported(ctx context.Context, first importedRequest, mayRead func() error, visit func([]tuple.Update) error) error {

@@ -35,9 +35,6 @@ func (r *Replica) proposeInitial(ctx context.Context) error {
 	initial = initial.WithFormat(r.config.Format.Reads())
 	turn := min(max(0, slices.Index(initial.Members(), initial.Member(r.config.Self.Name))), lastTurn)
 	for delay := time.Duration(turn) * proposalTurn; ; delay = retryPause {
-		if err := initial.CheckFormat(); err != nil {
-			return err
-		}
 		checkpoint, err := persist(ctx, r.log.Checkpoint)
 		if err != nil || checkpoint.PlacementRevision != 0 {
 			return err
@@ -48,7 +45,7 @@ func (r *Replica) proposeInitial(ctx context.Context) error {
 		_, err = r.ProposePlacement(ctx, initial, checkpoint.Revision)
 		switch {
 		case err == nil || errors.Is(err, change.ErrConflict) || ctx.Err() != nil:
-		case fault.From(err).Code == codes.FailedPrecondition && initial.Format() > format.Level1:
+		case fault.From(err).Code == codes.FailedPrecondition && initial.Format() > format.Oldest:
 			r.logger.Warn("the cluster's first placement will have an earlier format, until every member has been upgraded", "cause", err)
 			initial = initial.WithFormat(initial.Format() - 1)
 		default:

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// linksMethod belongs to format.Level4. A page is
+	// A page of linksMethod is
 	//
 	//	rows examined | count of links | for each: the resource's id, the subject's id, the payload
 	linksMethod = "replica.links"

@@ -12,7 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
-// Each row of a page of manyImportedMethod is a slot, a revision and an update. It needs format.Level5.
+// Each row of a page of manyImportedMethod is a slot, a revision and an update.
 const manyImportedMethod = "replica.manyimported"
 
 type manyImportedRequest struct {

@@ -26,6 +26,27 @@ func (h *holdings) lacking() (slots ident.SlotSet) {
 	return slots
 }
 
+// firstMissed returns what should be fetched next, for any but the skipped slots.
+func (h *holdings) firstMissed(skipped ident.SlotSet) missed {
+	for _, m := range h.Missed {
+		if slots := m.Slots.Minus(skipped); !slots.Empty() {
+			return missed{slots, slices.Clone(m.Revisions)}
+		}
+	}
+	return missed{}
+}
+
+// givable returns the slots that have all of some imports, whatever others they lack. The disk must have applied them.
+func (h *holdings) givable(revisions []tuple.Revision) ident.SlotSet {
+	slots := h.Whole.Union(h.lacking())
+	for _, m := range h.Missed {
+		if slices.ContainsFunc(m.Revisions, func(revision tuple.Revision) bool { return slices.Contains(revisions, revision) }) {
+			slots = slots.Minus(m.Slots)
+		}
+	}
+	return slots
+}
+
 // forget takes the selected revisions from what the slots have missed.
 func (h *holdings) forget(slots ident.SlotSet, selected func(tuple.Revision) bool) {
 	var left []missed
@@ -41,7 +62,7 @@ func (h *holdings) forget(slots ident.SlotSet, selected func(tuple.Revision) boo
 
 // postpone stops serving slots that lack an import, until they are mended. Those that are being copied are mended afterwards.
 // The caller has the turn.
-func (d *disk) postpone(missing *store.MissingShareError) error {
+func (d *disk) postpone(missing *store.MissingPartitionError) error {
 	h := &d.held
 	if !h.Enrolled {
 		// A new disk has missed every import in the log, and whole segments come several times as fast as their rows.
@@ -83,43 +104,6 @@ func (d *disk) endFill(slots ident.SlotSet) (lacked []missed) {
 	return lacked
 }
 
-// firstMissed returns what should be fetched next, for any but the skipped slots.
-func (d *disk) firstMissed(ctx context.Context, skipped ident.SlotSet) (first missed, err error) {
-	err = d.inTurn(ctx, func() error {
-		for _, m := range d.held.Missed {
-			if slots := m.Slots.Minus(skipped); !slots.Empty() {
-				first = missed{slots, slices.Clone(m.Revisions)}
-				break
-			}
-		}
-		return nil
-	})
-	return first, err
-}
-
-// holds returns the slots that are whole, and those that wait to be mended.
-func (d *disk) holds(ctx context.Context) (whole, lacking ident.SlotSet, err error) {
-	err = d.inTurn(ctx, func() error {
-		whole, lacking = d.held.Whole, d.held.lacking()
-		return nil
-	})
-	return whole, lacking, err
-}
-
-// givable returns the slots that have all of some imports, whatever others they lack. The disk must have applied them.
-func (d *disk) givable(ctx context.Context, revisions []tuple.Revision) (slots ident.SlotSet, err error) {
-	err = d.inTurn(ctx, func() error {
-		slots = d.held.Whole.Union(d.held.lacking())
-		for _, m := range d.held.Missed {
-			if slices.ContainsFunc(m.Revisions, func(revision tuple.Revision) bool { return slices.Contains(revisions, revision) }) {
-				slots = slots.Minus(m.Slots)
-			}
-		}
-		return nil
-	})
-	return slots, err
-}
-
 // mended notes that slots have some imports, and serves those that now have all.
 func (d *disk) mended(ctx context.Context, slots ident.SlotSet, revisions []tuple.Revision) error {
 	return d.inTurn(ctx, func() error {
@@ -141,7 +125,8 @@ var errCannotGive = errors.New("it can no longer pick out the rows of the import
 func (r *Replica) mend(ctx context.Context, routes *Routes) (failure error) {
 	var waiting ident.SlotSet
 	for placed := r.Routes().Placement; r.Routes().Placement == placed; {
-		first, err := r.disk.firstMissed(ctx, waiting)
+		held, err := r.disk.holdings(ctx)
+		first := held.firstMissed(waiting)
 		if err != nil || first.Slots.Empty() {
 			return cmp.Or(err, failure)
 		}

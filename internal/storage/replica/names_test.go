@@ -10,7 +10,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/server/node"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -43,6 +45,42 @@ func TestARefilledNodeNeverTakesACommittedLoadForANewOne(t *testing.T) {
 		c.AwaitSettled()
 		if at, err := emptied.Node.Replica.Store().CommittedAt(store.ImportID(part)); at != committedAt {
 			t.Errorf("the load was committed at revision %d, and the refilled node says %d: %v", committedAt, at, err)
+		}
+	})
+}
+
+func TestAHoleThatAnEarlierVersionLeftInTheNamesIsFilledFromTheOtherNodes(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Cells: 3, Format: format.Level4}, func(t *testing.T, c *testcluster.Cluster) {
+		keeper, forgetful, ledger := c.Nodes[0], c.Nodes[1:], testcluster.NewLedger(c.Nodes[0])
+		part := must.Get(loadRows(t, keeper, "once", 1))
+		commit := func(p *testcluster.Process) (loading.Outcome, error) {
+			return loading.Client{Conn: p.Client().Conn}.Commit(t.Context(), loading.Commit{Load: part, Parts: []loading.ID{part}})
+		}
+		first := must.Get(commit(keeper))
+		ledger.Write(1)
+		c.RaiseFormat()
+		time.Sleep(time.Minute)
+		keeper.Stop()
+		for _, p := range forgetful {
+			p.Stop()
+			must.Do(storefault.ForgetLoads(p.Disk, testcluster.Dir))
+		}
+		for _, p := range forgetful {
+			p.Start()
+		}
+		time.Sleep(30 * time.Second)
+		if again, err := commit(forgetful[0]); status.Code(err) != codes.Unavailable || !strings.Contains(err.Error(), keeper.Name) {
+			t.Errorf("while the only node with the name was down, a repeat gave %+v (%v)", again, err)
+		}
+		keeper.Start()
+		c.AwaitServing()
+		if again, err := commit(forgetful[0]); err != nil || !again.Repeated || again.WrittenAt != first.WrittenAt {
+			t.Errorf("the load gave %+v, and its repeat %+v (%v)", first, again, err)
+		}
+		keeper.Stop() // One node that has merged the names is enough for the next.
+		time.Sleep(time.Minute)
+		if at, err := forgetful[1].Node.Replica.Store().CommittedAt(store.ImportID(part)); at == 0 {
+			t.Errorf("a node that took no import still lacks the name (%v)", err)
 		}
 	})
 }

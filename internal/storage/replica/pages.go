@@ -7,7 +7,6 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
@@ -25,7 +24,7 @@ type rowsPage struct {
 // page. Visit must pass over the rows of other slots than those that it is given. Unless mayRead is nil, it is asked before each page.
 func readPages[Request any](
 	ctx context.Context, r *Replica, at tuple.Revision, slots ident.SlotSet, mayRead func() error,
-	method string, local func(context.Context, Request) (rowsPage, error),
+	method string, local handler[Request, rowsPage],
 	request func(_ ident.SlotSet, after row.Position) Request, visit func(rows []byte, _ *ident.SlotSet) error,
 ) error {
 	for pending := []part[rowsPage]{{slots: slots}}; len(pending) > 0; pending = pending[1:] {
@@ -36,10 +35,7 @@ func readPages[Request any](
 		}
 		after := pending[0].value.Next
 		parts, err := gatherAfter(ctx, r, r.scanHedge.at(time.Now()), at, pending[0].slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (rowsPage, error) {
-			if m == nil {
-				return local(ctx, request(slots, after))
-			}
-			return mesh.Call[Request, rowsPage](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), method, request(slots, after))
+			return call(ctx, r, m, method, local, request(slots, after))
 		})
 		if err != nil {
 			return err

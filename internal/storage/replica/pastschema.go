@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"sync"
 	"weak"
@@ -10,6 +11,8 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/store"
 )
 
 // planBytesPerByte is about what a plan takes for each byte of its schema's text.
@@ -20,7 +23,7 @@ type pastSchemas struct {
 	mu        sync.Mutex // guards inUse and compiling
 	inUse     map[tuple.Revision]pastSchema
 	compiling bool
-	compiled  signal
+	compiled  pause.Signal
 }
 
 type pastSchema struct {
@@ -34,7 +37,7 @@ func (r *Replica) setPastSchema(ctx context.Context, s *Snapshot) (err error) {
 		return err
 	}
 	p, found := &r.pastSchemas, false
-	err = p.compiled.until(ctx, func() (done bool) {
+	err = p.compiled.Until(ctx, func() (done bool) {
 		found, done = p.findOrTakeTurn(s)
 		return done
 	})
@@ -65,11 +68,23 @@ func (p *pastSchemas) findOrTakeTurn(s *Snapshot) (found, done bool) {
 }
 
 func (p *pastSchemas) endTurn(s *Snapshot, compiled bool) {
-	defer p.compiled.notify()
+	defer p.compiled.Notify()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.inUse, func(_ tuple.Revision, known pastSchema) bool { return known.plan.Value() == nil })
 	if p.compiling = false; compiled {
 		p.inUse[s.SchemaRevision] = pastSchema{weak.Make(s.Plan), s.Origin}
 	}
+}
+
+// StoredSchemaAt returns the schema of a revision as the log has it, if the node keeps that revision. It compiles nothing.
+func (r *Replica) StoredSchemaAt(ctx context.Context, revision tuple.Revision) (stored string, kept bool, _ error) {
+	if err := r.AwaitDisk(ctx, revision); err != nil {
+		return "", false, err
+	}
+	_, stored, err := r.store.SchemaAt(revision)
+	if errors.Is(err, store.ErrCompacted) {
+		return "", false, nil
+	}
+	return stored, err == nil, err
 }

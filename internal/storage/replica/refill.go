@@ -57,6 +57,7 @@ func (r *Replica) maintain(ctx context.Context) error {
 		if err := r.reconcile(ctx, routes, time.Since(placedAt) >= lingering); err != nil && ctx.Err() == nil {
 			r.logger.Warn("this node's slots do not yet match the placement", "error", err)
 			delay = min(max(2*delay, retryPause), maintenancePause)
+			r.hasNoNearCopy.Store(true)
 		} else {
 			delay = 0
 		}
@@ -69,6 +70,21 @@ func (r *Replica) maintain(ctx context.Context) error {
 	}
 }
 
+// AwaitsOwnSlots reports whether the node, or the new cell that it is in, is still copying its slots from another cell of its
+// region. That cell had better answer for them meanwhile, since this node would ask it for every list.
+func (r *Replica) AwaitsOwnSlots() bool {
+	routes := r.Routes()
+	if routes.Placement == nil || routes.Placement.Member(routes.Self.Name) == nil || r.hasNoNearCopy.Load() {
+		return false
+	}
+	cell := routes.Placement.CellOf(routes.Self)
+	table := cell.Current()
+	if len(table.Members()) == 0 {
+		table = cell.Target()
+	}
+	return !table.Slots(routes.Self).Minus(routes.served).Empty()
+}
+
 func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus bool) error {
 	if routes.Placement.Member(routes.Self.Name) != nil {
 		if err := r.disk.inTurn(ctx, r.disk.markEnrolled); err != nil {
@@ -76,13 +92,13 @@ func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus boo
 		}
 	}
 	wanted := routes.Placement.Slots(routes.Self.Name)
-	whole, lacking, err := r.disk.holds(ctx)
+	held, err := r.disk.holdings(ctx)
 	if err != nil {
 		return err
 	}
-	surplus := lacking.Minus(wanted)
+	surplus := held.lacking().Minus(wanted)
 	if dropSurplus {
-		surplus = surplus.Union(whole.Minus(wanted))
+		surplus = surplus.Union(held.Whole.Minus(wanted))
 	}
 	if err := r.release(ctx, routes, surplus); err != nil {
 		return err
@@ -94,11 +110,11 @@ func (r *Replica) reconcile(ctx context.Context, routes *Routes, dropSurplus boo
 	timelineErr := r.fillTimeline(ctx, routes)
 	// The names of imports come before any slot, so that they are in every region whose copy is counted.
 	mayFill := r.store.KnowsLoads() || errors.Is(timelineErr, errSlotsOnly)
-	if whole, lacking, err = r.disk.holds(ctx); err != nil {
+	if held, err = r.disk.holdings(ctx); err != nil {
 		return err
 	}
 	var fillErr error
-	if missing := wanted.Minus(whole).Minus(lacking); mayFill && !missing.Empty() {
+	if missing := wanted.Minus(held.Whole).Minus(held.lacking()); mayFill && !missing.Empty() {
 		if fillErr = r.fill(ctx, routes, missing); fillErr == nil {
 			return mendErr
 		}
@@ -135,7 +151,7 @@ func (r *Replica) fill(ctx context.Context, routes *Routes, missing ident.SlotSe
 	}
 	// A member that is to own a slot, or did, may have its only copy.
 	for _, peer := range routes.others() {
-		f.copyShare(ctx, peer, slices.Collect(f.missing.Minus(f.tried[peer]).All()))
+		f.copyPartition(ctx, peer, slices.Collect(f.missing.Minus(f.tried[peer]).All()))
 	}
 	if f.missing.Empty() || f.mustYield(ctx) {
 		return nil
@@ -171,7 +187,7 @@ func (f *filling) mayAsk(peer *placement.Member, slot ident.Slot) bool {
 // copyFrom copies from several machines at once, and from one node at a time on each.
 func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 	// One transfer keeps about one thread busy at each end, so a node that has few sources takes several from each.
-	lanes := max(1, min(runtime.GOMAXPROCS(0), maxSources)/len(sources))
+	lanes := max(1, runtime.GOMAXPROCS(0)/min(len(sources), maxSources))
 	var machines errgroup.Group
 	machines.SetLimit(maxSources)
 	for _, onMachine := range sources {
@@ -179,7 +195,7 @@ func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 			for _, s := range onMachine {
 				var copying sync.WaitGroup
 				for slots := range slices.Chunk(slices.Collect(s.slots.All()), (s.slots.Len()+lanes-1)/lanes) {
-					copying.Go(func() { f.copyShare(ctx, s.peer, slots) })
+					copying.Go(func() { f.copyPartition(ctx, s.peer, slots) })
 				}
 				copying.Wait()
 			}
@@ -189,7 +205,7 @@ func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 	_ = machines.Wait() // Failures are in firstErr.
 }
 
-func (f *filling) copyShare(ctx context.Context, peer *placement.Member, slots []ident.Slot) {
+func (f *filling) copyPartition(ctx context.Context, peer *placement.Member, slots []ident.Slot) {
 	for size := firstBatch; len(slots) > 0 && !f.mustYield(ctx); {
 		batch, started := slots[:min(size, len(slots))], time.Now()
 		var request exportRequest

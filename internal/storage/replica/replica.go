@@ -29,6 +29,8 @@ import (
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/platform/peers"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -39,6 +41,7 @@ const retryPause = 200 * time.Millisecond
 type Log interface {
 	Checkpoint(ctx context.Context) (change.Checkpoint, error)
 	Follow(ctx context.Context, after tuple.Revision, apply func([]change.Record) error) error
+	FollowBorrowed(ctx context.Context, after tuple.Revision, apply func([]change.Record) error) error
 	Propose(ctx context.Context, p change.Proposal) (tuple.Revision, error)
 	Probe(ctx context.Context) (tuple.Revision, error)
 	Fresh(applied tuple.Revision) bool
@@ -71,11 +74,13 @@ type Replica struct {
 	log    Log
 	logger *slog.Logger
 	store  *store.Store
+	// oldest is the lowest format at which the node serves.
+	oldest format.Level
 
 	// cluster is set, and head leaves revision 0, once the log has vouched for the disk and has a placement.
 	cluster atomic.Pointer[ident.Cluster]
 	head    atomic.Pointer[Snapshot]
-	newHead signal
+	newHead pause.Signal
 	router  router
 
 	observers   observers
@@ -83,9 +88,13 @@ type Replica struct {
 	pastSchemas pastSchemas
 	disk        *disk
 	history     history
-	suspects    suspects
+	suspects    peers.Suspects
 	scanHedge   hedgeDelay
 	links       links
+	// farTurns has a semaphore for the name of each member in another region that a bulk scan has needed.
+	farTurns sync.Map
+	// hasNoNearCopy is set once the node has had to turn to another region for rows, or has failed to get them.
+	hasNoNearCopy atomic.Bool
 	// fullObjects has a key for each tuple.Object to which a write was last refused. See size.go.
 	fullObjects sync.Map
 }
@@ -96,6 +105,7 @@ func Open(config Config) (*Replica, error) {
 	r := &Replica{
 		config: config,
 		log:    config.Log,
+		oldest: config.Format.Oldest(),
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
 	r.history.heardPins, r.pastSchemas.inUse = map[tuple.Revision]time.Time{}, map[tuple.Revision]pastSchema{}
@@ -117,6 +127,7 @@ func Open(config Config) (*Replica, error) {
 	mesh.Handle(config.Endpoint, manyImportedMethod, r.serveManyImported)
 	mesh.Handle(config.Endpoint, edgesMethod, r.edgesLocal)
 	mesh.Handle(config.Endpoint, vouchMethod, r.serveVouch)
+	mesh.Handle(config.Endpoint, namesMethod, r.serveNames)
 	config.Endpoint.HandleStream(gapService, r.serveGap)
 	config.Endpoint.HandleStream(exportService, r.export)
 	return r, nil
@@ -126,7 +137,7 @@ func Open(config Config) (*Replica, error) {
 // the node to stop, such as a failed disk.
 func (r *Replica) Run(ctx context.Context) error {
 	group, running := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{r.follow, r.disk.run, r.disk.keepSyncing, r.store.Run, r.maintain, r.proposeInitial} {
+	for _, loop := range []func(context.Context) error{r.follow, r.disk.run, r.disk.keepSyncing, r.store.Run, r.maintain, r.proposeInitial, r.keepNamesMerged} {
 		group.Go(func() error { return loop(running) })
 	}
 	err := group.Wait()
@@ -180,13 +191,13 @@ func (r *Replica) Routes() *Routes { return r.router.current.Load() }
 
 // AwaitRoutes returns the routes once they differ from the given ones.
 func (r *Replica) AwaitRoutes(ctx context.Context, known *Routes) (*Routes, error) {
-	err := r.router.changed.until(ctx, func() bool { return r.Routes() != known })
+	err := r.router.changed.Until(ctx, func() bool { return r.Routes() != known })
 	return r.Routes(), err
 }
 
 // Ready reports whether clients should use the node: it is a fresh member, and has every slot or others to ask.
 func (r *Replica) Ready() bool {
-	if !r.Fresh() || r.store.Err() != nil {
+	if !r.Fresh() || r.Head().AwaitsUpgrade || r.store.Err() != nil {
 		return false
 	}
 	routes := r.Routes()

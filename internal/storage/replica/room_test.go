@@ -97,7 +97,7 @@ func TestANodeWithAFullDiskStartsAndTakesDeletions(t *testing.T) {
 	})
 }
 
-func TestACancelledImportLeavesNoShare(t *testing.T) {
+func TestACancelledImportLeavesNoPartition(t *testing.T) {
 	simulate(t, testcluster.Options{Regions: 2}, func(t *testing.T, c *testcluster.Cluster) {
 		near, far := c.Nodes[0], c.Nodes[1]
 		client := near.Client()

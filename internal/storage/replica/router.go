@@ -5,13 +5,14 @@ import (
 	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // router joins the placement, which follows the head, and the served slots, which follow the disk.
 type router struct {
 	mu      sync.Mutex // orders changes to current
 	current atomic.Pointer[Routes]
-	changed signal
+	changed pause.Signal
 	// withdrawn holds, for each slot, the version of the routes that last stopped serving it.
 	withdrawn [ident.Slots]atomic.Uint64
 }
@@ -22,7 +23,7 @@ func (r *router) place(next *Routes) {
 	old := r.current.Load()
 	next.version, next.served = old.version, old.served
 	r.current.Store(next)
-	r.changed.notify()
+	r.changed.Notify()
 }
 
 func (r *router) serve(slots ident.SlotSet) {
@@ -38,7 +39,7 @@ func (r *router) serve(slots ident.SlotSet) {
 		r.withdrawn[slot].Store(next.version)
 	}
 	r.current.Store(&next)
-	r.changed.notify()
+	r.changed.Notify()
 }
 
 // kept reports whether the slot has been served without a break since the given routes were current.

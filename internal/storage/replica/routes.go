@@ -6,6 +6,8 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/succession"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -23,6 +25,11 @@ type Routes struct {
 	Placement *placement.Placement
 	// Revision is that of the placement's record.
 	Revision tuple.Revision
+	// Time is that record's, or a later one if the node took the placement from a checkpoint.
+	Time tuple.Time
+
+	// listedAt is zero unless this node was in an earlier placement and is not in this one. It is then its last head's time as a member.
+	listedAt tuple.Time
 
 	version uint64 // counts changes to served
 	served  ident.SlotSet
@@ -116,4 +123,13 @@ func (r *Routes) Region() []*placement.Member {
 		return nil
 	}
 	return r.Placement.Region(r.Self.Region).Members
+}
+
+// Succession returns what decides whether clients follow the cluster, given the log's epochs. It needs the Cluster.
+func (r *Replica) Succession(epochs token.Epochs) succession.Cluster {
+	c := succession.Cluster{Name: string(r.Cluster().Name[:]), Epochs: epochs, Lineage: r.Head().Lineage}
+	if p := r.Routes().Placement; p != nil {
+		c.Promotion = p.Promotion()
+	}
+	return c
 }

@@ -6,10 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -21,6 +22,9 @@ const (
 	maxPageBytes = 4 << 20
 	// growAfterRows is the count at which a page looks likely to fill, and gets all its room at once.
 	growAfterRows = 32
+	// A page of over bulkRows from many slots is an export's, or like one. A node of another region is asked for only farPages of
+	// those at once. A flood makes its own pages late, and their hedges would otherwise carry all of it to every region.
+	bulkRows, farPages = 1024, 4
 )
 
 // Cursor is a place in the scan of one filter, valid on any node. The empty cursor is the start or, as a result, the end.
@@ -70,7 +74,7 @@ func (r *Replica) ScanSlots(ctx context.Context, snapshot *Snapshot, filter tupl
 	if slot, single := store.ScanSlot(r.Cluster(), filter); single {
 		request.Slots.Add(slot)
 	} else {
-		request.Slots = ident.AllSlots()
+		request.Slots, request.bulk = ident.AllSlots(), limit > bulkRows
 		if tables := r.Routes().tables(); len(tables) > 0 {
 			request.Limit = min(request.Limit, request.Limit/max(min(len(tables[0].Members()), slots.Len()), 1)*3/2+8)
 		}
@@ -137,10 +141,14 @@ func (r *Replica) openSources(ctx context.Context, request scanRequest) ([]*sour
 	parts, err := gatherAfter(ctx, r, r.scanHedge.at(began), request.At, request.Slots, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) (scanPage, error) {
 		request := request
 		request.Slots = slots
-		if m == nil {
-			return r.scanLocal(ctx, request)
+		if request.bulk && m != nil && m.Region != r.config.Self.Region {
+			turns := r.farTurnsAt(m)
+			if err := turns.Acquire(ctx, 1); err != nil {
+				return scanPage{}, err
+			}
+			defer turns.Release(1)
 		}
-		return mesh.Call[scanRequest, scanPage](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), scanMethod, request)
+		return call(ctx, r, m, scanMethod, r.scanLocal, request)
 	})
 	if err != nil {
 		return nil, err
@@ -165,6 +173,11 @@ func (r *Replica) openSources(ctx context.Context, request scanRequest) ([]*sour
 	return sources, nil
 }
 
+func (r *Replica) farTurnsAt(m *placement.Member) *semaphore.Weighted {
+	turns, _ := r.farTurns.LoadOrStore(m.Name, semaphore.NewWeighted(farPages))
+	return turns.(*semaphore.Weighted)
+}
+
 type scanRequest struct {
 	At     tuple.Revision
 	Now    tuple.Time
@@ -173,6 +186,8 @@ type scanRequest struct {
 	After  row.Position
 	Limit  int
 	Owner  pace.Owner
+	// bulk is not sent. See bulkRows.
+	bulk bool
 }
 
 type scanPage struct {

@@ -6,11 +6,9 @@ import (
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/change"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -52,11 +50,7 @@ func (r *Replica) LimitGrowth(ctx context.Context, snapshot *Snapshot, p *change
 		}
 		r.fullObjects.Delete(object)
 		if list.Crowds(stored[object], added[object], limit, roomyWrites) {
-			claim := change.Crowds(object)
-			if snapshot.Format < format.Level5 { // An earlier leader can only have it conflict with every addition.
-				claim.Variant = nil
-			}
-			p.Absent = append(p.Absent, claim)
+			p.Absent = append(p.Absent, change.Crowds(object))
 		}
 	}
 	return nil
@@ -97,24 +91,17 @@ type objectSize struct {
 // sizes returns store.ObjectBytes of each object, wherever it is held, as of a revision or later.
 func (r *Replica) sizes(ctx context.Context, at tuple.Revision, objects []tuple.Object) (map[tuple.Object]int, error) {
 	sizes := map[tuple.Object]int{}
+	slotOf := func(object tuple.Object) ident.Slot { return r.Cluster().Of(object).Slot() }
+	ask := func(ctx context.Context, m *placement.Member, slots ident.SlotSet, objects []tuple.Object) ([]objectSize, error) {
+		return call(ctx, r, m, sizesMethod, r.sizesLocal, sizesRequest{At: at, Slots: slots, Objects: objects})
+	}
 	for page := range slices.Chunk(objects, maxGetKeys) {
-		var needed ident.SlotSet
-		for _, object := range page {
-			needed.Add(r.Cluster().Of(object).Slot())
-		}
-		parts, err := gather(ctx, r, at, needed, func(ctx context.Context, m *placement.Member, slots ident.SlotSet) ([]objectSize, error) {
-			elsewhere := func(object tuple.Object) bool { return !slots.Has(r.Cluster().Of(object).Slot()) }
-			request := sizesRequest{At: at, Slots: slots, Objects: slices.DeleteFunc(slices.Clone(page), elsewhere)}
-			if m == nil {
-				return r.sizesLocal(ctx, request)
-			}
-			return mesh.Call[sizesRequest, []objectSize](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), sizesMethod, request)
-		})
+		parts, err := gatherItems(ctx, r, at, page, slotOf, ask)
 		if err != nil {
 			return nil, err
 		}
 		for _, part := range parts {
-			for _, size := range part.value {
+			for _, size := range part.value.reply {
 				sizes[size.Object] = size.Bytes
 			}
 		}

@@ -1,7 +1,6 @@
 package replica_test
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"strings"
@@ -102,20 +101,18 @@ func TestAnImportsEdgesAreItsOwnWhetherOwnersSendIDsOrNames(t *testing.T) {
 		}
 		member := at.Plan.Type("team").Relation("member")
 		q := replica.EdgeQuery{Revision: at.Revision, Imported: true, Kinds: []*plan.Kind{member.Kind("user", "", true), member.Kind("team", "member", false)}}
-		for how, each := range map[string]func(context.Context, replica.EdgeQuery, func([]list.Edge) error) error{"IDs": r.EachEdge, "names": r.EachEdgeByName} {
-			var mu sync.Mutex
-			got := map[list.Edge]int{}
-			err := each(t.Context(), q, func(edges []list.Edge) error {
-				mu.Lock()
-				defer mu.Unlock()
-				for _, e := range edges {
-					got[e]++
-				}
-				return nil
-			})
-			if err != nil || !maps.Equal(got, want) {
-				t.Errorf("by %s there are %d edges and %v; want %d", how, len(got), err, len(want))
+		var mu sync.Mutex
+		got := map[list.Edge]int{}
+		err := r.EachEdge(t.Context(), q, func(edges []list.Edge) error {
+			mu.Lock()
+			defer mu.Unlock()
+			for _, e := range edges {
+				got[e]++
 			}
+			return nil
+		})
+		if err != nil || !maps.Equal(got, want) {
+			t.Errorf("there are %d edges and %v; want %d", len(got), err, len(want))
 		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -33,6 +34,8 @@ type Snapshot struct {
 	Plan           *plan.Plan
 	// Format is the level in force. What belongs to it may be written to the log, and sent to any peer.
 	Format format.Level
+	// AwaitsUpgrade is set until the log of an earlier release has been raised to format.Oldest.
+	AwaitsUpgrade bool
 	// Origin changes only with SchemaRevision.
 	change.Origin
 }
@@ -44,6 +47,9 @@ func (s *Snapshot) HasSchema() bool {
 
 // Usable returns an error if nothing may be answered from the snapshot, or written after it.
 func (s *Snapshot) Usable() error {
+	if s.AwaitsUpgrade {
+		return fault.Unavailable("the cluster's data still has an earlier format, which the log raises once an upgraded voter leads; see `pemba status`")
+	}
 	if s.Restoring {
 		return fault.Unavailable("this cluster is being restored from a backup; if `pemba restore` has stopped, run it again with --resume")
 	}
@@ -95,13 +101,13 @@ func (r *Replica) AwaitDisk(ctx context.Context, revision tuple.Revision) error 
 	return reach(ctx, &r.disk.advanced, "this node's disk", r.DiskRevision, revision)
 }
 
-func reach(ctx context.Context, changed *signal, who string, current func() tuple.Revision, want tuple.Revision) error {
+func reach(ctx context.Context, changed *pause.Signal, who string, current func() tuple.Revision, want tuple.Revision) error {
 	if current() >= want {
 		return nil
 	}
 	limited, cancel := context.WithTimeout(ctx, maxWait)
 	defer cancel()
-	err := changed.until(limited, func() bool { return current() >= want })
+	err := changed.Until(limited, func() bool { return current() >= want })
 	if err != nil && ctx.Err() == nil {
 		return fault.Unavailable("%s has not reached revision %d: it is at %d", who, want, current())
 	}
@@ -136,7 +142,8 @@ func (r *Replica) Kept(ctx context.Context, revision tuple.Revision) (*Snapshot,
 	if err := r.AwaitDisk(ctx, revision); err != nil {
 		return nil, err
 	}
-	snapshot := &Snapshot{Revision: revision, Schema: head.Schema, SchemaRevision: head.SchemaRevision, Plan: head.Plan, Format: head.Format, Origin: head.Origin}
+	snapshot := new(*head)
+	snapshot.Revision = revision
 	snapshot.Time, err = r.store.TimeAt(revision)
 	if err == nil && revision < head.SchemaRevision {
 		err = r.setPastSchema(ctx, snapshot)

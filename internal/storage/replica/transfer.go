@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
@@ -16,13 +15,6 @@ import (
 // A transfer is one stream. The receiver sends an exportRequest, and the sender an exportOffer of as much
 // as it has. The receiver then names the revision that the copy must reach, and the store's frames follow.
 const exportService = "replica.export/2"
-
-const (
-	// connectTimeout is how long a receiver waits to learn whether a peer is there.
-	connectTimeout = 2 * time.Second
-	// stallTimeout ends a transfer from a peer that is alive but sends nothing, as with a hung disk.
-	stallTimeout = time.Minute
-)
 
 type exportRequest struct {
 	Slots    ident.SlotSet
@@ -42,14 +34,13 @@ type startTransfer func(ingest func(receiver) (store.Span, error)) error
 
 // fetch asks a peer for an offer, and passes it to accept.
 func (r *Replica) fetch(ctx context.Context, peer *placement.Member, request exportRequest, accept func(exportOffer, startTransfer) error) error {
-	opening, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	stream, err := r.config.Endpoint.OpenStream(opening, mesh.Named(peer.Name, peer.Addr), exportService)
-	if err != nil {
-		return err
+	if peer.Region != r.config.Self.Region {
+		r.hasNoNearCopy.Store(true)
 	}
-	defer stream.Close()
-	defer context.AfterFunc(ctx, stream.Close)()
+	return r.withStream(ctx, peer, exportService, func(stream *mesh.Stream) error { return r.fetchOn(ctx, stream, request, accept) })
+}
+
+func (r *Replica) fetchOn(ctx context.Context, stream *mesh.Stream, request exportRequest, accept func(exportOffer, startTransfer) error) error {
 	request.recipient = r.asRecipient()
 	if err := stream.SendValue(request); err != nil {
 		return err
@@ -66,7 +57,7 @@ func (r *Replica) fetch(ctx context.Context, peer *placement.Member, request exp
 		step := pace.Pacer(ctx)
 		span, err := ingest(func() ([]byte, error) {
 			step()
-			defer time.AfterFunc(stallTimeout, stream.Close).Stop()
+			defer closeIfStalled(stream).Stop()
 			return stream.Recv()
 		})
 		if err == nil && span.Applied < through {

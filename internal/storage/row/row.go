@@ -72,7 +72,7 @@ func AppendPosition(b []byte, side Side, id ident.ID, k *tuple.Key) []byte {
 func AppendValue(b []byte, side Side, t *tuple.Tuple) []byte {
 	anchor, _ := side.Ends(&t.Key)
 	b = tuple.AppendString(b, anchor.ID)
-	if t.Payload == (tuple.Payload{}) {
+	if t.IsPlain() {
 		return b
 	}
 	return tuple.AppendPayload(b, t.Payload)

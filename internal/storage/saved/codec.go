@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -24,7 +25,7 @@ const (
 )
 
 // ErrDamaged is for a file that cannot be decoded.
-var ErrDamaged = errors.New("it is damaged, or of another release")
+var ErrDamaged = errors.New("it is damaged, or of another format")
 
 var (
 	le         = binary.LittleEndian
@@ -39,11 +40,14 @@ type Encoder struct {
 	err  error
 }
 
+var idleBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferBytes) }}
+
 // NewEncoder begins a file.
 func NewEncoder(file io.Writer, magic string) *Encoder {
 	sum := crc32.New(castagnoli)
 	// A vfs.File may spoil what it is given. So the sum comes first, and the file is given only the buffer.
-	e := &Encoder{file: file, out: bufio.NewWriterSize(io.MultiWriter(sum, file), bufferBytes), sum: sum}
+	e := &Encoder{file: file, out: idleBuffers.Get().(*bufio.Writer), sum: sum}
+	e.out.Reset(io.MultiWriter(sum, file))
 	e.Bytes([]byte(magic))
 	return e
 }
@@ -73,11 +77,13 @@ func (e *Encoder) Value(v any) {
 // Err returns the first error so far.
 func (e *Encoder) Err() error { return e.err }
 
-// Finish ends the file.
+// Finish ends the file. Nothing more may be written.
 func (e *Encoder) Finish() error {
 	if err := cmp.Or(e.err, e.out.Flush()); err != nil {
 		return err
 	}
+	idleBuffers.Put(e.out)
+	e.out = nil
 	_, err := e.file.Write(le.AppendUint32(nil, e.sum.Sum32()))
 	return err
 }
@@ -91,7 +97,9 @@ type Decoder struct {
 }
 
 // NewDecoder begins a file.
-func NewDecoder(file io.Reader, magic string) *Decoder {
+func NewDecoder(file io.Reader, magic string) *Decoder { return newDecoder(file, magic, bufferBytes) }
+
+func newDecoder(file io.Reader, magic string, bufferBytes int) *Decoder {
 	d := &Decoder{in: bufio.NewReaderSize(file, bufferBytes)}
 	d.Require(string(d.Bytes(make([]byte, len(magic)))) == magic)
 	return d

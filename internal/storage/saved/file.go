@@ -19,11 +19,12 @@ import (
 const marginShare = 8
 
 // A burst of writes takes all of a core's spare time, new pages for the kernel's cache, and the disk's bandwidth.
-// So a busy node spreads a file over spreadTime, in writes of pieceBytes, and at no less than leastBytesPerSecond.
+// So a busy node spreads a file over spreadTime, in writes of pieceBytes, and within these bounds on its speed.
+// The upper one also bounds the average of any node.
 const (
-	spreadTime          = time.Minute
-	pieceBytes          = 64 << 10
-	leastBytesPerSecond = 1 << 20
+	spreadTime                              = time.Minute
+	pieceBytes                              = 64 << 10
+	leastBytesPerSecond, mostBytesPerSecond = 1 << 20, 16e6
 )
 
 // File is one in a node's directory.
@@ -76,6 +77,9 @@ type watchful struct {
 }
 
 func (w *watchful) Write(b []byte) (int, error) {
+	if w.Attempt != nil {
+		w.Attempt.writtenBytes += len(b)
+	}
 	if w.unseenBytes += len(b); w.unseenBytes >= disk.LookBytes {
 		w.unseenBytes = 0
 		if err := w.checkRoom(w.sizeBytes / marginShare); err != nil {
@@ -90,7 +94,7 @@ func (w *watchful) Write(b []byte) (int, error) {
 
 func (w *watchful) writeSlowly(b []byte) (written int, _ error) {
 	const catchUpTime = 10 * time.Millisecond // A sleep may take longer than was asked.
-	bytesPerSecond := max(float64(w.sizeBytes)/spreadTime.Seconds(), leastBytesPerSecond)
+	bytesPerSecond := min(max(float64(w.sizeBytes)/spreadTime.Seconds(), leastBytesPerSecond), mostBytesPerSecond)
 	for piece := range slices.Chunk(b, pieceBytes) {
 		now := time.Now()
 		wait := max(w.dueAt.Sub(now), -catchUpTime)
@@ -102,6 +106,12 @@ func (w *watchful) writeSlowly(b []byte) (written int, _ error) {
 		}
 	}
 	return written, nil
+}
+
+// Exists reports whether the file is there.
+func (f File) Exists() bool {
+	_, err := f.FS.Stat(f.path())
+	return err == nil
 }
 
 // GiveWay removes the file if the data may soon need its space, and reports whether it did.

@@ -60,6 +60,28 @@ func TestWhatACrashLeftOfASaveIsRemoved(t *testing.T) {
 	}
 }
 
+func TestSavesAverageUnder20MBASecondWhateverTheirSize(t *testing.T) {
+	for _, sizeBytes := range []int{500 << 20, 5 << 30, 40 << 30} {
+		for _, isBusy := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				began, piece := time.Now(), make([]byte, bufferBytes)
+				file := File{FS: &smallDisk{vfs.NewMem(), 1 << 50}, Busy: func() bool { return isBusy }, Attempt: Begin()}
+				w := &watchful{File: file, out: io.Discard, sizeBytes: int64(sizeBytes)}
+				for written := 0; written < sizeBytes; {
+					written += must.Get(w.Write(piece))
+				}
+				took := time.Since(began)
+				for schedule := file.Attempt.End(); !schedule.IsDue(Outdated); {
+					time.Sleep(time.Second)
+				}
+				if leastTime := time.Duration(sizeBytes/20e6) * time.Second; time.Since(began) < leastTime || (isBusy && took < leastTime) {
+					t.Errorf("%d bytes took %v, and the next save is due after %v", sizeBytes, took, time.Since(began))
+				}
+			})
+		}
+	}
+}
+
 func TestOnlyABusyNodeSpreadsItsWrites(t *testing.T) {
 	const sizeBytes = 100 << 20
 	for _, busyFor := range []time.Duration{0, spreadTime / 4, time.Hour} {

@@ -68,16 +68,10 @@ const (
 	Behind
 	// Outdated is by a new schema, or because much has been read from the cell since.
 	Outdated
-	// Expiring is by MostRevisions. A save is then due however long saves take.
-	Expiring
 )
 
-const (
-	// ManyRevisions take a noticeable time to replay.
-	ManyRevisions = 1 << 16
-	// MostRevisions is a fifth of what the log keeps at most.
-	MostRevisions = 4 << 20
-)
+// ManyRevisions take a noticeable time to replay.
+const ManyRevisions = 1 << 16
 
 // IdlePause is the time between saves of what is only slightly stale.
 const IdlePause = 20 * time.Minute
@@ -89,12 +83,15 @@ const saveShare = 20
 type Schedule struct {
 	Ended time.Time
 	Took  time.Duration
+	// Owed is the rest after which its writes average mostBytesPerSecond.
+	Owed time.Duration
 }
 
 // Attempt times one save, but for its rests. Those can be nearly all of it on a busy node, and cost nothing. One goroutine uses it.
 type Attempt struct {
-	began  time.Time
-	rested time.Duration
+	began        time.Time
+	rested       time.Duration
+	writtenBytes int
 }
 
 // Begin begins one.
@@ -110,14 +107,12 @@ func (a *Attempt) Rest(step func()) {
 
 // End returns the schedule of the next.
 func (a *Attempt) End() Schedule {
-	return Schedule{Ended: time.Now(), Took: time.Since(a.began) - a.rested}
+	elapsed, leastTime := time.Since(a.began), time.Duration(float64(a.writtenBytes)/mostBytesPerSecond*float64(time.Second))
+	return Schedule{Ended: time.Now(), Took: elapsed - a.rested, Owed: leastTime - elapsed}
 }
 
 // IsDue reports whether it is time to save again.
 func (s Schedule) IsDue(staleness Staleness) bool {
-	if staleness == Expiring {
-		return true
-	}
 	rest := [...]time.Duration{Slight: IdlePause, Behind: time.Minute, Outdated: time.Second}[staleness]
-	return time.Since(s.Ended) >= max(rest, (saveShare-1)*s.Took)
+	return time.Since(s.Ended) >= max(rest, (saveShare-1)*s.Took, s.Owed)
 }

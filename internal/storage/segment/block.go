@@ -17,8 +17,10 @@ import (
 const (
 	pageBytes     = 4 << 10
 	maxBlockBytes = 1<<31 - 1
-	// extentBytes is how much is written at once, and the most that a sequential reader asks for.
+	// extentBytes is how much is buffered for writing, and the most that a sequential reader asks for.
 	extentBytes = 256 << 10
+	// stepBytes are written or copied between two calls of a pacer. That takes about a tenth of a millisecond.
+	stepBytes = 64 << 10
 )
 
 var (
@@ -92,9 +94,31 @@ func (x *index) extent(i int) extent {
 	return e
 }
 
+// countThrough returns how many blocks begin at or before an anchor. IDs are uniform within a slot, so it begins where the
+// anchor's value points and strides out from there. A binary search of a large index would wait for memory a dozen times.
+func (x *index) countThrough(hi uint64) int {
+	n := x.len()
+	if n == 0 || hi < x.first(0) {
+		return 0
+	}
+	if hi >= x.first(n-1) {
+		return n
+	}
+	// Invariant: x.first(low) <= hi < x.first(high), once both loops have ended.
+	low := min(int(float64(hi-x.first(0))/float64(x.first(n-1)-x.first(0))*float64(n-1)), n-2)
+	high := low + 1
+	for stride := 4; x.first(low) > hi; stride *= 2 {
+		low, high = max(low-stride, 0), low
+	}
+	for stride := 4; x.first(high) <= hi; stride *= 2 {
+		low, high = high, min(high+stride, n-1)
+	}
+	return low + 1 + sort.Search(high-low-1, func(i int) bool { return x.first(low+1+i) > hi })
+}
+
 // span returns the first and the last block that may hold an anchor, or two zeros if all come after it.
 func (x *index) span(hi uint64) (first, last int) {
-	last = max(sort.Search(x.len(), func(i int) bool { return x.first(i) > hi })-1, 0)
+	last = max(x.countThrough(hi)-1, 0)
 	if last == 0 || x.first(last) < hi || !x.continues(last) {
 		return last, last
 	}
@@ -190,7 +214,9 @@ func (b *blockWriter) endBlock(w *Writer) {
 }
 
 // pad appends the zeros that bring a size to whole pages.
-func pad(b []byte, size int) []byte { return append(b, make([]byte, -size&(pageBytes-1))...) }
+func pad(b []byte, size int) []byte { return append(b, zeros[:-size&(pageBytes-1)]...) }
+
+var zeros [pageBytes]byte
 
 // flush writes the blocks that have ended. Only now are their pages, and so their checksums, known.
 func (b *blockWriter) flush(w *Writer) {
@@ -212,11 +238,11 @@ func (b *blockWriter) writeLong(w *Writer, parts ...[]byte) {
 	b.entries = appendEntry(b.entries, b.open.first, w.writeBlock(parts...), b.open.continued)
 }
 
-// finish returns the entries of the index and the blocks' runs, and starts another series.
+// finish returns the entries of the index and the blocks' runs, which are valid until the next series begins.
 func (b *blockWriter) finish(w *Writer) (entries, runs []byte) {
 	b.endBlock(w)
 	b.flush(w)
 	entries, runs = b.entries, b.runs
-	b.entries, b.runs, b.any = nil, nil, false
+	b.entries, b.runs, b.any = entries[:0], runs[:0], false
 	return entries, runs
 }

@@ -19,8 +19,10 @@ type origin struct {
 	*Table
 	// runs maps the numbers of its runs to the writer's.
 	runs []int
-	// alike is set if those are the same, and so are its lists, of which resident has those in memory.
-	alike    bool
+	// alike is set if its rows give the same lists in the new file, and its records can be copied whole. If the runs are
+	// renumbered, each number must then fit in a row's flags.
+	alike, renumbered bool
+	// resident has its lists, if they are in memory and its rows would give the same ones in the new file.
 	resident *Resident
 }
 
@@ -30,7 +32,7 @@ func (w *Writer) originOf(t *Table) *origin {
 		return &w.origins[i]
 	}
 	o := origin{Table: t, alike: t.isLaidOutBy(w.Plan)}
-	if t.segment.maxListBytes == w.MaxListBytes { // Otherwise its rows may not give the same lists in the new file.
+	if o.alike && t.segment.maxListBytes == w.MaxListBytes {
 		o.resident = t.Resident()
 	}
 	for i, r := range t.Runs {
@@ -39,10 +41,12 @@ func (w *Writer) originOf(t *Table) *origin {
 			number = len(w.table.Runs)
 			w.addRun(run{Names: r.Names, Wildcard: r.Wildcard, Unused: true})
 		}
-		o.runs, o.alike = append(o.runs, number), o.alike && number == i
+		o.runs, o.renumbered = append(o.runs, number), o.renumbered || number != i
 	}
+	o.alike = o.alike && (!o.renumbered || len(w.table.Runs) < runFollows)
 	for i := 0; i < len(t.Runs) && o.alike; i++ {
-		w.table.Runs[i].Overflows = w.table.Runs[i].Overflows || t.Runs[i].Overflows
+		own := &w.table.Runs[o.runs[i]]
+		own.Overflows = own.Overflows || t.Runs[i].Overflows
 	}
 	w.origins = append(w.origins, o)
 	return &w.origins[len(w.origins)-1]
@@ -56,9 +60,10 @@ func (w *Writer) resemble(like *Table) {
 	// Growing by steps would leave several times as much garbage.
 	w.rows.buffer = slices.Grow(w.rows.buffer, min(like.rows.len()*pageBytes, extentBytes)+2*pageBytes)
 	w.anchors = slices.Grow(w.anchors, int(like.description.Filter.Size)/8*(anchorsPerWord+1))
-	if old := w.originOf(like).resident; old != nil && w.KeepLists {
+	w.originOf(like)
+	if old := like.Resident(); old != nil && w.KeepLists && like.segment.maxListBytes == w.MaxListBytes {
 		// With no edition, it is numbered again once many of its lists have changed.
-		w.kept = takeBuilder(Numbers{Numbering: old.Numbering()}, len(old.records))
+		w.kept = takeBuilder(Numbers{Numbering: old.Numbering()}, like.ListBytes) // Those that change have IDs at first.
 	}
 }
 
@@ -68,6 +73,10 @@ func (w *Writer) takeKept() *Resident {
 	w.kept = nil
 	if kept == nil || w.err != nil {
 		return nil
+	}
+	if w.Numbers.Numbering != nil && kept.numbers.Numbering == w.Numbers.Numbering && kept.unnumbered*unnumberedShare > kept.lists {
+		defer kept.release()
+		return numbered(kept.records, kept.numbers.Numbering, w.Numbers, w.Pace)
 	}
 	return kept.finishTaken(w.Pace)
 }
@@ -92,7 +101,8 @@ func (w *Writer) Copy(c *Cursor, below []byte, partway bool) bool {
 	w.table.expireBy(from.EarliestExpiry)
 	end := boundOf(below, w.table.Prefix)
 	partway = partway || (w.open && w.anchor == c.anchor)
-	for first := w.table.Rows; c.table == from.Table && w.table.Rows-first < rowsPerPace; {
+	first := w.table.Rows
+	for c.table == from.Table && w.table.Rows-first < rowsPerPace {
 		order, anchor := end.compare(c.anchor), c.anchor
 		if order < 0 || (order == 0 && !w.isBelow(c, end.rest)) {
 			break
@@ -101,8 +111,15 @@ func (w *Writer) Copy(c *Cursor, below []byte, partway bool) bool {
 			w.copyAnchor(c, from)
 			continue
 		}
-		w.copyRow(c, from)
+		if w.copyRow(c, from); order > 0 {
+			w.copyLikeRows(c, from, nil)
+		} else {
+			w.copyLikeRows(c, from, end.rest)
+		}
 		partway = c.advance() && c.anchor == anchor
+	}
+	if w.table.Rows-first >= rowsPerPace {
+		w.Pace()
 	}
 	if c.Valid() {
 		c.spell()
@@ -151,12 +168,38 @@ func (w *Writer) copyRow(c *Cursor, from *origin) {
 	next := c.state
 	next.run, next.revision = from.runs[next.run-1]+1, cmp.Or(next.revision, w.Stamp)
 	w.table.Runs[next.run-1].Unused = false
-	w.addRow(next, c.peer, c.payload)
+	w.addRow(next, c.peer, c.payload, from.Table)
+}
+
+// copyLikeRows follows copyRow. It copies as they lie the next rows that are like that one, while what follows the anchor in
+// their positions is below a bound, unless that is nil.
+func (w *Writer) copyLikeRows(c *Cursor, from *origin, bound []byte) {
+	r := &w.table.Runs[w.state.run-1]
+	if !c.nextIsLike() || (r.Listed && !w.onlyCounts(from.Table)) {
+		return
+	}
+	var belowPeer []byte
+	if peer, sameRun := bytes.CutPrefix(bound, r.Names); sameRun {
+		peer, whole := bytes.CutSuffix(peer, []byte{0})
+		var f form
+		// Ids of one form, as pack makes them, have the same order when they are packed.
+		if w.packed, f = pack(w.packed[:0], peer); !whole || f != c.state.form {
+			return
+		}
+		belowPeer = w.packed
+	}
+	rows, encoded, revised := c.passLike(belowPeer, w.record.room())
+	if w.record.bytes = append(w.record.bytes, encoded...); revised {
+		w.state.revision = c.state.revision
+	}
+	w.table.Rows += rows
+	w.countEntries(r, rows)
 }
 
 // copyAnchor copies the anchor whose first row the cursor is at, and advances it past that.
 func (w *Writer) copyAnchor(c *Cursor, from *origin) {
 	w.endAnchor()
+	w.endCarry()
 	anchor := c.anchor
 	w.anchors = append(w.anchors, anchor.Lo)
 	listed := from.resident != nil && !slices.Contains(from.TooLong, anchor)
@@ -164,15 +207,29 @@ func (w *Writer) copyAnchor(c *Cursor, from *origin) {
 		if records > 0 {
 			w.Pace()
 		}
-		w.addRecord(anchor, w.stamp(c))
-		for more := true; more; more = len(c.rows.bytes) > 0 && c.parseRow() {
-			r := &w.table.Runs[c.state.run-1]
+		copied := w.stamp(c)
+		w.addRecord(anchor, copied)
+		// fromEnd is where the cursor's row starts in the copy, which ends the buffer.
+		fromEnd := len(copied.bytes) - rowsStart(copied.bytes)
+		for more := true; more; more = fromEnd > 0 && c.parseRow() {
+			number := from.runs[c.state.run-1] + 1
+			if flags := &w.rows.buffer[len(w.rows.buffer)-fromEnd]; from.renumbered && *flags>>runShift != 0 {
+				*flags = byte(number)<<runShift | *flags&(1<<runShift-1)
+			}
+			r := &w.table.Runs[number-1]
 			r.Unused = false
 			w.table.Rows++
-			w.rows.open.runs |= runBit(c.state.run)
+			w.rows.open.runs |= runBit(number)
 			if !listed {
 				w.addEntry(r, c.peer, c.state.form, c.payload)
 			}
+			if c.nextIsLike() && (listed || !r.Listed || w.lister.SizeOnly) {
+				rows, _, _ := c.passLike(nil, len(c.rows.bytes))
+				if w.table.Rows += rows; !listed {
+					w.countEntries(r, rows)
+				}
+			}
+			fromEnd = len(c.rows.bytes)
 		}
 		if c.Valid() {
 			c.advance()
@@ -188,12 +245,21 @@ func (w *Writer) copyAnchor(c *Cursor, from *origin) {
 // copyList leaves a list numbered, unless it is going where its numbers mean nothing.
 func (w *Writer) copyList(anchor ident.ID, from *Resident) {
 	l := from.Stored(anchor)
-	keepsOtherNumbers := w.kept != nil && w.kept.numbers.Numbering != from.Numbering()
-	if keepsOtherNumbers || w.storesLists() {
+	if w.needsIDs(from) {
 		w.spelt = w.spelt[:0]
 		l = list.Stored(from.spell(l, &w.spelt))
 	}
 	w.addList(anchor, l)
+}
+
+func (w *Writer) needsIDs(from *Resident) bool {
+	return w.storesLists() || (w.kept != nil && w.kept.numbers.Numbering != from.Numbering())
+}
+
+// rowsStart returns the size of the name that a sound record begins with.
+func rowsStart(record []byte) int {
+	f, n := binary.Uvarint(record)
+	return n + form(f).packedBytes()
 }
 
 // stamp returns the record whose first row the cursor is at. If its rows have no revision, it gives the first one
@@ -203,8 +269,7 @@ func (w *Writer) stamp(c *Cursor) record {
 		return c.record
 	}
 	b := c.record.bytes
-	f, flagsAt := binary.Uvarint(b) // The cursor has checked all that is read here.
-	flagsAt += form(f).packedBytes()
+	flagsAt := rowsStart(b) // The cursor has checked all that is read here.
 	at := flagsAt + 1
 	for _, present := range [...]bool{b[flagsAt]>>runShift == runFollows, b[flagsAt]&hasForm != 0} {
 		if present {

@@ -23,6 +23,8 @@ type Cursor struct {
 	// table is nil unless the cursor is at a row. It is the segment's table with the given number.
 	table         *Table
 	number, block int
+	// endBlock, unless it is zero, is the block of the table at which the cursor ends without reading it.
+	endBlock int
 	// records is what follows the record in its block, and rows what follows the row in its record.
 	records, record, rows record
 	anchor                ident.ID
@@ -45,7 +47,7 @@ type Cursor struct {
 
 // Reset points the cursor at a segment, or at none. It keeps its memory.
 func (c *Cursor) Reset(s *Segment) {
-	c.segment, c.table, c.err, c.text = s, nil, nil, c.text[:0]
+	c.segment, c.table, c.err, c.text, c.endBlock = s, nil, nil, c.text[:0], 0
 	c.blocks.forget()
 }
 
@@ -178,7 +180,10 @@ func (c *Cursor) standBefore(number, block int) {
 
 // nextBlock moves to just before the first record of the next block.
 func (c *Cursor) nextBlock() bool {
-	if c.block++; c.block == c.table.rows.len() {
+	if c.block++; c.endBlock > 0 && c.block >= c.endBlock {
+		return c.stop(nil)
+	}
+	if c.block == c.table.rows.len() {
 		if c.number++; c.number == len(c.segment.Tables) {
 			return c.stop(nil)
 		}
@@ -289,6 +294,35 @@ func (c *Cursor) parseRow() (ok bool) {
 		c.payload, c.rows.bytes, ok = row.Cut(c.rows.bytes)
 	}
 	return (ok && c.state.run > 0 && c.state.run <= len(c.table.Runs)) || c.stop(errMalformed)
+}
+
+// nextIsLike reports whether the record's next row has the run and the form of the present one, and no payload.
+func (c *Cursor) nextIsLike() bool { return len(c.rows.bytes) > 0 && c.rows.bytes[0]&^hasRevision == 0 }
+
+// passLike passes over such rows, as far as they fit in so many bytes and their packed peers are below one, unless that is nil.
+// It returns them as they lie, and whether any has a revision of its own. The cursor must not be of the history, and is
+// left fit only to advance.
+func (c *Cursor) passLike(belowPeer []byte, mostBytes int) (rows int, encoded []byte, revised bool) {
+	b, peerBytes := c.rows.bytes[:min(max(mostBytes, 0), len(c.rows.bytes))], c.state.form.packedBytes()
+	end, lastRevision := 0, 0
+	for ; peerBytes > 0 && end < len(b) && b[end]&^hasRevision == 0; rows++ {
+		peer, revision := end+1, lastRevision
+		if b[end] == hasRevision {
+			for revision = peer; peer < len(b) && b[peer] >= 0x80; peer++ {
+			}
+			peer++
+		}
+		if peer+peerBytes > len(b) || (belowPeer != nil && bytes.Compare(b[peer:peer+peerBytes], belowPeer) >= 0) {
+			break
+		}
+		end, lastRevision = peer+peerBytes, revision
+	}
+	if lastRevision > 0 {
+		revision, _ := binary.Uvarint(b[lastRevision:])
+		c.state.revision = tuple.Revision(revision)
+	}
+	c.rows.bytes = c.rows.bytes[end:]
+	return rows, b[:end], lastRevision > 0
 }
 
 // uvarint leaves nothing to take if it fails.

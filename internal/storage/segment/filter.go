@@ -2,6 +2,7 @@ package segment
 
 import (
 	"math/bits"
+	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
 )
@@ -12,11 +13,17 @@ type Filter []byte
 
 const anchorsPerWord = 5
 
-func newFilter(anchors []uint64) Filter {
-	f := make(Filter, 8*(len(anchors)/anchorsPerWord+1))
-	for _, lo := range anchors {
-		word, mask := f.probe(lo)
-		le.PutUint64(word, le.Uint64(word)|mask)
+// makeFilter reuses the memory of another filter. It is given the low half of each anchor's ID.
+func makeFilter(old Filter, anchors []uint64, pace func()) Filter {
+	size := 8 * (len(anchors)/anchorsPerWord + 1)
+	f := slices.Grow(old[:0], size)[:size]
+	clear(f)
+	for some := range slices.Chunk(anchors, stepBytes/8) {
+		for _, lo := range some {
+			word, mask := f.probe(lo)
+			le.PutUint64(word, le.Uint64(word)|mask)
+		}
+		pace()
 	}
 	return f
 }

@@ -93,6 +93,9 @@ func (l *lister) passRun(c *Cursor) {
 // ListReader makes lists from the rows in their files, which the caller must keep open. The zero value is ready
 // for use, by one goroutine.
 type ListReader struct {
+	// Batch may hold the blocks of the lists that are about to be made.
+	Batch Batch
+
 	rows       Cursor
 	lister     lister
 	key, spelt []byte
@@ -120,6 +123,9 @@ func (r *ListReader) Get(t *Table, anchor ident.ID) (list.List, error) {
 	}
 	c := &r.rows
 	c.Reset(t.segment)
+	_, last := t.rows.span(anchor.Hi)
+	c.endBlock = last + 1
+	r.Batch.lend(&c.blocks, t, anchor)
 	r.key = row.AppendID(append(r.key[:0], t.Prefix...), anchor)
 	if !c.Seek(r.key) || c.table != t || c.anchor != anchor {
 		return nil, c.err
@@ -159,15 +165,3 @@ func (t *Table) LongListBytes(anchor ident.ID) int {
 
 // LongestListBytes returns the size of the longest list of a resource that the table has, to within a page.
 func (t *Table) LongestListBytes() int { return t.longestListBytes }
-
-// Prefetch has the operating system begin to read an anchor's first block, and does not wait for that.
-func (t *Table) Prefetch(anchor ident.ID) {
-	file, can := t.segment.file.(interface {
-		Prefetch(offset, length int64) error
-	})
-	if can && t.Lists > 0 {
-		first, _ := t.rows.span(anchor.Hi)
-		e := t.rows.extent(first)
-		_ = file.Prefetch(e.offset(), int64(e.Size)) // The read that follows reports any error.
-	}
-}

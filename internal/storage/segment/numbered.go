@@ -39,19 +39,25 @@ func (t *Table) Number(by Numbers, pace func()) {
 	if old == nil {
 		return
 	}
-	n := numberer{from: old, made: takeBuilder(by, len(old.records))}
-	for rest := old.records; len(rest) > 0; pace() {
-		rest = n.read(rest)
-		n.write()
-	}
-	if made := n.made.finishTaken(pace); made != nil && t.resident.CompareAndSwap(old, made) {
+	if made := numbered(old.records, old.Numbering(), by, pace); made != nil && t.resident.CompareAndSwap(old, made) {
 		t.savedBytes.Store(int64(t.ListBytes - len(made.records)))
 	}
 }
 
-// numberer copies lists from one Resident to another, a few at a time.
+// numbered returns the lists of some records, whose numbers are those of one numbering, with the numbers of another or
+// of the same. It returns nil if they are too large.
+func numbered(records []byte, from list.Numbering, by Numbers, pace func()) *Resident {
+	n := numberer{from: from, made: takeBuilder(by, len(records))}
+	for ; len(records) > 0; pace() {
+		records = n.read(records)
+		n.write()
+	}
+	return n.made.finishTaken(pace)
+}
+
+// numberer copies lists, a few at a time.
 type numberer struct {
-	from *Resident
+	from list.Numbering
 	made *residentBuilder
 
 	lists []pendingList
@@ -74,9 +80,9 @@ func (n *numberer) read(records []byte) (rest []byte) {
 	for len(records) > 0 && len(n.lists) < listsNumberedTogether {
 		var next pendingList
 		next.anchor, next.stored, records = cutList(records)
-		if next.stored.IsNumbered() && n.from.Numbering() != n.made.numbers.Numbering {
+		if next.stored.IsNumbered() && n.from != n.made.numbers.Numbering {
 			start := len(n.spelt)
-			n.spelt = list.Numbered(next.stored).AppendList(n.spelt, n.from.Numbering())
+			n.spelt = list.Numbered(next.stored).AppendList(n.spelt, n.from)
 			next.stored = list.Stored(n.spelt[start:])
 		}
 		if !next.stored.IsNumbered() && n.made.numbers.Numbering != nil {

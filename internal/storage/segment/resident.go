@@ -76,7 +76,7 @@ func (t *Table) Load(ctx context.Context, pace func()) error {
 	if t.ListBytes > MaxResidentBytes {
 		return errTooLarge
 	}
-	made := residentBuilder{records: hugepage.MakePaced[byte](t.ListBytes, pace)[:0]}
+	made := residentBuilder{records: hugepage.RoomPaced(t.ListBytes, pace)}
 	var c Cursor
 	var lists lister
 	if c.Reset(t.segment); t.Lists > 0 {
@@ -122,24 +122,27 @@ var builders = sync.Pool{New: func() any { return new(residentBuilder) }}
 func takeBuilder(by Numbers, sizeBytes int) *residentBuilder {
 	b := builders.Get().(*residentBuilder)
 	if cap(b.records) < sizeBytes+sizeBytes/16 {
-		b.records = make([]byte, 0, sizeBytes+sizeBytes/4)
+		b.records = hugepage.Room[byte](sizeBytes + sizeBytes/4)
 	}
 	b.numbers = by
 	return b
 }
 
+// release gives back a builder from takeBuilder.
+func (b *residentBuilder) release() {
+	*b = residentBuilder{records: b.records[:0]}
+	builders.Put(b)
+}
+
 // finishTaken is finish, for a builder from takeBuilder. It returns nil if the lists are too large.
 func (b *residentBuilder) finishTaken(pace func()) *Resident {
-	defer func() {
-		*b = residentBuilder{records: b.records[:0]}
-		builders.Put(b)
-	}()
+	defer b.release()
 	if len(b.records) > MaxResidentBytes {
 		return nil
 	}
 	exact := *b
-	exact.records = hugepage.MakePaced[byte](len(b.records), pace)[:0]
-	for part := range slices.Chunk(b.records, extentBytes) {
+	exact.records = hugepage.RoomPaced(len(b.records), pace)
+	for part := range slices.Chunk(b.records, stepBytes) {
 		exact.records = append(exact.records, part...)
 		pace()
 	}

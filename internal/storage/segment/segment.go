@@ -34,8 +34,8 @@ import (
 	"quillhouse.example/pemba/internal/storage/row"
 )
 
-// The versions of the file's layout. The earlier ones hold the lists too, in blocks that are written for the releases that need
-// them, and never read. In the old one a file has no ID, every block starts a page, and no id is base64Text or apart.
+// The versions of the file's layout. The earlier ones hold the lists too, in blocks that are never read. Only tests
+// write them. In the old one a file has no ID, every block starts a page, and no id is base64Text or apart.
 const (
 	oldFormat    = 1
 	listedFormat = 2
@@ -243,6 +243,11 @@ func (d *description) anchorType() []byte { return d.Prefix[1 : len(d.Prefix)-1]
 // IndexBytes returns the memory that the table takes while it is open.
 func (t *Table) IndexBytes() int {
 	return t.rows.sizeBytes() + t.lists.sizeBytes() + len(t.BlockRuns) + t.NameIndexBytes()
+}
+
+// FileBytes returns about the room that the table's rows take in the file.
+func (t *Table) FileBytes() int {
+	return int(t.rows.extent(t.rows.len()-1).end() - t.rows.extent(0).offset())
 }
 
 // Table returns the table whose rows start with the prefix, or nil.

@@ -119,7 +119,9 @@ func (m model) encodeFor(level format.Level, layout Layout) []byte {
 
 // keepTo makes a new writer write a file as the programs of a level did. Such files must still be read.
 func keepTo(w *Writer, level format.Level) {
-	w.KeepTo(level)
+	if level < format.Level4 {
+		w.footer.Format = listedFormat
+	}
 	if level == format.Level1 {
 		w.footer, w.lister.MaxBytes, w.Brief = footer{Format: oldFormat}, 0, true
 	}
@@ -367,6 +369,52 @@ func TestCopiedRowsEqualAddedOnes(t *testing.T) {
 			if len(m) > 100 && (copied == 0 || s.Tables[0].Suits(layout.Plan) == moved || !merged.Tables[0].Suits(layout.Plan)) {
 				t.Errorf("with kinds moved %v, %d anchors were copied, or a table suits the wrong plan", moved, copied)
 			}
+		}
+	})
+}
+
+func TestAnIndexFindsBlocksHoweverTheirAnchorsAreSpread(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	for range 500 {
+		anchors, x := make([]uint64, r.IntN(200)), new(index)
+		for i := range anchors {
+			anchors[i] = pick(r, r.Uint64(), r.Uint64()>>r.IntN(64), ^uint64(r.IntN(3)))
+		}
+		slices.Sort(anchors)
+		for _, hi := range anchors {
+			x.entries = appendEntry(x.entries, hi, extent{}, false)
+		}
+		for _, near := range append(slices.Clip(anchors), 0) {
+			hi := near + uint64(r.IntN(3)-1)
+			if got, want := x.countThrough(hi), sort.Search(len(anchors), func(i int) bool { return anchors[i] > hi }); got != want {
+				t.Fatalf("%d of %d blocks begin by %d, want %d", got, len(anchors), hi, want)
+			}
+		}
+	}
+}
+
+func TestListsOfABatchAreRightAndNeedNoOtherRead(t *testing.T) {
+	eachModel(t, func(t *testing.T, _ *rand.Rand, m model, s *Segment) {
+		var reader ListReader
+		defer reader.Batch.Close()
+		file, all, batched := s.file.(*memFile), withAbsent(m.lists(testLayout)), 0
+		for lists := range slices.Chunk(all, 50) {
+			lists = slices.DeleteFunc(lists, func(l anchorList) bool { return !reader.Batch.Add(s.Table(l.prefix), l.anchor) })
+			reader.Batch.Read(false)
+			before := file.reads
+			for _, want := range lists {
+				if got := must.Get(reader.Get(s.Table(want.prefix), want.anchor)); !sameList(got, want.list) {
+					t.Fatalf("a list of %q has %d entries, and should have %d", want.prefix, got.Count(), want.list.Count())
+				}
+			}
+			if file.reads > before {
+				t.Fatalf("%d lists of a batch took %d more reads", len(lists), file.reads-before)
+			}
+			batched += len(lists)
+			reader.Batch.Reset()
+		}
+		if s.Release(); batched < len(all)/2 || file.closes != 1 {
+			t.Errorf("%d of %d lists suited a batch, and the file was closed %d times", batched, len(all), file.closes)
 		}
 	})
 }

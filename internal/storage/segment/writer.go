@@ -10,10 +10,10 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -64,28 +64,30 @@ type Writer struct {
 	Layout
 	// Like, if set, is the segment that most rows will be copied from. Its runs keep their numbers.
 	Like *Segment
+	// Base, if set, returns the segment that has had a slot's rows so far, or nil. Each of those rows must be copied, added
+	// again or dropped. The lists that are kept are then made by editing that segment's (carry.go).
+	Base func(ident.Slot) *Segment
 	// Brief is set for a file that will soon be merged, and never copied from. Its ids are not worth compressing.
 	Brief bool
 	// Stamp is the revision of the copied rows that have none, since their segment was written before it was known.
 	Stamp tuple.Revision
 	// KeepLists makes in memory, for HandOver, the lists of each table whose like has them there.
 	KeepLists bool
+	// Numbers number the new lists of each table whose like has that numbering.
+	Numbers Numbers
 	// LongestKeptBytes, unless it is zero, is the size past which a resource's list makes it give up those of its table.
 	LongestKeptBytes int
 	// Pace is called now and then, during steps that may be long.
 	Pace func()
 
-	out         io.Writer
-	written     int64
-	err         error
-	footer      footer
-	textEncoder textEncoder
+	out     io.Writer
+	written int64
+	err     error
+	footer  footer
 
 	// The table being written, and those that it has been copied from.
-	table       description
-	origins     []origin
-	rows, lists blockWriter
-	anchors     []uint64
+	table   description
+	origins []origin
 	// kept collects the table's lists, if they are to stay in memory. residents has those of the finished tables.
 	kept      *residentBuilder
 	residents []*Resident
@@ -94,14 +96,27 @@ type Writer struct {
 	open      bool
 	named     bool
 	anchor    ident.ID
-	record    record
 	runs      runSet
 	rowsStart recordOffset
 	state     rowState
-	lister    lister
 
-	last, packed, head, copied, stamped, spelt []byte
+	// buffers is nil after Finish.
+	*buffers
 }
+
+// buffers is the memory that one writer leaves to the next.
+type buffers struct {
+	rows, lists blockWriter
+	anchors     []uint64
+	record      record
+	lister      lister
+	carried     carried
+	textEncoder textEncoder
+
+	last, packed, head, copied, stamped, spelt, filter []byte
+}
+
+var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
 // record is one of rows, without its sizes.
 type record struct{ bytes, text []byte }
@@ -110,6 +125,9 @@ type recordOffset struct{ bytes, text int }
 
 func (r record) end() recordOffset           { return recordOffset{len(r.bytes), len(r.text)} }
 func (r record) upTo(at recordOffset) record { return record{r.bytes[:at.bytes], r.text[:at.text]} }
+
+// room returns how many bytes the record may still grow by.
+func (r record) room() int { return maxRecordBytes - len(r.bytes) - len(r.text)/textWeight }
 
 // addID appends what Writer.pack returned.
 func (r *record) addID(packed []byte, f form) {
@@ -122,18 +140,11 @@ func (r *record) addID(packed []byte, f form) {
 
 // NewWriter returns a writer that has written nothing.
 func NewWriter(out io.Writer, layout Layout) *Writer {
+	b := spareBuffers.Get().(*buffers)
+	b.rows.blockBytes, b.lists.blockBytes, b.lister.MaxBytes, b.last = pageBytes, pageBytes, layout.MaxListBytes, b.last[:0]
 	return &Writer{
-		Layout: layout, Pace: func() {}, out: out,
+		Layout: layout, Pace: func() {}, out: out, buffers: b,
 		footer: footer{Format: Format, ID: rand.Uint64() | 1, Limits: layout.Limits, MaxListBytes: layout.MaxListBytes},
-		rows:   blockWriter{blockBytes: pageBytes}, lists: blockWriter{blockBytes: pageBytes},
-		lister: lister{Builder: list.Builder{MaxBytes: layout.MaxListBytes}},
-	}
-}
-
-// KeepTo makes a writer that has written nothing write a file that every peer can read while the level is in force.
-func (w *Writer) KeepTo(level format.Level) {
-	if level < format.Level4 {
-		w.footer.Format = listedFormat
 	}
 }
 
@@ -155,8 +166,12 @@ func (w *Writer) page() uint32 { return uint32(w.written / pageBytes) }
 
 // write may change the bytes, as the Write of a vfs.File may.
 func (w *Writer) write(b []byte) {
-	if w.written += int64(len(b)); w.err == nil && len(b) > 0 {
-		_, w.err = w.out.Write(b)
+	w.written += int64(len(b))
+	for some := range slices.Chunk(b, stepBytes) {
+		if w.err == nil {
+			_, w.err = w.out.Write(some)
+			w.Pace()
+		}
 	}
 }
 
@@ -166,7 +181,7 @@ func (w *Writer) writeBlock(parts ...[]byte) extent {
 	sum := w.checksum(nil, page)
 	for _, part := range parts {
 		sum, size = checksum(part, sum), size+len(part)
-		for some := range slices.Chunk(part, extentBytes) {
+		for some := range slices.Chunk(part, stepBytes) {
 			w.copied = append(w.copied[:0], some...)
 			w.write(w.copied)
 		}
@@ -174,7 +189,8 @@ func (w *Writer) writeBlock(parts ...[]byte) extent {
 	if size > maxBlockBytes {
 		w.fail(fmt.Errorf("one object's list takes %d bytes, which no block holds", size))
 	}
-	w.write(pad(le.AppendUint32(nil, sum), size))
+	w.copied = pad(le.AppendUint32(w.copied[:0], sum), size)
+	w.write(w.copied)
 	return extent{Page: page, Size: uint32(size)}
 }
 
@@ -204,20 +220,31 @@ func (w *Writer) follow(key []byte) bool {
 func (w *Writer) addVersion(position row.Position, v row.Version) []byte {
 	w.enterTable(position)
 	name, payload, named := row.Cut(v.Value)
-	rest := position[len(w.table.Prefix):]
-	if id := row.ReadID(rest); !w.open || id != w.anchor || named != w.named {
+	id, names, peer := w.split(position)
+	if !w.open || id != w.anchor || named != w.named {
+		if (named && id != ident.Of(w.Cluster, w.table.anchorType(), name)) || (!named && !w.footer.History) {
+			w.fail(errOrder)
+		}
 		w.endAnchor()
 		w.beginAnchor(id, name, named)
 	}
-	rest = rest[row.IDBytes : len(rest)-1]
-	names := rest[:bytes.LastIndexByte(rest, 0)+1]
-	peer, subject := rest[len(names):], rest[len(names):]
+	subject := peer
 	if row.Side(position[0]) == row.BySubject {
 		subject = name
 	}
 	next := rowState{run: w.runOf(names, string(subject) == tuple.Wildcard), form: w.pack(peer), revision: v.Revision, until: v.Until}
-	w.addRow(next, w.packed, payload)
+	w.addRow(next, w.packed, payload, nil)
 	return payload
+}
+
+// split takes apart a position in the table that is being written.
+func (w *Writer) split(position row.Position) (anchor ident.ID, names, peer []byte) {
+	rest := position[len(w.table.Prefix)+row.IDBytes : len(position)-1]
+	peerStart := 0
+	for range 3 {
+		peerStart += bytes.IndexByte(rest[peerStart:], 0) + 1
+	}
+	return row.ReadID(position[len(w.table.Prefix):]), rest[:peerStart], rest[peerStart:]
 }
 
 // Add adds a well-formed row that is not a deletion, and that comes after all before it.
@@ -247,7 +274,7 @@ func (w *Writer) enterTable(position row.Position) {
 	if w.Like != nil {
 		w.resemble(w.Like.Table(w.table.Prefix))
 	}
-	w.lister.SizeOnly = w.kept == nil && !w.storesLists()
+	w.endCarry()
 }
 
 // runOf returns one more than the number of a run.
@@ -282,28 +309,35 @@ func (w *Writer) beginAnchor(id ident.ID, name []byte, named bool) {
 	} else {
 		w.packed = row.AppendID(w.packed[:0], id)
 	}
-	if (named && id != ident.Of(w.Cluster, w.table.anchorType(), name)) || (!named && !w.footer.History) {
-		w.fail(errOrder)
-	}
 	w.record = record{binary.AppendUvarint(w.record.bytes[:0], uint64(f)), w.record.text[:0]}
 	w.record.addID(w.packed, f)
 	w.open, w.named, w.anchor, w.rowsStart, w.state = true, named, id, w.record.end(), rowState{}
 	if !w.footer.History {
 		w.anchors = append(w.anchors, id.Lo)
+		w.carry(id)
 	}
 }
 
-// addRow adds a row whose peer has been packed. If the record is then too long, the row starts another.
-func (w *Writer) addRow(next rowState, peer, payload []byte) {
+// addRow adds a row whose peer has been packed, and which is copied from a table unless that is nil.
+// If the record is then too long, the row starts another.
+func (w *Writer) addRow(next rowState, peer, payload []byte, from *Table) {
 	start := w.record.end()
-	if w.encodeRow(next, peer, payload); len(w.record.bytes)+len(w.record.text)/textWeight > maxRecordBytes && start != w.rowsStart {
+	if w.encodeRow(next, peer, payload); w.record.room() < 0 && start != w.rowsStart {
 		w.addRecord(w.anchor, w.record.upTo(start))
 		w.record, w.state = w.record.upTo(w.rowsStart), rowState{}
 		w.encodeRow(next, peer, payload)
 	}
 	w.table.Rows++
 	w.runs |= runBit(next.run)
-	w.addEntry(&w.table.Runs[next.run-1], peer, next.form, payload)
+	r := &w.table.Runs[next.run-1]
+	if w.addEntry(r, peer, next.form, payload); r.Listed && !w.onlyCounts(from) && w.carried.from != nil {
+		w.set(r, peer, next.form, payload)
+	}
+}
+
+// onlyCounts reports whether the open list needs nothing but the size of the rows that are copied from a table.
+func (w *Writer) onlyCounts(from *Table) bool {
+	return w.lister.SizeOnly && (w.carried.from == nil || w.carried.from == from)
 }
 
 func (w *Writer) addEntry(r *run, peer []byte, f form, payload []byte) {
@@ -311,9 +345,21 @@ func (w *Writer) addEntry(r *run, peer []byte, f form, payload []byte) {
 		more, err := w.lister.add(w.Cluster, r, peer, f, payload)
 		w.fail(err)
 		r.Overflows = r.Overflows || !more
-		if w.kept != nil && 0 < w.LongestKeptBytes && w.LongestKeptBytes < w.lister.AddedBytes() && row.Side(w.table.Prefix[0]) == row.ByResource {
-			w.kept, w.lister.SizeOnly = nil, !w.storesLists()
-		}
+		w.boundKept()
+	}
+}
+
+// countEntries is addEntry for some rows without payloads, if the list onlyCounts them.
+func (w *Writer) countEntries(r *run, rows int) {
+	if r.Listed && rows > 0 {
+		r.Overflows = !w.lister.AddPlain(r.Tag, r.limit, rows) || r.Overflows
+		w.boundKept()
+	}
+}
+
+func (w *Writer) boundKept() {
+	if w.kept != nil && 0 < w.LongestKeptBytes && w.LongestKeptBytes < w.lister.AddedBytes() && row.Side(w.table.Prefix[0]) == row.ByResource {
+		w.keepNoLists()
 	}
 }
 
@@ -398,11 +444,15 @@ func (w *Writer) endAnchor() {
 
 func (w *Writer) endList(anchor ident.ID) {
 	entries, listBytes := w.lister.Measure()
-	if tooLong, l := w.lister.TooLong(), w.lister.finish(); tooLong {
+	switch tooLong, l := w.lister.TooLong(), w.lister.finish(); {
+	case tooLong:
 		w.table.TooLong = append(w.table.TooLong, anchor)
-	} else {
+	case w.carried.from != nil:
+		w.addMeasured(anchor, w.carriedList(entries, listBytes), entries, listBytes)
+	default:
 		w.addMeasured(anchor, list.Stored(l), entries, listBytes)
 	}
+	w.endCarry()
 }
 
 func (w *Writer) endTable() {
@@ -414,19 +464,25 @@ func (w *Writer) endTable() {
 	rows, runs := w.rows.finish(w)
 	lists, _ := w.lists.finish(w)
 	if row.Side(w.table.Prefix[0]) == row.ByResource {
-		w.table.BlockRuns = runs
+		w.table.BlockRuns = bytes.Clone(runs)
 	}
 	w.table.RowIndex = w.writeBlock(rows)
 	if w.storesLists() || len(lists) > 0 {
 		w.table.ListIndex = w.writeBlock(lists)
 	}
-	w.table.Filter, w.anchors = w.writeBlock(newFilter(w.anchors)), w.anchors[:0]
+	w.filter = makeFilter(w.filter, w.anchors, w.Pace)
+	w.table.Filter, w.anchors = w.writeBlock(w.filter), w.anchors[:0]
 	w.footer.Tables, w.residents = append(w.footer.Tables, w.table), append(w.residents, resident)
 }
 
-// Finish ends the segment.
+// Finish ends the segment. Only HandOver may follow.
 func (w *Writer) Finish() error {
 	w.endTable()
+	if w.endCarry(); w.err == nil { // The buffers are then empty.
+		w.lister, w.carried.edited, w.spelt = lister{}, nil, nil // One list may have made these very large.
+		spareBuffers.Put(w.buffers)
+	}
+	w.buffers = nil
 	encoded, err := cbor.Marshal(w.footer)
 	if w.fail(err); w.err != nil {
 		return w.err

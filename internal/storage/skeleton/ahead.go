@@ -54,12 +54,11 @@ func (k *Keeper) ReadAhead(ctx context.Context, parts []store.ImportID, keptFor 
 	}
 	var a *ahead
 	isNew := false
-	err := f.locked(func() error {
+	err := f.write(func() {
 		if a = f.findAhead(parts); a == nil {
 			a, isNew = f.beginAhead(parts), true
 		}
 		a.expires = time.Now().Add(keptFor)
-		return nil
 	})
 	if err != nil {
 		return err
@@ -126,7 +125,7 @@ func (f *follower) addAhead(a *ahead, edges []list.Edge) error {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.links.stage(f.graph, edges, ends, a.read)
+	a.read.eachStripe(f.graph, edges, ends, func(_ int, links looseLinks) { a.links.addAll(links, 1) })
 	return nil
 }
 
@@ -135,7 +134,7 @@ func (a *ahead) count(edges []list.Edge) (sizeBytes int) {
 	for i := range edges {
 		kept := a.read.lanes[edges[i].Kind].kept
 		for d := range directions {
-			if kept.has(d) {
+			if kept.Has(d) {
 				a.counts[d]++
 				sizeBytes += stagedBytes(edges[i].Payload)
 			}
@@ -223,17 +222,16 @@ func (f *follower) takeAhead(parts []store.ImportID) *ahead {
 
 // applyAhead is applyImport for links that are at hand. Tracks that have begun since they were read lack theirs.
 func (f *follower) applyAhead(a *ahead, rows *imported, revision tuple.Revision) (unread []wantedLinks, _ error) {
-	var edited directionSet
-	err := f.locked(func() error {
+	var edited DirectionSet
+	err := f.write(func() {
 		spareEdits := (f.keeper.config.MaxBytes - int(f.keeper.sizeBytes.Load())) / editBytes
-		if inner := a.counts[down] + a.counts[up]; inner == 0 || (inner <= spareEdits && len(f.reads[innerPart]) == 0) {
-			edited, spareEdits = edited.with(down).with(up), spareEdits-inner
+		if inner := a.counts[Down] + a.counts[Up]; inner == 0 || (inner <= spareEdits && len(f.reads[innerPart]) == 0) {
+			edited, spareEdits = edited.with(Down).with(Up), spareEdits-inner
 		}
-		if a.counts[member] == 0 || (a.counts[member] <= spareEdits && !rows.large) {
-			edited = edited.with(member)
+		if a.counts[Member] == 0 || (a.counts[Member] <= spareEdits && !rows.large) {
+			edited = edited.with(Member)
 		}
 		f.graph.importing, f.lastImport = true, revision
-		return nil
 	})
 	if err == nil {
 		err = f.editAhead(a, edited, revision)
@@ -245,12 +243,12 @@ func (f *follower) applyAhead(a *ahead, rows *imported, revision tuple.Revision)
 		return nil, err
 	}
 	err = f.locked(func() error {
-		if !edited.has(member) && f.keepsSubjects {
+		if !edited.Has(Member) && f.keepsSubjects {
 			f.overlay(a, revision)
 		} else {
 			f.resizeAhead(a, 0)
 		}
-		unread = f.tracks.lacking(rows.kinds, a.read.tracks, edited.with(member))
+		unread = f.tracks.lacking(rows.kinds, a.read.tracks, edited.with(Member))
 		f.keeper.readAhead.Add(1)
 		return f.checkSize()
 	})
@@ -261,18 +259,17 @@ func (f *follower) applyAhead(a *ahead, rows *imported, revision tuple.Revision)
 }
 
 // editAhead makes edits of the links in some directions, and lets other writers in between.
-func (f *follower) editAhead(a *ahead, in directionSet, revision tuple.Revision) error {
+func (f *follower) editAhead(a *ahead, in DirectionSet, revision tuple.Revision) error {
 	links := 0
 	for i, block := range a.links {
 		for d := range directions {
-			if block == nil || !in.has(d) || block[d].isEmpty() {
+			if block == nil || !in.Has(d) || block[d].isEmpty() {
 				continue
 			}
-			err := f.locked(func() error {
-				if d != member || f.keepsSubjects { // They may have been shed, but cannot be taken in again yet.
-					block[d].each(Vertex(i*blockSize), func(from Vertex, link Link) { f.graph.change(from, d, edit{Link: link}, revision) })
+			err := f.write(func() {
+				if d != Member || f.keepsSubjects { // They may have been shed, but cannot be taken in again yet.
+					block[d].each(Vertex(i*BlockSize), func(from Vertex, link Link) { f.graph.change(from, d, Edit{Link: link}, revision) })
 				}
-				return nil
 			})
 			if err != nil {
 				return err

@@ -69,7 +69,7 @@ func TestImportsThatAreReadAheadMatchTheReference(t *testing.T) {
 			w, random := newWorld(t, roomy), rand.New(rand.NewPCG(seed, 1))
 			if seed%4 == 3 {
 				w.stop()
-				w.wide = true
+				w.linkBytes = 5 + int(seed%3)
 				w.start()
 			}
 			c := randomcase.Generate(seed, randomcase.Options{Now: tuple.TimeOf(time.Now()), ExpireWithin: 10 * time.Second})
@@ -340,5 +340,33 @@ func TestAnImportThatIsReadLateIsLabelledWhileTheNextIsMade(t *testing.T) {
 			t.Fatal("the second import is not being made")
 		}
 		w.expect(joined, "group:high0#member@user:eve", "yes", true)
+	})
+}
+
+// Checks that are ahead of the skeleton then wait for it, which they must not do for an import that it has yet to read.
+func TestASkeletonIsCommittingOnlyWhileItHasAnImportsLinksAtHand(t *testing.T) {
+	inOffice(t, roomy, func(w *world) {
+		settle()
+		synctest.Wait()
+		var paused atomic.Bool
+		w.PauseFloodsWith(func() {
+			if w.IsImporting() && !paused.Swap(true) {
+				time.Sleep(time.Second)
+			}
+		})
+		read, unread := w.announce(newcomers(40_000)), w.stage(testcluster.Touch("group:staff#member@group:late#member"))
+		w.stallImports.Store(true)
+		w.commitStaged(read, asSmall)
+		last := w.commitStaged(unread, asSmall)
+		for _, want := range []bool{true, false} {
+			if time.Sleep(3 * time.Second / 4); w.IsCommitting() != want || w.Newest().Revision >= last.Revision {
+				t.Errorf("at revision %d of %d, the skeleton is committing: %v", w.Newest().Revision, last.Revision, !want)
+			}
+		}
+		w.stallImports.Store(false)
+		w.commitStaged(w.announce(newcomers(10)), asSmall)
+		if settle(); w.IsCommitting() {
+			t.Error("the skeleton has caught up, and is still committing")
+		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/batch"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
@@ -49,29 +50,29 @@ func (in *inputs) List(_ int, ref list.Ref) (list.Stored, bool) {
 	return list.Stored(l), true
 }
 
-func (in *inputs) Condition(check int, payload tuple.Payload) skeleton.Verdict {
+func (in *inputs) Condition(check int, payload tuple.Payload) batch.Verdict {
 	in.conditions++
 	switch outcome, err := in.Schema.Caveat(payload.Caveat).Compiled.EvalPausing(func() error { return nil }, payload.Context, in.queries[check].Context); {
 	case err != nil || len(outcome.Missing) > 0:
-		return skeleton.Undecided
+		return batch.Undecided
 	case outcome.Holds:
-		return skeleton.Allowed
+		return batch.Allowed
 	}
-	return skeleton.Denied
+	return batch.Denied
 }
 
 // decide runs a batch, and returns its answers as truth would. An undecided one is empty.
-func (w *world) decide(e *skeleton.Evaluator, view skeleton.View, in *inputs) (answers []string, _ skeleton.BatchCounts) {
-	checks := make([]skeleton.Check, len(in.queries))
+func (w *world) decide(e *batch.Evaluator, view skeleton.View, in *inputs) (answers []string, _ batch.Counts) {
+	checks := make([]batch.Check, len(in.queries))
 	for i, q := range in.queries {
-		checks[i] = skeleton.Check{
+		checks[i] = batch.Check{
 			Resource: w.cluster.Of(q.Resource), Permission: in.Plan.Type(q.Resource.Type).Relation(q.Permission),
 			Subject: w.cluster.Of(q.Subject.Object), SubjectType: in.Plan.Type(q.Subject.Type), Walked: q.Subject.Relation != "",
 		}
 	}
 	counts := e.Run(view, checks, in, 8192)
 	for _, c := range checks {
-		answers = append(answers, [...]string{skeleton.Denied: "no", skeleton.Allowed: "yes"}[c.Verdict])
+		answers = append(answers, [...]string{batch.Denied: "no", batch.Allowed: "yes"}[c.Verdict])
 	}
 	return answers, counts
 }
@@ -103,7 +104,7 @@ func (w *world) holdBatchTo(truths []string, at *snapshot, queries []reference.Q
 			paths[mode+", answer "+got]++
 		}
 		paths[mode+", gates"] += counts.Gates
-		paths[mode+", meetings"] += counts.Meetings
+		paths[mode+", bidirectional searches"] += counts.Bidirectional
 		paths[mode+", hubs"] += counts.Hubs
 		paths[mode+", shared gates"] += counts.Shared
 		paths[mode+", recalled proofs"] += counts.Recalled
@@ -137,7 +138,7 @@ func TestBatchesInARandomMeshMatchTheReference(t *testing.T) {
 				before := w.write(m.Graph(time.Now()))
 				time.Sleep(1500 * time.Millisecond)
 				after := w.write(m.Edits(8, time.Now()))
-				queries := make([]reference.Query, skeleton.BatchSize/2)
+				queries := make([]reference.Query, batch.Size/2)
 				for i := range queries {
 					queries[i] = m.Query()
 				}
@@ -146,7 +147,7 @@ func TestBatchesInARandomMeshMatchTheReference(t *testing.T) {
 			}
 		})
 	}
-	requirePaths(t, paths, "answer yes", "answer no", "meetings")
+	requirePaths(t, paths, "answer yes", "answer no", "bidirectional searches")
 }
 
 func TestABatchDecidesEveryOperator(t *testing.T) {

@@ -26,7 +26,7 @@ func TestAChainOfGroupsCostsInProportionToItsLength(t *testing.T) {
 					t.Errorf("through %d groups, in as many steps, %s got %q; want %s", length, user, got, want)
 				}
 			}
-			if w.pass.Searches().Meetings == 0 {
+			if w.pass.Searches().Bidirectional == 0 {
 				t.Error("no search went from both ends")
 			}
 		})

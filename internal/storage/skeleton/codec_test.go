@@ -15,35 +15,33 @@ import (
 // Blocks are decoded before the file's sum is known, so no bytes may make that panic.
 func FuzzDecodeBlocks(f *testing.F) {
 	const objects = 3
-	describe := func(isWide bool) *description {
-		d := &description{Usage: Usage{Bytes: 1 << 20}, VertexBits: wordBits, Blocks: 2, Next: map[string]Vertex{"group": blockSize + objects}}
-		if !isWide {
-			d.VertexBits -= leastLaneBits
-		}
-		return d
+	describe := func(extraBytes uint8) *description {
+		laneBits := min(leastLaneBits+8*int(extraBytes%4), mostLaneBits)
+		s := shapeFor(1<<28<<(extraBytes%4), laneBits, 1<<40)
+		return &description{Usage: Usage{Bytes: 1 << 20}, Shape: s, Banks: []savedBank{{2, map[string]Vertex{"group": BlockSize + objects}}}}
 	}
-	encode := func(g *graph, d *description) []byte {
+	encode := func(g *Graph, d *description) []byte {
 		var file bytes.Buffer
 		out := saved.NewEncoder(&file, "")
 		g.encodeBlocks(context.Background(), out, d, func() {})
 		must.Do(out.Finish())
 		return file.Bytes()
 	}
-	for _, isWide := range []bool{false, true} {
-		d := describe(isWide)
-		g := newGraph(0, d.VertexBits, d.Usage.Bytes, 0)
+	for extraBytes := range uint8(4) {
+		d := describe(extraBytes)
+		g := newGraph(0, d.Shape, d.Usage.Bytes, 0)
 		for i, payload := range [objects]tuple.Payload{{}, {Expires: 5}, {Caveat: "senior", Context: "{}"}} {
-			v := must.Get(g.intern(&plan.Type{Name: "group"}, ident.ID{Lo: uint64(i)}, growSlowly))
-			g.edit(blockSize, down, edit{Link: Link{g.edge(1, v), payload}}, 0)
-			g.edit(v, up, edit{Link: Link{g.edge(1, blockSize), payload}}, 0)
+			v := must.Get(g.intern(&plan.Type{Name: "group"}, ident.ID{Lo: uint64(i)}))
+			g.edit(BlockSize, Down, Edit{Link: Link{g.Edge(1, v), payload}}, 0)
+			g.edit(v, Up, Edit{Link: Link{g.Edge(1, BlockSize), payload}}, 0)
 			g.setLabel(v, origin(1))
 		}
-		f.Add(encode(g, d), isWide)
+		f.Add(encode(g, d), extraBytes)
 	}
-	f.Fuzz(func(t *testing.T, file []byte, isWide bool) {
-		d := describe(isWide)
-		decode := func(file []byte) (*graph, error) {
-			g, in := newGraph(0, d.VertexBits, d.Usage.Bytes, 0), saved.NewDecoder(bytes.NewReader(file), "")
+	f.Fuzz(func(t *testing.T, file []byte, extraBytes uint8) {
+		d := describe(extraBytes)
+		decode := func(file []byte) (*Graph, error) {
+			g, in := newGraph(0, d.Shape, d.Usage.Bytes, 0), saved.NewDecoder(bytes.NewReader(file), "")
 			g.decodeBlocks(t.Context(), in, d)
 			return g, in.Err()
 		}

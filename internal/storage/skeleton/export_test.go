@@ -1,6 +1,16 @@
 package skeleton
 
-import "quillhouse.example/pemba/internal/model/ident"
+import (
+	"bufio"
+	"context"
+	"io"
+	"slices"
+
+	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/platform/hugepage"
+	"quillhouse.example/pemba/internal/storage/replica"
+	"quillhouse.example/pemba/internal/storage/saved"
+)
 
 // WithoutSubjects returns the view as a node would have it that has no room for subjects.
 func (v View) WithoutSubjects() View {
@@ -20,9 +30,9 @@ func (k *Keeper) BrokenNestings() (broken int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	g := f.graph
-	for child := range Vertex(g.blocks * blockSize) {
-		g.eachEver(&g.scratch, child, up, func(parent Vertex) {
-			if g.label(parent) == 0 || !g.label(parent).mayHold(g.label(child)) {
+	for child := range Vertex(g.blocks * BlockSize) {
+		g.eachEver(&g.scratch, child, Up, func(parent Vertex) {
+			if g.Label(parent) == 0 || !g.Label(parent).MayHold(g.Label(child)) {
 				broken++
 			}
 		})
@@ -30,21 +40,27 @@ func (k *Keeper) BrokenNestings() (broken int) {
 	return broken
 }
 
-// LimitNarrowGraphs has those that begin later give so many bits to a number.
+// LimitNarrowGraphs has those that begin later keep all but so many bits of a word for lanes.
 func (k *Keeper) LimitNarrowGraphs(bits int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.narrowBits = bits
+	k.laneBits = WordBits - bits
 }
 
-// IsWide reports whether the graph that serves is.
-func (k *Keeper) IsWide() bool { return k.published().graph.isWide() }
+// LinkBytes returns the width of the graph that serves.
+func (k *Keeper) LinkBytes() int { return int(k.published().graph.width) }
 
-// Widen makes the graphs that begin later wide.
-func (k *Keeper) Widen() {
+// Banks counts those of the graph that serves.
+func (k *Keeper) Banks() int { return len(k.published().graph.banks) }
+
+// IsWide reports whether its links take more than a word.
+func (k *Keeper) IsWide() bool { return k.LinkBytes() > wordBytes }
+
+// Widen gives the graphs that begin later all numbers, four banks, and links of so many bytes.
+func (k *Keeper) Widen(linkBytes int) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.wide = true
+	k.numbers, k.laneBits, k.bankBits = 1<<mostVertexBits, 8*linkBytes-mostVertexBits, 2
 }
 
 // Skip has a wide graph go on from a number, and gives later tracks of some types lanes that no entry can hold.
@@ -53,22 +69,42 @@ func (k *Keeper) Skip(to Vertex, types ...string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	g, unused := f.graph, new(shelf)
-	for i := g.blocks/shelfSize + 1; i < int(to/blockSize/shelfSize); i++ {
+	for i := g.blocks/shelfSize + 1; i < int(to/BlockSize/shelfSize); i++ {
 		g.shelves[i] = unused
 	}
-	g.blocks, g.shelves[to/blockSize/shelfSize] = int(to/blockSize), new(shelf)
-	clear(g.next)
+	g.blocks, g.shelves[to/BlockSize/shelfSize] = int(to/BlockSize), new(shelf)
+	for i := range g.banks {
+		g.banks[i].blocks = g.blocks >> g.bankBits
+		clear(g.banks[i].free)
+	}
 	for _, name := range types {
 		for d := range directions {
-			f.tracks.taken[laneGroup{name, d}] += 1 << (positionBits - wordBits)
+			f.tracks.taken[laneGroup{name, d}] += 1 << (positionBits - g.vertexBits)
 		}
 	}
 }
 
-// DropHubCredit forgets what meetings have paid towards the next hubs.
+// SkipSlabs has later records and edits lie as far up as they would behind so many bytes of others.
+func (k *Keeper) SkipSlabs(sizeBytes int) {
+	f := k.serving.Load()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.graph.slabs = append(f.graph.slabs, slices.Repeat([]*slab{{}}, sizeBytes/hugepage.BlockBytes)...)
+}
+
+// PositionBytes returns the address of a vertex's links down.
+func (v *View) PositionBytes(vertex Vertex) int {
+	if _, at := v.Graph.entry(vertex, Down); !at.IsInline() {
+		return int(at.position()) * wordBytes
+	}
+	return 0
+}
+
+// DropHubCredit forgets what searches have paid towards the next hubs.
 func (k *Keeper) DropHubCredit() {
 	for places, i := &k.published().graph.hubs.places, 0; i < len(places); i++ {
 		places[i].credit.Store(0)
+		places[i].isDue.Store(false)
 	}
 }
 
@@ -77,11 +113,11 @@ func (k *Keeper) Retire() { k.serving.Load().retire(errGarbage) }
 
 // MayHold reports whether the labels leave it open that one group is below another.
 func (v *View) MayHold(above, below Vertex) bool {
-	return v.graph.label(above).mayHold(v.graph.label(below))
+	return v.Graph.Label(above).MayHold(v.Graph.Label(below))
 }
 
 // IsOverlaid reports whether an overlay has links for a subject.
-func (v *View) IsOverlaid(subject Vertex) bool { return v.graph.overlays.Load().count(subject) > 0 }
+func (v *View) IsOverlaid(subject Vertex) bool { return v.Graph.overlays.Load().Count(subject) > 0 }
 
 // ShedSubjects drops them for a few seconds.
 func (k *Keeper) ShedSubjects() {
@@ -115,16 +151,25 @@ func (k *Keeper) AssumeLabelled(groups int) {
 	f.graph.labelled = groups
 }
 
-// HasHubAbove reports whether there is one for a lone link above a group.
+// AssumeWorn makes new labels due, though not urgent.
+func (k *Keeper) AssumeWorn() {
+	f := k.serving.Load()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.graph.labelled = 1_200_000
+	f.graph.wear = f.graph.labelled / 12
+}
+
+// HasHubAbove reports whether a hub has a centre above a group.
 func (k *Keeper) HasHubAbove(group ident.ID) bool {
 	g := k.published().graph
-	return g.hubs.bottleneck(g.label(g.find(group))).hub.Load() != nil
+	return slices.ContainsFunc(g.hubs.all, func(h *hub) bool { return h.sides[Down].cell(g.Find(group)).centres.Load() != 0 })
 }
 
 // Interleave has every user of the view's graph call a function between its steps, in a build that checks invariants.
 func (v *View) Interleave(step *func()) {
-	if v.graph != nil {
-		v.graph.between.Store(step)
+	if v.Graph != nil {
+		v.Graph.between.Store(step)
 	}
 }
 
@@ -134,4 +179,106 @@ func (k *Keeper) IsImporting() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.graph.importing
+}
+
+// FreeUnderReaders has every graph free and poison a vertex's record, and all edits, as soon as a reader has loaded its
+// entry. That needs a build that checks invariants.
+func (k *Keeper) FreeUnderReaders() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, f := range k.followers {
+		f.graph.afterEntry.Store(new(func(v Vertex, d Direction) {
+			if f.mu.TryLock() { // Otherwise it may be the writer that has loaded the entry.
+				defer f.mu.Unlock()
+				f.graph.moveAndPoison(v, d)
+			}
+		}))
+	}
+}
+
+func (g *Graph) moveAndPoison(v Vertex, d Direction) {
+	move := func(c chain) {
+		if words, at := g.entry(c.vertex, c.direction); !at.IsInline() {
+			record, edits := g.splitChain(words, at, 0)
+			g.rewrite(c.vertex, c.direction, new(Scratch).Read(words, record, 0), edits)
+		}
+	}
+	const fewChains = 64
+	p := partOf(d)
+	g.slabBytes = leastSlabWords * wordBytes // A slab may be made at each step.
+	if _, at := g.entry(v, d); at.edited() && len(g.chains) <= fewChains {
+		g.closeCurrent(&g.edits[p])
+		for _, c := range g.chains {
+			move(c)
+		}
+	}
+	move(chain{vertex: v, direction: d})
+	g.collectHoles(&g.records[p].holes)
+	g.collectSlabs(&g.edits[p])
+}
+
+// Pins counts the readers of all its graphs.
+func (k *Keeper) Pins() (pins int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, f := range k.followers {
+		pins += f.graph.readers.Pins()
+	}
+	return pins
+}
+
+// WriteChanges puts in a file those that have been recorded since the last.
+func (k *Keeper) WriteChanges() { _, _ = k.unsaved.Flush(context.Background()) }
+
+// HubGroups counts the pairs of a centre and a group in the hubs that serve a view, and those that no way joins there.
+func (k *Keeper) HubGroups(v View) (groups, wrong int) {
+	for i := range v.Graph.hubs.places {
+		h := v.Graph.hubs.places[i].hub.Load()
+		if h == nil || h.layout != v.Layout || h.since > v.Revision {
+			continue
+		}
+		for c, centre := range h.centres {
+			for d, side := range h.sides {
+				reached := v.reachedFrom(h, centre, Direction(d))
+				for i := range side {
+					if side[i].centres.Load()&h.live.Load()>>c&1 != 0 {
+						if groups++; !slices.Contains(reached, side[i].group) {
+							wrong++
+						}
+					}
+				}
+			}
+		}
+	}
+	return groups, wrong
+}
+
+func (v View) reachedFrom(h *hub, first Vertex, d Direction) []Vertex {
+	var r Reading
+	r.Open(v)
+	defer r.Close()
+	reached := []Vertex{first}
+	for i := 0; i < len(reached); i++ {
+		words, at := r.Entry(reached[i], d)
+		h.eachNext(v.Graph, new(Scratch).Read(words, at, v.Revision), d, func(next Vertex) {
+			if !slices.Contains(reached, next) {
+				reached = append(reached, next)
+			}
+		})
+	}
+	return reached
+}
+
+// CopyFile copies the keeper's file and its changes to another place, as to a peer. It calls during once the copy has begun.
+func (k *Keeper) CopyFile(to saved.File, during func()) error {
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() {
+		w.CloseWithError(k.writeCopy(context.Background(), replica.SavedWish{Format: magic, MaxBytes: k.config.MaxBytes}, w))
+	}()
+	begun := bufio.NewReaderSize(r, 16)
+	_, _ = begun.Peek(1) // ReadCopy meets the same error.
+	during()
+	_, err := newUnsaved(&Config{File: to, Logger: k.config.Logger}).ReadCopy(begun, to)
+	return err
 }

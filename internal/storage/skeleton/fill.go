@@ -2,38 +2,55 @@ package skeleton
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
-	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
-const (
-	// Links that wait to be written take up to a stagingShare of the budget, or leastStagingBytes.
-	stagingShare, leastStagingBytes = 16, 64 << 10
-	// A staged link takes stagingFactor times its room in a record.
-	stagingFactor = 3
-)
+// Links that wait to be written take up to a stagingShare of the budget, or leastStagingBytes.
+const stagingShare, leastStagingBytes = 16, 64 << 10
 
-// loader puts the links of one read in a graph that is in use. They come in any order, so it sorts them into the
-// blocks that they belong to, and writes each record once for many links.
+// loader puts the links of one read in a graph that is in use. They come in any order, so it queues them by stripe, and
+// writes each record once for many links.
+//
+// A goroutine that finds the queues full writes the next stripe in turn, while the others go on. If all were written at
+// once, the cores would wait for the graph's one writer, and the queues would be half empty on average.
 type loader struct {
 	follower *follower
 	part     part
 	read     *read
 
-	mu     sync.Mutex // Guards the rest. It is taken before the follower's locks.
-	staged stagedLinks
-	// stagedBytes is about what those will add to the records.
-	stagedBytes int
+	queues      [stripeCount]stripeQueue
+	queuedBytes atomic.Int64
+	// turns counts the stripes that have had theirs.
+	turns atomic.Int64
+	// additions holds blockAdditions, and garbageShare is the graph's, as of the last of those.
+	additions    sync.Pool
+	garbageShare atomic.Int64
+
+	mu sync.Mutex // Guards these.
 	// nested counts the nesting links, and nestings holds the first of them.
 	nested   int
 	nestings []nesting
-	wrote    bool
+
+	// wrote is the writer's.
+	wrote bool
 }
 
-func (l *loader) locked(step func() error) error { return l.follower.lockedFor(l.read, step) }
+func (l *loader) locked(step func() error) error { return l.follower.lockedInTurn(l.read, step) }
+
+// crew returns as many goroutines as the read's source has.
+func (l *loader) crew() crew {
+	size := runtime.GOMAXPROCS(0)
+	if l.read.imported {
+		size = (size + 1) / 2
+	}
+	return crew{size, l.pacer}
+}
 
 // add may be called by several goroutines, which look up the known objects side by side.
 func (l *loader) add(edges []list.Edge) error {
@@ -42,22 +59,19 @@ func (l *loader) add(edges []list.Edge) error {
 		l.follower.metExpired.Store(true)
 		edges = slices.DeleteFunc(slices.Clone(edges), hasExpired)
 	}
-	ends, err := l.follower.number(l.read, edges, growQuickly, l.pacer())
+	pace := l.pacer()
+	ends, err := l.follower.number(l.read, edges, growQuickly, pace)
 	if err != nil {
 		return err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.stagedBytes += l.staged.stage(l.follower.graph, edges, ends, l.read)
-	for i := range edges {
-		if l.read.lanes[edges[i].Kind].kept.has(up) {
-			l.noteNesting(nesting{ends[2*i], ends[2*i+1]})
-		}
+	l.noteNestings(edges, ends)
+	addedBytes := 0
+	l.read.eachStripe(l.follower.graph, edges, ends, func(stripe int, links looseLinks) { addedBytes += l.queues[stripe].add(links) })
+	l.queuedBytes.Add(int64(addedBytes))
+	for err == nil && int(l.queuedBytes.Load()) > max(l.follower.keeper.config.MaxBytes/stagingShare, leastStagingBytes) {
+		err = l.writeNextStripe(pace)
 	}
-	if l.stagedBytes*stagingFactor > max(l.follower.keeper.config.MaxBytes/stagingShare, leastStagingBytes) {
-		return l.flush()
-	}
-	return nil
+	return err
 }
 
 // floodedNestings is the most that a read floods labels for. For more it computes them afresh.
@@ -68,45 +82,68 @@ const floodedNestings = sliceLinks
 // touchedNestings is the most for which an import's read labels only the hierarchies that they touch.
 const touchedNestings = 1 << 20
 
-func (l *loader) noteNesting(n nesting) {
-	l.nested++
-	if l.read.imported && l.nested <= touchedNestings {
-		l.nestings = append(l.nestings, n)
+func (l *loader) noteNestings(edges []list.Edge, ends []Vertex) {
+	var found []nesting
+	for i := range edges {
+		if l.read.lanes[edges[i].Kind].kept.Has(Up) {
+			found = append(found, nesting{ends[2*i], ends[2*i+1]})
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.nested += len(found); l.read.imported {
+		l.nestings = append(l.nestings, found[:min(len(found), touchedNestings-len(l.nestings))]...)
 	}
 }
 
-// number returns the ends of some relationships, in pairs, and gives numbers to those that have none.
-func (f *follower) number(r *read, edges []list.Edge, by growth, pace func()) ([]Vertex, error) {
+// One new object in relievingShare has its shard of the dictionary grown, if that is crowded.
+const relievingShare = 8
+
+// number returns the ends of some relationships, in pairs, and gives numbers to those that have none. It needs the
+// follower's lock only to add blocks, and to count what it has added.
+func (f *follower) number(r *read, edges []list.Edge, by growth, pace func()) (_ []Vertex, err error) {
 	g, ends := f.graph, make([]Vertex, 0, 2*len(edges))
-	for some := range slices.Chunk(edges, overlap) {
-		pace()
-		ids := make([]ident.ID, 0, 2*overlap)
+	var added Usage
+	for some := range slices.Chunk(edges, Overlap) {
+		if pace(); err != nil || r.ctx.Err() != nil {
+			break
+		}
+		names := make([]Name, 0, 2*Overlap)
 		for i := range some {
-			ids = append(ids, some[i].Resource, some[i].Subject)
+			names = append(names, Name{ID: some[i].Resource}, Name{ID: some[i].Subject})
 		}
-		g.warm(ids)
-		for _, id := range ids {
-			ends = append(ends, g.find(id))
-		}
-	}
-	const piece = sliceLinks / 4
-	for first := 0; first < len(edges); first += piece {
-		pace()
-		r.numbering.Lock()
-		err := f.lockedFor(r, func() (err error) {
-			for i := first; i < min(first+piece, len(edges)) && err == nil; i++ {
-				if ends[2*i] == 0 || ends[2*i+1] == 0 {
-					ends[2*i], ends[2*i+1], err = g.ends(&edges[i], by)
+		g.findAll(names)
+		for i := range names {
+			id, v := names[i].ID, names[i].Vertex
+			if v == 0 && i >= 2 && id == names[i-2].ID { // A resource's relationships come together.
+				v = ends[len(ends)-2]
+			}
+			if k := some[i/2].Kind; v == 0 && err == nil {
+				t := [...]*plan.Type{k.Relation.Type, k.Subject}[i%2]
+				if v = g.tryIntern(t, id, &added); v == 0 {
+					err = f.lockedInTurn(r, func() (err error) {
+						v, err = g.intern(t, id)
+						return cmp.Or(err, f.countAdded(&added))
+					})
+				}
+				if v%relievingShare == 0 {
+					added.Bytes += g.relieve(shardOf(id), by)
 				}
 			}
-			return cmp.Or(err, f.checkRoom())
-		})
-		r.numbering.Unlock()
-		if err != nil {
-			return nil, err
+			ends = append(ends, v)
 		}
 	}
-	return ends, nil
+	r.turn.Lock()
+	defer r.turn.Unlock()
+	// The objects stay even if the read is given up.
+	counted := f.locked(func() error { return f.countAdded(&added) })
+	return ends, cmp.Or(err, r.ctx.Err(), counted)
+}
+
+// countAdded is the writer's. It moves to the graph what has been added beside it, and fails if that has filled the budget.
+func (f *follower) countAdded(added *Usage) error {
+	f.graph.Objects, f.graph.Bytes, *added = f.graph.Objects+added.Objects, f.graph.Bytes+added.Bytes, Usage{}
+	return f.checkRoom()
 }
 
 // checkRoom fails a read that has filled the budget.
@@ -118,44 +155,74 @@ func (f *follower) checkRoom() error {
 	return nil
 }
 
-// flush writes what has been staged.
+// flush writes all that is queued. Nothing may be added meanwhile.
 func (l *loader) flush() error {
-	staged := l.staged
-	l.staged, l.stagedBytes = nil, 0
-	staged.sort(l.pacer())
-	if err := l.write(staged); err != nil {
-		return err
-	}
-	return l.follower.sweep(l.part, false, l.pacer())
+	return l.crew().each(stripeCount, func(pace func()) func(int) error {
+		return func(int) error { return l.writeNextStripe(pace) }
+	})
 }
 
-// write puts the part's links in the records. Unless readers share them, it lets go of each block as it does.
-func (l *loader) write(staged stagedLinks) error {
-	f, pace := l.follower, l.pacer()
-	added := new([blockSize]Links)
-	for b, block := range staged {
+// writeNextStripe goes through them in a fixed order, so that old slabs are freed as fast as new ones fill.
+func (l *loader) writeNextStripe(pace func()) error {
+	stripe := int(l.turns.Add(1)-1) % stripeCount
+	if err := l.writeStripe(stripe, pace); err != nil || stripe < stripeCount-1 {
+		return err
+	}
+	return l.follower.sweep(l.part, false, pace)
+}
+
+func (l *loader) writeStripe(stripe int, pace func()) (err error) {
+	queue := &l.queues[stripe]
+	queue.writing.Lock()
+	defer queue.writing.Unlock()
+	chunks, sizeBytes := queue.take()
+	l.queuedBytes.Add(-int64(sizeBytes))
+	var staged stagedLinks
+	for i := 0; i < len(chunks) && sizeBytes > 0; i++ {
+		staged.addAll(chunks[i], stripeCount)
+		chunks[i] = looseLinks{}
+		pace()
+	}
+	staged.sort(pace)
+	return l.write(staged, stripe, stripeCount, pace)
+}
+
+// write puts the part's links in the records. They are sorted, and are of every so many blocks from a first.
+func (l *loader) write(staged stagedLinks, first, stride int, pace func()) error {
+	for i, block := range staged {
 		for d := range directions {
 			if block == nil || partOf(d) != l.part || block[d].isEmpty() {
 				continue
 			}
-			block[d].copyInto(added, f.graph.isWide())
-			f.rewriting.Lock()
-			err := l.locked(func() error {
-				l.begin()
-				f.graph.addBeneathBlock(Vertex(b*blockSize), d, added, l.read.revision)
-				return l.checkSize()
-			})
-			f.rewriting.Unlock()
-			if err != nil {
+			if err := l.writeBlock(Vertex((first+i*stride)*BlockSize), d, &block[d]); err != nil {
 				return err
 			}
 			pace()
 		}
-		if l.read.overlaid == nil {
-			staged[b] = nil
-		}
 	}
 	return nil
+}
+
+func (l *loader) writeBlock(first Vertex, d Direction, links *stagedBlock) error {
+	f, g := l.follower, l.follower.graph
+	a := l.additions.Get().(*blockAddition)
+	defer l.additions.Put(a)
+	links.copyInto(a, g.width)
+	f.rewritingOf(first).Lock()
+	defer f.rewritingOf(first).Unlock()
+	pin := g.readers.Pin()
+	defer pin.Release()
+	a.garbageShare = int(l.garbageShare.Load())
+	a.prepare(g, first, d)
+	return l.locked(func() error {
+		if l.read.imported { // An import's links would mislead readers of the snapshots before it.
+			g.raiseOldest(l.part, l.read.revision)
+		}
+		g.addBeneath(a, first, d, l.read.revision)
+		l.garbageShare.Store(int64(g.garbageShare()))
+		l.wrote = true
+		return l.checkSize()
+	})
 }
 
 // checkSize lets an overlay pass, which takes more room than the records that replace it.
@@ -179,22 +246,13 @@ func (l *loader) pacer() func() {
 	}
 }
 
-// begin precedes the writing of records. An import's links would mislead readers of the snapshots before it.
-func (l *loader) begin() {
-	if l.read.imported {
-		l.follower.graph.raiseOldest(l.part, l.read.revision)
-	}
-	l.wrote = true
-}
-
 // finish gives back the dictionary's spare room, and labels the new nesting, which may then be searched.
 func (l *loader) finish() error {
 	f, pace := l.follower, l.pacer()
-	for i := 0; i < dictionaryShards && l.wrote; i++ {
-		if err := l.locked(func() error { f.graph.fit(i); return l.checkSize() }); err != nil {
+	if l.wrote {
+		if err := l.crew().each(dictionaryShards, l.fitter); err != nil {
 			return err
 		}
-		pace()
 	}
 	if l.nested > min(len(l.nestings), floodedNestings) {
 		if err := l.relabel(pace); err != nil {
@@ -212,6 +270,14 @@ func (l *loader) finish() error {
 	return cmp.Or(err, f.flood())
 }
 
+func (l *loader) fitter(pace func()) func(shard int) error {
+	return func(shard int) error {
+		defer pace()
+		f, grownBytes := l.follower, l.follower.graph.fit(shard)
+		return cmp.Or(f.locked(func() error { f.graph.Bytes += grownBytes; return l.checkSize() }), l.read.ctx.Err())
+	}
+}
+
 // relabel spares the rest of the graph if it can. Otherwise a steady series of imports would outrun their reads.
 func (l *loader) relabel(pace func()) error {
 	f, isLabelled := l.follower, false
@@ -221,14 +287,13 @@ func (l *loader) relabel(pace func()) error {
 	defer f.relabelling.Release(1)
 	if l.nested == len(l.nestings) {
 		var r *relabeller
-		var firstPart int
-		err := f.locked(func() error { r, firstPart = f.beginRelabel(pace), f.graph.parts+1; return nil })
+		err := f.write(func() { r = f.beginRelabel(pace) })
 		if err == nil {
-			err = f.labelTouched(r, l.nestings, firstPart, func() { isLabelled = true })
+			err = f.labelTouched(r, l.nestings, func() { isLabelled = true })
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return f.relabel(pace, func() bool { return !isLabelled })
+	return f.relabel(l.crew(), func() bool { return !isLabelled })
 }

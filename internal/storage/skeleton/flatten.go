@@ -1,60 +1,24 @@
 package skeleton
 
 import (
-	"cmp"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 )
 
-// Permissions that each name the one before have, between them, parts in proportion to the square of their number.
-// So each set may have leastParts, and those that need more share sharedParts equally. A set that needs more still is
-// walked, and not searched.
-const sharedParts, leastParts = 1 << 22, 64
+// Large sets share setParts.
+const setParts = 1 << 22
 
-// flattener gathers the parts that a set has on its own object, through the relations that it names.
-type flattener struct {
-	layout *layout
-	// allowance is how many parts one set may have, and left how many of them the present one has not used.
-	allowance, left int
-	// A relation has been met in the present walk if its entry in met equals walks. Excluded expressions have their own.
-	walks, barWalks int32
-	met, barMet     []int32
-}
-
-func newFlattener(l *layout) *flattener {
-	relations := len(l.plan.Relations)
-	return &flattener{layout: l, met: make([]int32, relations), barMet: make([]int32, relations)}
-}
-
-// each makes a walk from every relation, and a second, with a larger allowance, from those that used theirs up.
-func (f *flattener) each(relations []*plan.Relation, walk func(*plan.Relation)) {
-	var large []*plan.Relation
-	f.allowance = leastParts
-	for _, r := range relations {
-		walk(r)
-		if f.left < 0 {
-			large = append(large, r)
-		}
-	}
-	f.allowance = sharedParts / max(len(large), 1)
-	if f.allowance > leastParts {
-		for _, r := range large {
-			walk(r)
-		}
-	}
-}
-
-// begin starts a walk, and returns an expression that names the relation.
-func (f *flattener) begin(r *plan.Relation) *plan.Expr {
-	f.walks++
-	f.left = f.allowance
-	return &plan.Expr{Op: schema.OpRef, Ref: r}
+// bounder finds the bounds of one relation after another.
+type bounder struct {
+	// left is how many more parts the present one may have.
+	left int
+	met  map[*plan.Relation]bool
 }
 
 // spend counts one node of an expression with its kinds, and reports whether the set is still within its allowance.
-func (f *flattener) spend(e *plan.Expr) bool {
+func (f *bounder) spend(e *plan.Expr) bool {
 	f.left -= 1 + len(e.Steps)
 	if e.Ref != nil {
 		f.left -= len(e.Ref.Direct) + len(e.Ref.Usersets)
@@ -63,20 +27,21 @@ func (f *flattener) spend(e *plan.Expr) bool {
 }
 
 // boundsOf returns relations of the same object that between them hold everyone whom a relation does, or nil.
-func (f *flattener) boundsOf(r *plan.Relation) []*plan.Relation {
-	if bounds, ok := f.appendBounds(nil, f.begin(r)); ok {
+func (f *bounder) boundsOf(r *plan.Relation, parts int) []*plan.Relation {
+	f.left, f.met = parts, map[*plan.Relation]bool{}
+	if bounds, ok := f.appendBounds(nil, &plan.Expr{Op: schema.OpRef, Ref: r}); ok {
 		return bounds
 	}
 	return nil
 }
 
-func (f *flattener) appendBounds(bounds []*plan.Relation, e *plan.Expr) (_ []*plan.Relation, ok bool) {
+func (f *bounder) appendBounds(bounds []*plan.Relation, e *plan.Expr) (_ []*plan.Relation, ok bool) {
 	switch r := e.Ref; {
 	case !f.spend(e):
 	case r != nil && r.Expr == nil: // One with a wildcard would bound nothing.
 		return append(bounds, r), !slices.ContainsFunc(r.Direct, func(k *plan.Kind) bool { return k.Wildcard })
-	case r != nil && f.met[r.Index] != f.walks:
-		f.met[r.Index] = f.walks // Any second way to it goes without.
+	case r != nil && !f.met[r]:
+		f.met[r] = true // Any second way to it goes without.
 		return f.appendBounds(bounds, r.Expr)
 	case e.Op == schema.OpExclude:
 		return f.appendBounds(bounds, e.Args[0])
@@ -96,90 +61,61 @@ func (f *flattener) appendBounds(bounds []*plan.Relation, e *plan.Expr) (_ []*pl
 	return bounds, ok
 }
 
-// flatten returns a relation's set, as far as its own object tells.
-func (f *flattener) flatten(r *plan.Relation) set {
-	s := set{relation: r}
-	s.covered = f.gather(&s, f.begin(r))
-	if f.left < 0 || !f.layout.isWhole(&s, down) {
-		return set{relation: r}
+// flatten returns a relation's set, as far as its own object tells. Of a gate, it takes the operand that holds all the members.
+func (l *Layout) flatten(f *plan.Flattener, r *plan.Relation, parts int) Set {
+	s := Set{Relation: r, covered: true}
+	f.Begin(parts)
+	f.AddRelation(r)
+	for i := 0; i < len(f.Gates); i++ {
+		g := f.Gates[i]
+		s.Excludes, s.loose, s.hasSelf = s.Excludes || g.Op == schema.OpExclude, s.loose || g.Op != schema.OpExclude, s.hasSelf || g.Op == schema.OpSelf
+		if len(g.Args) > 0 {
+			f.Add(g.Args[0])
+		} else {
+			f.Open(g)
+		}
 	}
-	slices.SortFunc(s.steps, func(a, b step) int { return cmp.Or(cmp.Compare(a.kind.Index, b.kind.Index), cmp.Compare(a.to, b.to)) })
-	s.steps = slices.Compact(s.steps)
-	s.searched = s.covered && !s.loose
-	s.union = s.searched && !s.excludes
+	for _, way := range f.Leads() {
+		s.steps = append(s.steps, step{way.Kind, SetIndex(way.Target.Index)})
+	}
+	for _, k := range f.Direct {
+		if k.Wildcard {
+			s.steps = append(s.steps, step{k, SetIndex(len(l.Plan.Relations)) + SetIndex(k.Subject.Index)})
+		} else {
+			s.Direct, s.covered = append(s.Direct, k), s.covered && k.Held
+		}
+	}
+	if s.loose = s.loose || !s.findBars(f); f.Left() < 0 || !s.covered || !l.isWhole(&s, Down) {
+		return Set{Relation: r}
+	}
+	s.Searched, s.union, s.leadsToSelf = !s.loose, !s.loose && !s.Excludes, s.hasSelf
 	return s
 }
 
-func (f *flattener) gather(s *set, e *plan.Expr) bool {
-	if e.Ref != nil && f.met[e.Ref.Index] == f.walks {
-		f.left--
-		return f.left >= 0
+// findBars notes the kinds without which the flattener's gates, which are all exclusions, take nobody away. It reports false if
+// a search cannot tell that, or seldom would, because they exclude an arrow.
+func (s *Set) findBars(f *plan.Flattener) bool {
+	exclusions := f.Gates
+	f.Begin(f.Left())
+	for _, g := range exclusions {
+		f.Add(g.Args[1])
 	}
-	if !f.spend(e) {
-		return false
-	}
-	switch e.Op {
-	case schema.OpRef:
-		f.met[e.Ref.Index] = f.walks
-		for _, k := range e.Ref.Direct {
-			if k.Wildcard {
-				s.steps = append(s.steps, step{k, setIndex(len(f.layout.plan.Relations)) + setIndex(k.Subject.Index)})
-				continue
-			}
-			s.direct = append(s.direct, k)
-			if !k.Held {
-				return false
-			}
+	f.OpenAll()
+	for _, way := range f.Steps {
+		if way.Target == nil || way.Target != way.Kind.Userset {
+			return false
 		}
-		for _, k := range e.Ref.Usersets {
-			s.steps = append(s.steps, step{k, setIndex(k.Userset.Index)})
-		}
-		return e.Ref.Expr == nil || f.gather(s, e.Ref.Expr)
-	case schema.OpArrow, schema.OpArrowAll:
-		s.loose = s.loose || e.Op == schema.OpArrowAll
-		for _, way := range e.Steps {
-			if way.Target != nil {
-				s.steps = append(s.steps, step{way.Kind, setIndex(way.Target.Index)})
-			}
-		}
-	case schema.OpUnion:
-		return !slices.ContainsFunc(e.Args, func(arg *plan.Expr) bool { return !f.gather(s, arg) })
-	case schema.OpExclude:
-		f.barWalks++
-		s.excludes = true
-		s.loose = !f.bar(s, e.Args[1]) || s.loose
-		return f.gather(s, e.Args[0])
-	case schema.OpIntersect:
-		s.loose = true
-		return f.gather(s, e.Args[0])
-	case schema.OpSelf:
-		return false
-	case schema.OpNil:
+		s.barKinds = append(s.barKinds, way.Kind)
 	}
-	return true
-}
-
-// bar notes the kinds without which an excluded expression is empty. It reports false if a search cannot tell that, or
-// seldom would, because the expression has an arrow.
-func (f *flattener) bar(s *set, e *plan.Expr) bool {
-	switch r := e.Ref; {
-	case !f.spend(e) || e.Steps != nil || e.Op == schema.OpSelf:
-		return false
-	case r == nil:
-		return !slices.ContainsFunc(e.Args, func(arg *plan.Expr) bool { return !f.bar(s, arg) })
-	case f.barMet[r.Index] == f.barWalks:
-		return true
-	}
-	f.barMet[e.Ref.Index] = f.barWalks
-	for _, k := range slices.Concat(e.Ref.Direct, e.Ref.Usersets) {
+	for _, k := range f.Direct {
 		switch {
-		case k.Wildcard || k.Userset != nil:
+		case k.Wildcard:
 			s.barKinds = append(s.barKinds, k)
 		case !k.Held:
 			return false
 		default:
-			s.bars = append(s.bars, k)
+			s.Bars = append(s.Bars, k)
 		}
 	}
-	return e.Ref.Expr == nil || f.bar(s, e.Ref.Expr)
+	return !slices.ContainsFunc(f.Gates, func(g *plan.Expr) bool { return g.Op == schema.OpSelf })
 }

@@ -47,7 +47,7 @@ func TestAStoredSchemaIsPreparedInBoundedMemoryAndStillSearchesItsGroups(t *test
 		if took := int64(after.HeapAlloc - before.HeapAlloc); took > mostBytes {
 			t.Errorf("%s took %d MiB", shape, took>>20)
 		}
-		if !l.sets[l.plan.Type("group").Relation("member").Index].nested {
+		if !l.Sets[l.Plan.Type("group").Relation("member").Index].Nested {
 			t.Errorf("%s: groups are not searched beside it", shape)
 		}
 	}
@@ -56,15 +56,15 @@ func TestAStoredSchemaIsPreparedInBoundedMemoryAndStillSearchesItsGroups(t *test
 func TestALargeUnionIsSearchedAmongManySmallOnes(t *testing.T) {
 	l := wholeLayout(must.Get(plan.Load("definition user {}\n" + repeated(5000, "definition t_$ { relation member: user | t_$#member }\n") +
 		"definition org { relation all: org#staff\n" + repeated(2000, "relation r_$: user\n") + "permission staff = nil" + repeated(2000, " + r_$") + "}")))
-	if !l.sets[l.plan.Type("org").Relation("staff").Index].nested {
+	if !l.Sets[l.Plan.Type("org").Relation("staff").Index].Nested {
 		t.Error("it is not")
 	}
 }
 
 // wholeLayout returns the layout of a graph that has read every track, those of subjects included.
-func wholeLayout(p *plan.Plan) *layout {
+func wholeLayout(p *plan.Plan) *Layout {
 	wanted := wantedLayout(p, &ident.Cluster{}, nil)
-	all := newTracks(wanted, true, 1<<30)
+	all := newTracks(laneBitsFor(wanted, true))
 	for _, k := range p.Kinds {
 		for d := range directions {
 			if wanted.wants(k, d) {

@@ -1,6 +1,7 @@
 package skeleton
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -11,11 +12,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -42,18 +43,20 @@ type follower struct {
 	ctx    context.Context
 	end    context.CancelCauseFunc
 	began  time.Time
-	graph  *graph
+	graph  *Graph
 
 	published atomic.Pointer[published]
 	// filled is set once it has had all the inner objects' links that it wants, and spent once it needs a successor.
 	filled, spent atomic.Bool
-	// narrow is set before spent, if the successor must be wide.
-	narrow atomic.Bool
+	// neededNumbers is set before spent, if the successor must have more numbers.
+	neededNumbers atomic.Int64
 	// metExpired is set once a read has left out links that had expired.
 	metExpired atomic.Bool
 	// blurred is set while floods have raised so many labels that searches are costly.
 	blurred atomic.Bool
-	wake    chan struct{}
+	// committing is set from when it begins to apply an import that it has read ahead, until it has caught up or meets another.
+	committing atomic.Bool
+	wake       chan struct{}
 	// cluttered is sent the snapshot of an import that has left so many edits that they had better be folded at once.
 	cluttered  chan *replica.Snapshot
 	wakeReader [parts]chan struct{}
@@ -63,8 +66,8 @@ type follower struct {
 	backlog      []batch
 	backlogBytes int
 
-	// rewriting is held to replace a record, from before it is read. It is taken before mu.
-	rewriting sync.Mutex
+	// One of rewriting is held to replace a record, from before it is read. It is taken before mu.
+	rewriting [256]sync.Mutex
 	// relabelling is held from the beginning of a relabelling to its end. It is taken before mu.
 	relabelling *semaphore.Weighted
 
@@ -80,7 +83,7 @@ type follower struct {
 	lastImport tuple.Revision
 	tracks     tracks
 	// wanted is the layout that the graph would have if all its tracks were whole.
-	wanted, layout *layout
+	wanted, layout *Layout
 	omitted        omissions
 	// cut holds the types of which a later schema wanted more than fitted.
 	cut map[string]bool
@@ -88,6 +91,9 @@ type follower struct {
 	reads [parts][]*read
 	// aheads holds the imports that have been announced, and not yet committed.
 	aheads []*ahead
+	// hadSpareNumbers is set once the graph has had all its links, and an eighth of its numbers unused.
+	hadSpareNumbers bool
+	warnOfNumbers   sync.Once
 	subjectKeeping
 	reservedBytes int
 }
@@ -132,15 +138,17 @@ func newFollower(ctx context.Context, k *Keeper, head *replica.Snapshot, omitted
 // beginGraph gives it one that has yet to read all its tracks. The caller holds the keeper's lock.
 func (f *follower) beginGraph() {
 	k := f.keeper
-	f.tracks = newTracks(f.wanted, f.mayKeepSubjects(), k.config.MaxBytes)
-	vertexBits := min(wordBits-f.tracks.laneBits, k.narrowBits)
-	if k.wide {
-		vertexBits, f.tracks.laneBits = wordBits, wideLaneBits
-	}
-	f.graph = newGraph(f.through.Revision, vertexBits, k.config.MaxBytes, k.config.MaxObjects)
-	f.extend(func(*plan.Kind) bool { return false }, down, up)
+	s := shapeFor(k.numbers, max(laneBitsFor(f.wanted, f.mayKeepSubjects()), k.laneBits), k.config.MaxBytes)
+	s.BankBits = cmp.Or(k.bankBits, bankBitsFor(min(k.numbers, k.config.MaxBytes/objectBytes), len(f.wanted.Plan.Types)))
+	f.tracks, f.graph = newTracks(s.LaneBits), newGraph(f.through.Revision, s, k.config.MaxBytes, k.config.MaxObjects)
+	f.extendPart(innerPart, nil)
 	f.relayOut()
 	f.publish()
+}
+
+// rewritingOf returns the lock for a vertex's block.
+func (f *follower) rewritingOf(v Vertex) *sync.Mutex {
+	return &f.rewriting[int(v/BlockSize)%len(f.rewriting)]
 }
 
 // locked runs a step as the writer, unless the graph has been given up.
@@ -151,6 +159,11 @@ func (f *follower) locked(step func() error) error {
 		return context.Cause(f.ctx)
 	}
 	return step()
+}
+
+// write is locked, for a step that cannot fail.
+func (f *follower) write(step func()) error {
+	return f.locked(func() error { step(); return nil })
 }
 
 // follow takes the log's next batch, and does not keep its changes. The caller holds the keeper's lock.
@@ -184,15 +197,11 @@ func (f *follower) postpone(b batch) {
 }
 
 // apply makes changes whose kinds are of the layout's plan, in some directions.
-func (f *follower) apply(changes []stamped, in directionSet) error {
-	for some := range slices.Chunk(changes, overlap) {
-		ids := make([]ident.ID, 0, 2*overlap)
+func (f *follower) apply(changes []stamped, in DirectionSet) error {
+	for some := range slices.Chunk(changes, Overlap) {
+		f.warm(some)
 		for i := range some {
-			ids = append(ids, some[i].Resource, some[i].Subject)
-		}
-		f.graph.warm(ids)
-		for i := range some {
-			l := f.layout.kinds[some[i].Kind.Index]
+			l := f.layout.Kinds[some[i].Kind.Index]
 			l.kept &= in
 			if err := f.graph.apply(&some[i], &l); err != nil {
 				return err
@@ -200,6 +209,32 @@ func (f *follower) apply(changes []stamped, in directionSet) error {
 		}
 	}
 	return f.checkSize()
+}
+
+// warm overlaps the waits for memory of up to Overlap changes.
+func (f *follower) warm(changes []stamped) {
+	g, b := f.graph, make(prefetch.Burst, 0, 8*Overlap)
+	names := make([]Name, 0, 2*Overlap)
+	for i := range changes {
+		if f.layout.Kinds[changes[i].Kind.Index].kept != 0 {
+			names = append(names, Name{ID: changes[i].Resource}, Name{ID: changes[i].Subject})
+		}
+	}
+	g.warmEdits(len(changes))
+	g.Guess(g.AppendCells(b, names).Start(), names, Down).Start()
+	for i := range changes {
+		kept := f.layout.Kinds[changes[i].Kind.Index].kept
+		if kept == 0 {
+			continue
+		}
+		for _, d := range [...]Direction{Up, Member} {
+			if subject := names[1].Vertex; subject != 0 && kept.Has(d) {
+				b = prefetch.Append(b, g.entryPlace(subject, d))
+			}
+		}
+		names = names[2:]
+	}
+	b.Start()
 }
 
 // advance lets readers see a snapshot whose changes have all been made.
@@ -217,14 +252,13 @@ func (f *follower) advance(head *replica.Snapshot) {
 
 // replan begins the tracks that a new plan wants. Whatever does not depend on those goes on serving.
 func (f *follower) replan(old *plan.Plan) {
-	existed := kindsByName(old)
-	isNew := func(k *plan.Kind) bool { return existed[k.String()] == nil }
+	existed, newKinds := kindsByName(old), map[*plan.Kind]bool{}
+	for _, k := range f.through.Plan.Kinds {
+		newKinds[k] = existed[k.String()] == nil
+	}
 	f.tracks.prune(f.through.Plan)
 	f.wanted = wantedLayout(f.through.Plan, f.keeper.config.Source.Cluster(), f.omitted.types)
-	f.extend(isNew, down, up)
-	if f.keepsSubjects {
-		f.extend(isNew, member)
-	}
+	f.extend(newKinds)
 	f.relayOut()
 }
 
@@ -242,13 +276,12 @@ func (f *follower) publish() {
 		return
 	}
 	f.settleLabels()
-	f.replace(&published{f.graph, f.layout, f.through, make(chan struct{})})
+	f.replace(&published{f.graph, f.layout, f.through})
 }
 
 func (f *follower) replace(next *published) {
-	if old := f.published.Swap(next); old != nil {
-		close(old.replaced)
-	}
+	f.published.Store(next)
+	f.keeper.replaced.Notify()
 }
 
 // reserve tells the keeper what the graph takes.
@@ -286,7 +319,7 @@ func (f *follower) catchUp() error {
 			unread, err = f.applyImport(b.imported, b.head.Revision)
 		}
 		if err == nil {
-			err = f.locked(func() error {
+			err = f.write(func() {
 				f.deferImport(unread, b.head.Revision)
 				f.advance(b.head)
 				if b.imported != nil && f.graph.isCluttered() {
@@ -296,7 +329,6 @@ func (f *follower) catchUp() error {
 					}
 					f.cluttered <- b.head
 				}
-				return nil
 			})
 		}
 		if err != nil {
@@ -310,6 +342,7 @@ func (f *follower) nextBatch() (b batch, ok bool) {
 	defer f.keeper.mu.Unlock()
 	if f.behind = len(f.backlog) > 0; !f.behind {
 		f.backlog = nil
+		f.committing.Store(false)
 		return b, false
 	}
 	b, f.backlog[0], f.backlog = f.backlog[0], batch{}, f.backlog[1:]
@@ -317,7 +350,7 @@ func (f *follower) nextBatch() (b batch, ok bool) {
 	return b, true
 }
 
-func (f *follower) applyAll(changes []stamped, in directionSet) error {
+func (f *follower) applyAll(changes []stamped, in DirectionSet) error {
 	made := 0
 	for some := range slices.Chunk(changes, sliceLinks/8) {
 		if made += len(some); made%sliceLinks == 0 { // The log may add as much as one chunk during each yield.
@@ -341,35 +374,35 @@ func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread 
 		return nil, err
 	}
 	var a *ahead
-	if err := f.locked(func() error { a = f.takeAhead(rows.parts); return nil }); err != nil {
+	if err := f.write(func() { a = f.takeAhead(rows.parts) }); err != nil {
 		return nil, err
 	}
-	if a != nil {
+	if f.committing.Store(a != nil); a != nil {
 		return f.applyAhead(a, rows, revision)
 	}
 	if err := f.weighImport(rows, revision); err != nil {
 		return nil, err
 	}
-	var quick directionSet
+	var quick DirectionSet
 	var kinds []*plan.Kind
 	f.mu.Lock()
 	for d := range directions {
-		areFew := d != member || (f.keepsSubjects && !rows.large)
+		areFew := d != Member || (f.keepsSubjects && !rows.large)
 		if areFew && !slices.ContainsFunc(f.reads[partOf(d)], (*read).isAwaited) {
 			quick = quick.with(d)
 		}
 	}
 	for _, k := range rows.kinds {
-		if f.layout.kinds[k.Index].kept&quick != 0 {
+		if f.layout.Kinds[k.Index].kept&quick != 0 {
 			kinds = append(kinds, k)
 		}
 	}
-	f.graph.importing, f.lastImport = quick.has(up), revision
+	f.graph.importing, f.lastImport = quick.Has(Up), revision
 	f.mu.Unlock()
 
 	ctx, cancel := context.WithDeadline(f.ctx, rows.at.Add(ImportWait))
 	defer cancel()
-	made := map[*plan.Kind]directionSet{}
+	made := map[*plan.Kind]DirectionSet{}
 	for _, table := range byResourceType(kinds) {
 		query := replica.EdgeQuery{Revision: revision, Kinds: table, Imported: true, Urgent: true}
 		err := f.keeper.config.Source.EachEdge(ctx, query, func(edges []list.Edge) error {

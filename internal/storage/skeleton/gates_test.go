@@ -49,6 +49,10 @@ definition page {
 	relation hidden: user | user with senior | user with expiration | user:* | group#member | group#member with senior | group#member with expiration
 	permission view = (author + reader + parent->view) - hidden
 	permission edit = (author + parent->edit) & view
+	permission curate = (author + reader + parent->curate) & read
+	permission publish = (author + parent->publish) & shown
+	permission shown = reader + parent->shown
+	permission steer = view & (author + parent->inherited)
 	permission barred = hidden + parent->barred
 	permission read = (author + reader + parent->read) - barred
 	permission everywhere = reader + author + parent.all(everywhere)
@@ -59,7 +63,7 @@ definition page {
 }`
 
 func TestGatesInDiamondsAndCyclesMatchTheReference(t *testing.T) {
-	permissions := []string{"view", "view", "edit", "edit", "read", "everywhere", "either", "only_view", "alternate"}
+	permissions := []string{"view", "view", "edit", "edit", "read", "everywhere", "either", "only_view", "alternate", "curate", "publish", "publish", "steer"}
 	paths := map[string]int{}
 	for seed := range 2 * *batchSeeds {
 		synctest.Test(t, func(t *testing.T) {
@@ -102,7 +106,7 @@ func TestABatchDecidesDiamondsOfGates(t *testing.T) {
 			rows = append(rows, fmt.Sprintf("page:%da#hidden@group:out#member", level))
 		}
 		w.write(testcluster.Touch(rows...))
-		for _, check := range []string{"view@user:ana", "view@user:bob", "edit@user:ana", "edit@user:bob"} {
+		for _, check := range []string{"view@user:ana", "view@user:bob", "edit@user:ana", "edit@user:bob", "publish@user:ana", "publish@user:bob"} {
 			if w.compareBatch(w.head, []reference.Query{query("page:0a#" + check)}, paths); paths["numbered true, answer "] > 0 {
 				t.Fatalf("%s was left undecided", check)
 			}
@@ -132,7 +136,7 @@ func TestConditionsOnNestingMatchTheReferenceInABatch(t *testing.T) {
 			}, paths)
 		})
 	}
-	requirePaths(t, paths, "answer yes", "answer no", "meetings", "conditions on nesting")
+	requirePaths(t, paths, "answer yes", "answer no", "bidirectional searches", "conditions on nesting")
 }
 
 func storedLevel(level int) string {

@@ -13,16 +13,16 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// earnHubs repeats a batch until so many of its meetings cross hubs.
-func (w *world) earnHubs(queries []reference.Query, meetings int) {
+// earnHubs repeats a batch until so many of its searches cross hubs.
+func (w *world) earnHubs(queries []reference.Query, searches int) {
 	w.Helper()
 	for range 10_000 {
-		if _, counts := w.decide(&w.evaluator, w.View(w.head.Snapshot), &inputs{snapshot: w.head, queries: queries}); counts.Hubs >= meetings {
+		if _, counts := w.decide(&w.evaluator, w.View(w.head.Snapshot), &inputs{snapshot: w.head, queries: queries}); counts.Hubs >= searches {
 			return
 		}
 		synctest.Wait()
 	}
-	w.Fatal("the meetings earned no hubs")
+	w.Fatal("the bidirectional searches earned no hubs")
 }
 
 // Each chain is the only way down, so a hub that is believed when one of its links does not hold gives a wrong answer.
@@ -123,7 +123,7 @@ func TestAHubIsVoidIfALinkIsCutWhileItIsMade(t *testing.T) {
 	})
 }
 
-func TestMeetingsThatMustFindALoneLinkEarnAHubThere(t *testing.T) {
+func TestSearchesThatMustFindALoneLinkEarnAHubThere(t *testing.T) {
 	const depth, width = 8, 243
 	inOffice(t, roomy, func(w *world) {
 		lone := fmt.Sprintf("group:east-%d-100#member@group:west-0-100#member", depth-1)
@@ -137,7 +137,7 @@ func TestMeetingsThatMustFindALoneLinkEarnAHubThere(t *testing.T) {
 		const check = "group:east-0-0#member@user:ana"
 		queries, paths := []reference.Query{query(check)}, map[string]int{}
 		if w.earnHubs(queries, 1); !w.HasHubAbove(w.cluster.Of(tuple.MustParse(rows[1]).Resource)) {
-			t.Error("the hub is not in the place for a lone link")
+			t.Error("the hub has no centre above the subject's group")
 		}
 		w.holdBatchTo([]string{"yes"}, w.head, queries, paths)
 		requirePaths(t, paths, "answer yes", "hubs")
@@ -171,5 +171,142 @@ definition doc { relation viewer: group#admin }`
 			synctest.Wait()
 		}
 		w.earnHubs(queries, 1)
+	})
+}
+
+// Links are deleted, given conditions and written again until the mesh falls apart. No search pays for a new hub meanwhile.
+func TestAMendedHubHoldsOnlyWhatItsCentreStillReaches(t *testing.T) {
+	const levels, writes = 24, 60
+	for seed := range uint64(4) {
+		synctest.Test(t, func(t *testing.T) {
+			m := &mesh{world: newWorld(t, roomy), random: rand.New(rand.NewPCG(seed, 7)), count: 1, levels: levels, width: 8}
+			for range 2 * (seed % 2) {
+				m.nest(m.group(0, levels/2+m.random.IntN(8)), m.group(0, m.random.IntN(levels/2)))
+			}
+			m.build()
+			var queries []reference.Query
+			for i := range m.width {
+				m.write(testcluster.Touch(fmt.Sprintf("group:h0l%dg%d#direct@user:low%[2]d", levels-1, i)))
+				queries = append(queries, query(fmt.Sprintf("%s#member@user:low%d", m.group(0, 0), i)))
+			}
+			m.earnHubs(queries, 1)
+			first, _ := m.HubGroups(m.View(m.head.Snapshot))
+			left := first
+			for write := range writes {
+				var edits []tuple.Update
+				for range 6 {
+					u := m.edges[m.random.IntN(len(m.edges))]
+					if kind := m.random.IntN(5); kind == 0 && u.Relation == "nested" {
+						u.Caveat = "senior"
+					} else {
+						u.Delete = kind > 1
+					}
+					edits = append(edits, u)
+				}
+				before := m.head
+				m.write(distinct(edits))
+				for _, at := range []*snapshot{before, m.head} {
+					var wrong int
+					if left, wrong = m.HubGroups(m.View(at.Snapshot)); wrong > 0 || (write < 10 && left < first/2) {
+						t.Fatalf("seed %d: after %d writes, the hubs have %d of their %d groups, and %d are wrong", seed, write, left, first, wrong)
+					}
+				}
+				time.Sleep(200 * time.Millisecond)
+			}
+			if m.compareBatch(m.head, queries, map[string]int{}); left == first {
+				t.Errorf("seed %d: no group was dropped", seed)
+			}
+		})
+	}
+}
+
+func TestACentreThatTakesTooLongToMendIsGivenUp(t *testing.T) {
+	const depth = 2000
+	inOffice(t, roomy, func(w *world) {
+		rows := []string{fmt.Sprintf("group:%d#member@user:ana", depth)}
+		for level := range depth {
+			rows = append(rows, fmt.Sprintf("group:%d#member@group:%d#member", level, level+1))
+		}
+		w.importRows(testcluster.Touch(rows...))
+		settle()
+		queries, paths := []reference.Query{query("group:0#member@user:ana")}, map[string]int{}
+		w.earnHubs(queries, 1)
+		w.holdBatchTo([]string{"no"}, w.write(testcluster.Delete(rows[depth/2+10])), queries, paths)
+		if groups, _ := w.HubGroups(w.View(w.head.Snapshot)); groups > 0 {
+			t.Errorf("the hubs still have %d groups", groups)
+		}
+		requirePaths(t, paths, "answer no")
+	})
+}
+
+// Queries begin and end at all levels, so hubs have many centres, inside cycles and outside. They are made while links are cut.
+func TestHubsWithManyCentresStayRightInATangledMesh(t *testing.T) {
+	const levels, width = 30, 6
+	paths := map[string]int{}
+	for seed := range *batchSeeds {
+		synctest.Test(t, func(t *testing.T) {
+			m := &mesh{world: newWorld(t, roomy), random: rand.New(rand.NewPCG(seed, 8)), count: 1, levels: levels, width: width}
+			some := m.random.IntN
+			for range seed % 4 {
+				low := 5 + some(levels-5)
+				m.nest(m.group(0, low), m.group(0, low-1-some(5)))
+			}
+			m.build()
+			var queries []reference.Query
+			for i := range 32 {
+				m.write(testcluster.Touch(fmt.Sprintf("%s#direct@user:at%d", m.group(0, levels/3+some(2*levels/3)), i)))
+				queries = append(queries, query(fmt.Sprintf("%s#member@user:at%d", m.group(0, some(levels/2)), i)))
+			}
+			for range 12 {
+				m.busy.Store(true) // A hub that is made now is put in its place only after the cuts.
+				for range 20 {
+					m.decide(&m.evaluator, m.View(m.head.Snapshot), &inputs{snapshot: m.head, queries: queries})
+				}
+				synctest.Wait()
+				snapshots := []*snapshot{m.head}
+				for range 3 {
+					edits := make([]tuple.Update, 12)
+					for i := range edits {
+						edits[i] = m.edges[some(len(m.edges))]
+						edits[i].Delete = some(2) == 0
+					}
+					snapshots = append(snapshots, m.write(distinct(edits)))
+				}
+				m.busy.Store(false)
+				time.Sleep(time.Second / 10)
+				for _, at := range snapshots {
+					if _, wrong := m.HubGroups(m.View(at.Snapshot)); wrong > 0 {
+						t.Fatalf("seed %d: %d of the hubs' groups are wrong at revision %d", seed, wrong, at.Revision)
+					}
+				}
+				m.compareBatch(m.head, queries[:4], paths)
+			}
+		})
+	}
+	requirePaths(t, paths, "answer yes", "answer no", "hubs")
+}
+
+func TestAHubThatALaterLinkHasMendedServesNoEarlierSnapshot(t *testing.T) {
+	const depth = 40
+	inOffice(t, roomy, func(w *world) {
+		rows := []string{fmt.Sprintf("group:%d#member@user:ana", depth)}
+		for level := range depth {
+			rows = append(rows, fmt.Sprintf("group:%d#member@group:%d#member", level, level+1))
+		}
+		w.importRows(testcluster.Touch(rows...))
+		settle()
+		queries, paths := []reference.Query{query("group:0#member@user:ana")}, map[string]int{}
+		w.busy.Store(true)
+		for range 200 {
+			w.decide(&w.evaluator, w.View(w.head.Snapshot), &inputs{snapshot: w.head, queries: queries})
+		}
+		synctest.Wait()
+		broken := w.write(testcluster.Delete(rows[depth/3]))
+		w.write(testcluster.Touch(rows[depth/3]))
+		w.busy.Store(false)
+		time.Sleep(time.Second / 10)
+		w.holdBatchTo([]string{"no"}, broken, queries, paths)
+		w.holdBatchTo([]string{"yes"}, w.head, queries, paths)
+		requirePaths(t, paths, "answer yes", "answer no", "hubs")
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/batch"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
@@ -182,7 +183,7 @@ func (r *restless) playRound() {
 		r.check(text, assumed)
 	}
 	const deep = "team:0#member@user:ana"
-	r.decide(&r.evaluator, r.View(r.head.Snapshot), &inputs{snapshot: r.head, queries: slices.Repeat([]reference.Query{query(deep)}, skeleton.BatchSize)})
+	r.decide(&r.evaluator, r.View(r.head.Snapshot), &inputs{snapshot: r.head, queries: slices.Repeat([]reference.Query{query(deep)}, batch.Size)})
 	for _, text := range r.some(deep, "group:board#member@user:eve", "group:board#admin@user:eve", "team:L#member@user:ceo") {
 		r.check(text, nil)
 	}

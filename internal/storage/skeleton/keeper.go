@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,10 +40,16 @@ type Config struct {
 	Source Source
 	// Counter, unless it is nil, spares the keeper reading a type that cannot fit.
 	Counter Counter
+	// Peers, unless it is nil, may spare it reading a large graph by giving it their files, and take turns with it to read one.
+	Peers Peers
+	// LargeObjects, unless it is zero, is the size of a large graph. It is for tests.
+	LargeObjects int
 	// MaxBytes bounds the skeleton. It leaves out subjects, and then whole types, to keep within that.
 	MaxBytes int
 	// MaxObjects, unless it is zero, lowers the number of objects that can be numbered. It is for tests.
 	MaxObjects int
+	// LeastNumbers makes links as wide as so many objects would need. It is for tests and measurements.
+	LeastNumbers int
 	// SubjectRoom returns about what all subjects would add to the skeleton, and the size up to which it may have them.
 	// Without it the skeleton has none.
 	SubjectRoom func() (neededBytes, maxBytes int)
@@ -50,10 +57,9 @@ type Config struct {
 	Reserve func(sizeBytes int)
 	// Pacer returns what a piece of background work calls between its steps.
 	Pacer func() func()
-	// The skeleton is saved in File, unless that has no FS. Only the same Version of the program reads it.
-	File    saved.File
-	Version string
-	Logger  *slog.Logger
+	// The skeleton is saved in File, unless that has no FS, and the changes since in a directory beside it.
+	File   saved.File
+	Logger *slog.Logger
 }
 
 // Keeper keeps a node's skeleton. It is a replica.Observer, and so edits it before each head is published.
@@ -64,15 +70,17 @@ type Keeper struct {
 	config Config
 	// serving is the first of followers.
 	serving atomic.Pointer[follower]
-	wake    chan struct{}
+	// replaced is notified whenever a follower publishes, or is dropped.
+	replaced pause.Signal
+	wake     chan struct{}
 	// sizeBytes is the sum of the followers'.
 	sizeBytes atomic.Int64
 	saves     atomic.Int64
 	readAhead atomic.Int64
+	// unsaved records the log's changes since the last save.
+	unsaved *saved.Changes
 	// yield is called between the slices of a flood, and of other work that must not give way to checks.
 	yield func()
-	// narrowBits is the most that a narrow graph gives to a number. Tests lower it.
-	narrowBits int
 
 	mu sync.Mutex // Guards the rest, and each follower's backlog. It is taken before a follower's lock.
 	// head is the last that the keeper was told of.
@@ -84,10 +92,13 @@ type Keeper struct {
 	changes []stamped
 	// omitted is what has not fitted under the head's plan.
 	omitted omissions
-	// wide is set once a narrow graph has run short of numbers.
-	wide bool
+	// The next graph has at least so many numbers. Only tests set the least bits of its lanes, and those of its banks.
+	numbers, laneBits, bankBits int
 	// failingSince is when the attempts that have all failed began. No other begins before retryAt.
 	failingSince, retryAt time.Time
+	// copyable is set if a peer's file is to be tried before the next graph, and copiedAt is when that was last done.
+	copyable *copyableError
+	copiedAt time.Time
 }
 
 // omissions is what a graph leaves out for want of room. Its map is immutable.
@@ -100,16 +111,27 @@ type omissions struct {
 
 // published is a graph, and the last snapshot that it is exact for.
 type published struct {
-	graph   *graph
-	layout  *layout
+	graph   *Graph
+	layout  *Layout
 	through *replica.Snapshot
-	// replaced is closed once this is no longer the one that is published.
-	replaced chan struct{}
 }
+
+// leastNumbers is Config.LeastNumbers for a whole program. Only scripts/measure/large.sh sets it, with the linker's -X.
+var leastNumbers string
 
 // NewKeeper returns a keeper that holds nothing until it observes a replica, and runs.
 func NewKeeper(config Config) *Keeper {
-	return &Keeper{config: config, wake: make(chan struct{}, 1), yield: runtime.Gosched, narrowBits: wordBits}
+	if linked, err := strconv.Atoi(leastNumbers); err == nil {
+		config.LeastNumbers = linked
+	}
+	k := &Keeper{config: config, unsaved: newUnsaved(&config), wake: make(chan struct{}, 1), yield: runtime.Gosched, numbers: config.LeastNumbers}
+	if config.Peers != nil {
+		config.Peers.ShowTurn(FileName, k.turn)
+	}
+	if config.Peers != nil && config.File.FS != nil {
+		config.Peers.ShareSaved(FileName, k.writeCopy)
+	}
+	return k
 }
 
 func (k *Keeper) published() *published {
@@ -123,7 +145,7 @@ func (k *Keeper) published() *published {
 // few seconds old, or the skeleton has not reached it.
 func (k *Keeper) View(s *replica.Snapshot) View {
 	p := k.published()
-	if p == nil || s.Revision > p.through.Revision || s.Plan != p.layout.plan {
+	if p == nil || s.Revision > p.through.Revision || s.Plan != p.layout.Plan {
 		return View{}
 	}
 	v := View{p.graph, p.layout, s.Revision, s.Time, true}
@@ -132,12 +154,10 @@ func (k *Keeper) View(s *replica.Snapshot) View {
 
 // Await is View, but first waits for a skeleton that is behind the snapshot, for as long as the context lasts.
 func (k *Keeper) Await(ctx context.Context, s *replica.Snapshot) View {
-	for p := k.published(); p != nil && p.through.Revision < s.Revision && ctx.Err() == nil; p = k.published() {
-		select {
-		case <-p.replaced:
-		case <-ctx.Done():
-		}
-	}
+	_ = k.replaced.Until(ctx, func() bool { // The view says whether it has come.
+		p := k.published()
+		return p == nil || p.through.Revision >= s.Revision
+	})
 	return k.View(s)
 }
 
@@ -147,6 +167,13 @@ func (k *Keeper) Newest() *replica.Snapshot {
 		return p.through
 	}
 	return nil
+}
+
+// IsCommitting reports whether the skeleton is behind only by an import that it has read ahead. It then needs nothing but
+// the processor, for about 20 ms for each million rows.
+func (k *Keeper) IsCommitting() bool {
+	f := k.serving.Load()
+	return f != nil && f.committing.Load()
 }
 
 // State is how a keeper is doing.
@@ -200,6 +227,7 @@ func (k *Keeper) Reset(head *replica.Snapshot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.head = head
+	k.unsaved.Reset(head)
 	for len(k.followers) > 0 {
 		k.drop(k.followers[0], errGap)
 	}
@@ -226,6 +254,7 @@ func (k *Keeper) drop(f *follower, cause error) {
 func (k *Keeper) Apply(records []list.Resolved, head *replica.Snapshot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	k.unsaved.Apply(records, head)
 	b := batch{head: head, changes: k.changes[:0], replans: head.Plan != k.head.Plan}
 	b.imported = importedBy(records[len(records)-1].Record, head)
 	for i := range records {
@@ -252,31 +281,59 @@ func (k *Keeper) Apply(records []list.Resolved, head *replica.Snapshot) {
 	}
 }
 
-// Run restores or reads a skeleton and tends it, and another whenever that is called for, until the context ends.
+// Run restores, copies or reads a skeleton and tends it, and another whenever that is called for, until the context ends.
 func (k *Keeper) Run(ctx context.Context) {
+	for copyable := k.runUntilCopyable(ctx, true); copyable != nil; {
+		copyable = k.runUntilCopyable(ctx, k.copyFile(ctx, copyable.objects))
+	}
+}
+
+// runUntilCopyable returns nil once the context has ended. With mayRestore, it begins with the file.
+func (k *Keeper) runUntilCopyable(ctx context.Context, mayRestore bool) *copyableError {
 	var running sync.WaitGroup
 	defer running.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	start := func(f *follower) {
 		if f != nil {
 			running.Go(func() { k.ended(ctx, f, f.run()) })
 		}
 	}
 	if k.config.File.FS != nil {
-		f, account := k.restore(ctx)
-		start(f)
+		if mayRestore && k.config.File.Exists() {
+			k.unsaved.Recover(ctx)
+		}
+		running.Go(func() { k.unsaved.Run(ctx) })
+		var account saving
+		if mayRestore {
+			var f *follower
+			f, account = k.restore(ctx)
+			start(f)
+		}
 		running.Go(func() { k.keepSaving(ctx, account) })
 	}
 	for ctx.Err() == nil {
-		start(k.begin(ctx))
+		if copyable := k.takeCopyable(); copyable != nil {
+			return copyable
+		}
+		start(k.begin(ctx, k.awaitTurn(ctx)))
 		select {
 		case <-k.wake:
 		case <-ctx.Done():
 		}
 	}
+	return nil
+}
+
+func (k *Keeper) takeCopyable() (copyable *copyableError) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	copyable, k.copyable = k.copyable, nil
+	return copyable
 }
 
 // begin starts a graph if one is needed, and the cluster's nodes may be asked for it. It ends one that has been succeeded.
-func (k *Keeper) begin(ctx context.Context) *follower {
+func (k *Keeper) begin(ctx context.Context, hasTurn bool) *follower {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if n := len(k.followers); n > 0 && k.followers[n-1].filled.Load() {
@@ -285,11 +342,13 @@ func (k *Keeper) begin(ctx context.Context) *follower {
 			k.drop(k.followers[0], errReplaced)
 		}
 	}
-	needed := k.running == 0 || (k.running == 1 && len(k.followers) == 1 && k.followers[0].spent.Load())
-	if !needed || k.head == nil || k.head.Format < format.Level2 || time.Now().Before(k.retryAt) {
+	needed := k.running == 0 || (hasTurn && k.running == 1 && len(k.followers) == 1 && k.followers[0].spent.Load())
+	if !needed || k.copyable != nil || k.head == nil || k.head.Format < format.Level2 || time.Now().Before(k.retryAt) {
 		return nil
 	}
-	k.wide = k.wide || slices.ContainsFunc(k.followers, func(f *follower) bool { return f.narrow.Load() })
+	for _, f := range k.followers {
+		k.numbers = max(k.numbers, int(f.neededNumbers.Load()))
+	}
 	f := newFollower(ctx, k, k.head, k.omitted)
 	if len(k.followers) > 0 {
 		f.inheritPause(k.followers[0])
@@ -316,11 +375,14 @@ func (k *Keeper) ended(ctx context.Context, f *follower, cause error) {
 		k.config.Logger.Info("gave up a skeleton", "cause", cause)
 	}
 	var full *fullError
+	var narrow narrowError
 	switch {
+	case errors.As(cause, &k.copyable):
+		k.failingSince = time.Time{}
 	case errors.As(cause, &full):
 		k.omitted = full.omitted
-	case errors.Is(cause, errNarrow):
-		k.wide = true
+	case errors.As(cause, &narrow):
+		k.numbers = max(k.numbers, narrow.numbers)
 	case errors.Is(cause, errFull):
 		k.omitted.subjects = true
 	case !f.filled.Load() && !errors.Is(cause, errGap):
@@ -339,7 +401,7 @@ func withSlack(maxBytes int) int { return maxBytes + maxBytes/8 }
 // appendChanges appends those of a record that a graph may keep.
 func appendChanges(changes []stamped, record *list.Resolved) []stamped {
 	for i := range record.Changes {
-		if c := &record.Changes[i]; c.Kind != nil && (mayKeep(c.Kind, down) || mayKeep(c.Kind, member)) {
+		if c := &record.Changes[i]; c.Kind != nil && mayKeepAny(c.Kind) {
 			edge := list.Edge{Kind: c.Kind, Resource: c.ResourceID, Subject: c.SubjectID, Payload: c.Payload}
 			changes = append(changes, stamped{edge, record.Revision, c.Delete})
 		}
@@ -359,7 +421,7 @@ func importedBy(record *change.Record, head *replica.Snapshot) *imported {
 	touched := list.DecodeInnerKinds(load.Touched, head.Plan) // A graph keeps only inner objects' relationships.
 	found := &imported{parts: load.Parts, large: list.DecodeTouched(load.Touched, head.Plan) == nil, at: time.Now()}
 	for _, k := range head.Plan.Kinds {
-		if (mayKeep(k, down) || mayKeep(k, member)) && (touched == nil || touched.Kinds()[k]) {
+		if mayKeepAny(k) && (touched == nil || touched.Kinds()[k]) {
 			found.kinds = append(found.kinds, k)
 		}
 	}

@@ -53,7 +53,7 @@ func TestTheCommitsOfPartsThatWereReadAheadNeedNoLabelling(t *testing.T) {
 				answers[m.compare(m.head, q)]++
 			}
 		}
-		if counts := m.pass.Searches(); m.Parts() != labelled || counts.Meetings == 0 || counts.Unlabelled > 0 || answers["yes"] == 0 || answers["no"] == 0 {
+		if counts := m.pass.Searches(); m.Parts() != labelled || counts.Bidirectional == 0 || counts.Unlabelled > 0 || answers["yes"] == 0 || answers["no"] == 0 {
 			t.Errorf("the commits labelled %d parts, and %+v gave %v", m.Parts()-labelled, counts, answers)
 		}
 	})
@@ -116,7 +116,7 @@ func TestAnImportThatIsLeftToAReadLabelsOnlyWhatItTouches(t *testing.T) {
 		for range 20 {
 			m.compare(m.head, query(m.check()))
 		}
-		if state := m.State(); state.Reading || state.Relabellings != relabellings || m.pass.Searches().Meetings == 0 {
+		if state := m.State(); state.Reading || state.Relabellings != relabellings || m.pass.Searches().Bidirectional == 0 {
 			t.Errorf("after %d relabellings of the whole graph and %+v, it is %+v", state.Relabellings-relabellings, m.pass.Searches(), state)
 		}
 	})

@@ -7,45 +7,48 @@ import (
 	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
-// label rules out that one group is below another. It has a level above a word of origins, and both only grow along a
+// Label rules out that one group is below another. It has a level above a word of origins, and both only grow along a
 // nesting edge: a parent's level is at most its child's, and its origins are among the child's. That holds for every
 // edge that a reader can see, so removing an edge needs nothing. A vertex that has never been nested has label zero.
 //
 // The origins are some bits for its connected part, one for each region of that which it lies below, and one for each that it
 // misses, which is to say that it holds none of the region's groups.
-type label uint64
+type Label uint64
 
+// The fields of a label.
 const (
 	partBits, regionBits = 32, 8
 	missedShift          = partBits + regionBits
 	originBits           = missedShift + regionBits
 
-	partOrigins   label = 1<<partBits - 1
-	missedRegions label = (1<<regionBits - 1) << missedShift
-	origins       label = 1<<originBits - 1
-	oneLevel      label = 1 << originBits
-	topLevel            = ^origins
+	PartOrigins   Label = 1<<partBits - 1
+	missedRegions Label = (1<<regionBits - 1) << missedShift
+	Origins       Label = 1<<originBits - 1
+	oneLevel      Label = 1 << originBits
+	TopLevel            = ^Origins
 )
 
-type labelPage [blockSize]atomic.Uint64
+type labelPage [BlockSize]atomic.Uint64
 
 const labelPageBytes = int(unsafe.Sizeof(labelPage{}))
 
-// mayHold reports whether a group may have another at or below it.
-func (l label) mayHold(below label) bool {
-	return l&^origins <= below&^origins && l&origins&^below == 0
+// MayHold reports whether a group may have another at or below it.
+func (l Label) MayHold(below Label) bool {
+	return l&^Origins <= below&^Origins && l&Origins&^below == 0
 }
 
-// join returns the least label that both may hold.
-func (l label) join(other label) label { return max(l&^origins, other&^origins) | (l|other)&origins }
+// Join returns the least label that both may hold.
+func (l Label) Join(other Label) Label { return max(l&^Origins, other&^Origins) | (l|other)&Origins }
 
-func (l label) level() int { return int(l >> originBits) }
+// Level returns about how many nesting links lie above the group.
+func (l Label) Level() int { return int(l >> originBits) }
 
-func (l label) deeper() label { return l + min(oneLevel, topLevel-l&^origins) }
+// Deeper returns the same label, one level down.
+func (l Label) Deeper() Label { return l + min(oneLevel, TopLevel-l&^Origins) }
 
 // origin picks a bit in each byte of its bits for a connected part, so that of 4,096 parts in a row none has another's
 // bits among its own. Parts that share theirs are only harder to tell apart.
-func origin(part int) label {
+func origin(part int) Label {
 	const scatter = 2531 // Any odd number.
 	bits := missedRegions
 	for first, digits := uint(0), uint(part*scatter); first < partBits; first, digits = first+8, digits/8 {
@@ -54,35 +57,36 @@ func origin(part int) label {
 	return bits
 }
 
-func (g *graph) label(v Vertex) label {
+// Label returns a vertex's label.
+func (g *Graph) Label(v Vertex) Label {
 	if labels := g.labelPage(v).Load(); labels != nil {
-		return label(labels[v%blockSize].Load())
+		return Label(labels[v%BlockSize].Load())
 	}
 	return 0
 }
 
-// appendLabelled adds to a burst a vertex's label, and its entry in one direction.
-func (g *graph) appendLabelled(b prefetch.Burst, v Vertex, d direction) prefetch.Burst {
+// AppendLabelled adds to a burst a vertex's label, and its entry in one direction.
+func (g *Graph) AppendLabelled(b prefetch.Burst, v Vertex, d Direction) prefetch.Burst {
 	if labels, all := g.labelPage(v).Load(), g.entryPage(v, d).Load(); labels != nil && all != nil {
-		return prefetch.Append(prefetch.Append(b, &labels[v%blockSize]), &all[v%blockSize])
+		return prefetch.Append(prefetch.Append(b, &labels[v%BlockSize]), &all[v%BlockSize])
 	}
 	return b
 }
 
-func (g *graph) setLabel(v Vertex, l label) {
+func (g *Graph) setLabel(v Vertex, l Label) {
 	place := g.labelPage(v)
 	if place.Load() == nil {
 		place.Store(&g.labelCutter.Cut(&g.supply, 1, g.blockBytes/8)[0])
 		g.Bytes += labelPageBytes
 	}
-	place.Load()[v%blockSize].Store(uint64(l))
+	place.Load()[v%BlockSize].Store(uint64(l))
 }
 
 type nesting struct{ parent, child Vertex }
 
 type changedLabel struct {
 	vertex Vertex
-	toward direction
+	toward Direction
 }
 
 // labelling is the writer's account of the labels.
@@ -98,15 +102,18 @@ type labelling struct {
 	parts          int
 }
 
-func (g *graph) noteNesting(parent, child Vertex) {
+func (g *Graph) noteNesting(parent, child Vertex) {
 	if g.unflooded = append(g.unflooded, nesting{parent, child}); g.sinceRelabel != nil {
 		g.sinceRelabel = append(g.sinceRelabel, nesting{parent, child})
 	}
 }
 
-func (g *graph) labelsHold() bool { return g.labelEpoch.Load()%2 == 0 }
+// LabelEpoch is odd while the labels may be wrong, and changes whenever one that a reader may rely on does.
+func (g *Graph) LabelEpoch() uint64 { return g.labelEpoch.Load() }
 
-func (g *graph) doubtLabels() {
+func (g *Graph) labelsHold() bool { return g.labelEpoch.Load()%2 == 0 }
+
+func (g *Graph) doubtLabels() {
 	if g.labelsHold() {
 		g.labelEpoch.Add(1)
 	}
@@ -115,7 +122,7 @@ func (g *graph) doubtLabels() {
 // flood raises labels until all edges keep the rule, which ends even on a cycle. It must precede the publishing of
 // new edges. If that takes more than about so many links, it reports false, and searches do without labels until
 // a later call has finished. With mayOverrun it makes progress even past a vertex of more links than that.
-func (g *graph) flood(links int, mayOverrun bool) bool {
+func (g *Graph) flood(links int, mayOverrun bool) bool {
 	for links > 0 && len(g.unflooded)+len(g.changed) > 0 {
 		if n := len(g.unflooded); n > 0 {
 			g.relax(g.unflooded[n-1])
@@ -123,13 +130,13 @@ func (g *graph) flood(links int, mayOverrun bool) bool {
 			continue
 		}
 		v, d := g.changed[0].vertex, g.changed[0].toward
-		if words, at := g.entry(v, d); at.weight(words) > links && !mayOverrun {
+		if words, at := g.entry(v, d); at.Weight(words) > links && !mayOverrun {
 			break
 		}
 		g.changed = g.changed[1:]
 		// Links that are no nesting lead to vertices with no label, or raise one needlessly, which is safe.
 		g.eachEver(&g.scratch, v, d, func(next Vertex) {
-			if parent, child := d.orient(v, next); g.label(next) != 0 {
+			if parent, child := d.orient(v, next); g.Label(next) != 0 {
 				g.unflooded = append(g.unflooded, nesting{parent, child})
 			}
 		})
@@ -143,27 +150,27 @@ func (g *graph) flood(links int, mayOverrun bool) bool {
 }
 
 // relax makes one edge keep the rule. An end that is new takes its label from the other, so that nothing floods.
-func (g *graph) relax(n nesting) {
-	parent, child := g.label(n.parent), g.label(n.child)
+func (g *Graph) relax(n nesting) {
+	parent, child := g.Label(n.parent), g.Label(n.child)
 	switch {
 	case parent == 0 && child == 0:
 		g.parts++
-		g.setLabel(n.child, origin(g.parts).deeper())
+		g.setLabel(n.child, origin(g.parts).Deeper())
 		g.setLabel(n.parent, origin(g.parts))
 	case parent == 0:
 		g.setLabel(n.parent, child)
 	case child == 0:
-		g.setLabel(n.child, parent.deeper())
-	case !parent.mayHold(child):
+		g.setLabel(n.child, parent.Deeper())
+	case !parent.MayHold(child):
 		// It is the parent that misses fewer regions now. Raising the child instead would blur all of those.
 		parent &^= missedRegions &^ child
-		g.changeLabel(n.parent, parent, up)
-		g.changeLabel(n.child, child.join(parent), down)
+		g.changeLabel(n.parent, parent, Up)
+		g.changeLabel(n.child, child.Join(parent), Down)
 	}
 }
 
-func (g *graph) changeLabel(v Vertex, l label, toward direction) {
-	if l != g.label(v) {
+func (g *Graph) changeLabel(v Vertex, l Label, toward Direction) {
+	if l != g.Label(v) {
 		g.doubtLabels()
 		g.setLabel(v, l)
 		g.changed = append(g.changed, changedLabel{v, toward})
@@ -172,19 +179,26 @@ func (g *graph) changeLabel(v Vertex, l label, toward direction) {
 }
 
 // eachEver visits the far ends of all the links that a vertex has at any revision.
-func (g *graph) eachEver(s *scratch, v Vertex, d direction, visit func(Vertex)) {
-	defer s.reset()
+func (g *Graph) eachEver(s *Scratch, v Vertex, d Direction, visit func(Vertex)) {
+	pin := g.readers.Pin()
+	defer pin.Release()
+	g.eachEverPinned(s, v, d, visit)
+}
+
+// eachEverPinned is eachEver for the holder of a pin. Cores that took one for each vertex would spend their time on its counter.
+func (g *Graph) eachEverPinned(s *Scratch, v Vertex, d Direction, visit func(Vertex)) {
+	defer s.Reset()
 	words, at := g.entry(v, d)
-	links := s.read(words, at, ever)
-	for e := range links.Plain.all {
-		visit(g.target(e))
+	links := s.Read(words, at, ever)
+	for e := range links.Plain.All {
+		visit(g.Target(e))
 	}
 	for _, link := range links.Guarded {
-		visit(g.target(link.Edge))
+		visit(g.Target(link.Edge))
 	}
 }
 
 // isWorn reports whether floods have blurred so many labels that new ones would repay their cost.
-func (g *graph) isWorn() bool { return g.wear*wornShare > g.labelled }
+func (g *Graph) isWorn() bool { return g.wear*wornShare > g.labelled }
 
 const wornShare = 16

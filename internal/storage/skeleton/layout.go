@@ -8,82 +8,108 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
-// lanes is how a graph holds one kind.
-type lanes struct {
-	along [directions]lane
+// Lanes is how a graph holds one kind.
+type Lanes struct {
+	Along [directions]Lane
 	// kept has the directions in which the log's changes are made, and whole those that have all their links.
-	kept, whole directionSet
-	// held is set if checks follow its links down, and nests if they also do so up.
-	held, nests bool
+	kept, Whole DirectionSet
+	// Held is set if checks follow its links down, and nests if they also do so up.
+	Held, nests bool
 }
 
-// layout ties a plan to a graph, as far as that has been read. It is immutable.
-type layout struct {
-	plan    *plan.Plan
+// Layout ties a plan to a graph, as far as that has been read. It is immutable.
+type Layout struct {
+	Plan    *plan.Plan
 	cluster *ident.Cluster
 	// omitted holds the types whose links do not fit.
 	omitted map[string]bool
-	// kinds is indexed like the plan's.
-	kinds []lanes
-	// sets has one for each of the plan's relations, and then one for the wildcard of each of its types.
-	sets []set
-	// seeds holds, for each kind, the nested sets that such a relationship puts its subject directly in.
-	seeds [][]setIndex
-	// subjects is indexed like the plan's types. It is true of the graph during its subjectEpoch.
-	subjects     []subjectLanes
+	// Kinds is indexed like the plan's.
+	Kinds []Lanes
+	// Sets has one for each of the plan's relations, and then one for the wildcard of each of its types.
+	Sets []Set
+	// GroupSeeds has the nested sets, and ScopedSeeds all those that have a Scope.
+	GroupSeeds, ScopedSeeds Seeds
+	// Subjects is indexed like the plan's types. It is true of the graph during its subjectEpoch.
+	Subjects     []SubjectLanes
 	subjectEpoch uint64
-	// lacksMembers is set for each relation that leads to a kind whose member links are not whole.
-	lacksMembers []bool
+	// LacksMembers is set for each relation that leads to a kind whose member links are not whole.
+	LacksMembers []bool
 }
 
-// subjectLanes says what the member links of a type's objects are.
-type subjectLanes struct {
+// Seeds says which of some sets a subject is directly in.
+type Seeds struct {
+	// ByKind holds the sets that each kind of relationship puts its subject in, and ByType those of each type's wildcard.
+	ByKind, ByType [][]SetIndex
+	// Selves holds, for each type, the sets of an object that the object itself is in.
+	Selves [][]SetIndex
+}
+
+func newSeeds(p *plan.Plan) Seeds {
+	return Seeds{make([][]SetIndex, len(p.Kinds)), make([][]SetIndex, len(p.Types)), make([][]SetIndex, len(p.Types))}
+}
+
+func (s Seeds) add(index SetIndex, set *Set) {
+	for _, k := range set.Direct {
+		s.ByKind[k.Index] = append(s.ByKind[k.Index], index)
+	}
+	if set.hasSelf {
+		s.Selves[set.Relation.Type.Index] = append(s.Selves[set.Relation.Type.Index], index)
+	}
+	if set.Everyone != nil {
+		s.ByType[set.Everyone.Index] = []SetIndex{index}
+	}
+}
+
+// SubjectLanes says what the member links of a type's objects are.
+type SubjectLanes struct {
 	// lacking is set unless they stand for all that their lists hold.
 	lacking bool
 	// needsLists is set if that is for longer than an import takes to read.
 	needsLists bool
-	// kinds is indexed by lane, and has nil for one that is out of use.
-	kinds []*plan.Kind
+	// Kinds is indexed by lane, and has nil for one that is out of use.
+	Kinds []*plan.Kind
 }
 
 // wantedLayout returns the layout of a graph that lacks nothing, but without its lanes.
-func wantedLayout(p *plan.Plan, cluster *ident.Cluster, omitted map[string]bool) *layout {
-	l := &layout{plan: p, cluster: cluster, omitted: omitted, kinds: make([]lanes, len(p.Kinds))}
-	for i := range l.kinds {
-		l.kinds[i].whole = allDirections
+func wantedLayout(p *plan.Plan, cluster *ident.Cluster, omitted map[string]bool) *Layout {
+	l := &Layout{Plan: p, cluster: cluster, omitted: omitted, Kinds: make([]Lanes, len(p.Kinds))}
+	for i := range l.Kinds {
+		l.Kinds[i].Whole = allDirections
 	}
 	l.analyse()
 	return l
 }
 
-func (l *layout) wants(k *plan.Kind, d direction) bool {
-	return [...]bool{down: l.kinds[k.Index].held, up: l.kinds[k.Index].nests, member: k.Held}[d]
+func (l *Layout) wants(k *plan.Kind, d Direction) bool {
+	return [...]bool{Down: l.Kinds[k.Index].Held, Up: l.Kinds[k.Index].nests, Member: k.Held}[d]
 }
 
 // over returns the layout of a graph that has the given tracks. It does without whatever needs one that is not whole.
-func (l *layout) over(all *tracks, subjectEpoch uint64) *layout {
-	next := &layout{
-		plan: l.plan, cluster: l.cluster, omitted: l.omitted, subjectEpoch: subjectEpoch,
-		kinds: make([]lanes, len(l.kinds)), seeds: make([][]setIndex, len(l.kinds)), subjects: make([]subjectLanes, len(l.plan.Types)),
+func (l *Layout) over(all *tracks, subjectEpoch uint64) *Layout {
+	next := &Layout{
+		Plan: l.Plan, cluster: l.cluster, omitted: l.omitted, subjectEpoch: subjectEpoch,
+		Kinds: make([]Lanes, len(l.Kinds)), Subjects: make([]SubjectLanes, len(l.Plan.Types)),
+		GroupSeeds: newSeeds(l.Plan), ScopedSeeds: newSeeds(l.Plan),
 	}
-	for _, k := range l.plan.Kinds {
-		lanes := &next.kinds[k.Index]
+	for _, k := range l.Plan.Kinds {
+		lanes := &next.Kinds[k.Index]
 		for d := range directions {
 			if t := all.of(k, d); t != nil && !t.lost {
-				lanes.along[d], lanes.kept = t.lane, lanes.kept.with(d)
+				lanes.Along[d], lanes.kept = t.lane, lanes.kept.with(d)
 				if t.isWhole() {
-					lanes.whole = lanes.whole.with(d)
+					lanes.Whole = lanes.Whole.with(d)
 				}
 			}
 		}
-		if s := &next.subjects[k.Subject.Index]; k.Held && lanes.whole.has(member) {
-			s.kinds = extended(s.kinds, lanes.along[member])
-			s.kinds[lanes.along[member]] = k
+		if s := &next.Subjects[k.Subject.Index]; k.Held && lanes.Whole.Has(Member) {
+			s.Kinds = Extended(s.Kinds, lanes.Along[Member])
+			s.Kinds[lanes.Along[Member]] = k
 		} else if k.Held {
-			s.lacking, s.needsLists = true, s.needsLists || !all.of(k, member).lacksOnlyImports()
+			s.lacking, s.needsLists = true, s.needsLists || !all.of(k, Member).lacksOnlyImports()
 		}
 	}
 	next.analyse()
+	next.findScopes()
 	next.link()
 	next.findLackingMembers()
 	return next
@@ -91,8 +117,8 @@ func (l *layout) over(all *tracks, subjectEpoch uint64) *layout {
 
 // findLackingMembers numbers the distinct arrows after the relations. Many permissions may share one arrow to many types,
 // and going through its steps for each would take the product of the two.
-func (l *layout) findLackingMembers() {
-	users, arrows := make([][]uint32, len(l.plan.Relations)), map[*plan.Step]uint32{}
+func (l *Layout) findLackingMembers() {
+	users, arrows := make([][]uint32, len(l.Plan.Relations)), map[*plan.Step]uint32{}
 	uses := func(user uint32, other *plan.Relation) {
 		if other != nil {
 			users[other.Index] = append(users[other.Index], user)
@@ -110,7 +136,7 @@ func (l *layout) findLackingMembers() {
 		return arrow
 	}
 	var lacking []uint32
-	for _, r := range l.plan.Relations {
+	for _, r := range l.Plan.Relations {
 		for _, k := range r.Usersets {
 			uses(r.Index, k.Userset)
 		}
@@ -121,7 +147,7 @@ func (l *layout) findLackingMembers() {
 				users[arrow] = append(users[arrow], r.Index)
 			}
 		})
-		if slices.ContainsFunc(r.Direct, func(k *plan.Kind) bool { return k.Held && !l.kinds[k.Index].whole.has(member) }) {
+		if slices.ContainsFunc(r.Direct, func(k *plan.Kind) bool { return k.Held && !l.Kinds[k.Index].Whole.Has(Member) }) {
 			lacking = append(lacking, r.Index)
 		}
 	}
@@ -131,20 +157,20 @@ func (l *layout) findLackingMembers() {
 			lacks[n], lacking = true, append(lacking, users[n]...)
 		}
 	}
-	l.lacksMembers = lacks[:len(l.plan.Relations)]
+	l.LacksMembers = lacks[:len(l.Plan.Relations)]
 }
 
-// extended returns a table that has a place for the lane.
-func extended[T any](table []T, l lane) []T {
+// Extended returns a table that has a place for the lane.
+func Extended[T any](table []T, l Lane) []T {
 	return append(table, make([]T, max(0, int(l)+1-len(table)))...)
 }
 
-func (l *layout) analyse() {
-	for _, r := range l.plan.Relations {
-		l.sets = append(l.sets, set{relation: r})
+func (l *Layout) analyse() {
+	for _, r := range l.Plan.Relations {
+		l.Sets = append(l.Sets, Set{Relation: r})
 	}
-	for _, t := range l.plan.Types {
-		l.sets = append(l.sets, set{everyone: t, wildcard: ident.Of(l.cluster, t.Name, tuple.Wildcard), covered: true, searched: true, union: true})
+	for _, t := range l.Plan.Types {
+		l.Sets = append(l.Sets, Set{Everyone: t, Wildcard: ident.Of(l.cluster, t.Name, tuple.Wildcard), covered: true, Searched: true, union: true})
 	}
 	bounds := l.reach()
 	l.nest(bounds)
@@ -152,32 +178,35 @@ func (l *layout) analyse() {
 }
 
 // link turns the steps of covered sets into moves along lanes.
-func (l *layout) link() {
-	add := func(from setIndex, d direction, along lane, to setIndex) {
-		l.sets[from].moves[d] = append(l.sets[from].moves[d], move{along, []setIndex{to}})
+func (l *Layout) link() {
+	add := func(from SetIndex, d Direction, along Lane, to SetIndex) {
+		l.Sets[from].Moves[d] = append(l.Sets[from].Moves[d], Move{along, []SetIndex{to}})
 	}
-	for i, s := range l.sets {
+	for i, s := range l.Sets {
 		if !s.covered {
 			continue
 		}
 		for _, way := range s.steps {
-			add(setIndex(i), down, l.kinds[way.kind.Index].along[down], way.to)
-			if s.nested {
-				add(way.to, up, l.kinds[way.kind.Index].along[up], setIndex(i))
+			add(SetIndex(i), Down, l.Kinds[way.kind.Index].Along[Down], way.to)
+			if s.Nested {
+				add(way.to, Up, l.Kinds[way.kind.Index].Along[Up], SetIndex(i))
+			} else if s.Scope != 0 {
+				add(way.to, Member, l.Kinds[way.kind.Index].Along[Member], SetIndex(i))
 			}
 		}
 		for _, k := range s.barKinds {
-			l.sets[i].barLanes = append(l.sets[i].barLanes, l.kinds[k.Index].along[down])
+			l.Sets[i].BarLanes = append(l.Sets[i].BarLanes, l.Kinds[k.Index].Along[Down])
 		}
-		for _, k := range s.direct {
-			if s.nested {
-				l.seeds[k.Index] = append(l.seeds[k.Index], setIndex(i))
-			}
+		if s.Nested {
+			l.GroupSeeds.add(SetIndex(i), &s)
+		}
+		if s.Scope != 0 {
+			l.ScopedSeeds.add(SetIndex(i), &s)
 		}
 	}
-	for i := range l.sets {
-		for d, loose := range l.sets[i].moves {
-			l.sets[i].moves[d] = loose.joined()
+	for i := range l.Sets {
+		for d, loose := range l.Sets[i].Moves {
+			l.Sets[i].Moves[d] = loose.joined()
 		}
 	}
 }

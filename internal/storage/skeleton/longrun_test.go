@@ -8,8 +8,8 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/search"
 	"quillhouse.example/pemba/internal/storage/list"
-	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
 const bulletins = `use expiration
@@ -91,11 +91,11 @@ func TestNarrowingKeepsAGroupThatIsNumberedAfterTheClimb(t *testing.T) {
 			return at.lists[list.RefOf(side, at.Plan.Type(o.Type), w.cluster.Of(o)).Key()]
 		}
 		embargoed, _ := listOf(list.Resource, tuple.Object{Type: "doc", ID: "news"}).Next()
-		var r skeleton.Reader
+		var r search.Reader
 		r.Reset(w.View(at.Snapshot), unlimited{})
-		r.Seek(at.Plan.Type("user"), listOf(list.Subject, tuple.Object{Type: "user", ID: "eve"}))
+		r.Seek(at.Plan.Type("user"), w.cluster.Of(tuple.Object{Type: "user", ID: "eve"}), listOf(list.Subject, tuple.Object{Type: "user", ID: "eve"}))
 		for _, when := range []string{"before", "after"} {
-			if chosen, _ := r.NarrowList(embargoed); len(chosen) != 1 {
+			if chosen, _ := r.NarrowListToGroups(embargoed); len(chosen) != 1 {
 				t.Errorf("%s her account has a number, the entries that remain are %v", when, chosen)
 			}
 			w.write(testcluster.Touch("account:new#member@account:7#member"))

@@ -3,14 +3,14 @@ package skeleton
 import "quillhouse.example/pemba/internal/model/tuple"
 
 // A memo has room for memoSlots vertices, of up to maxShort links each.
-const memoSlots = 128
+const memoSlots = 1024
 
-// memo keeps the links that an evaluator has lately put together from edits. The objects that are checked most are also
+// Memo keeps the links that an evaluator has lately put together from edits. The objects that are checked most are also
 // edited most, so without it their edits would be sorted again for every check.
 //
-// Under one slabTable, the words at a position never change. So an entry stands for the same links at every revision
+// Under one SlabTable, no two edits have the same position. So an entry stands for the same links at every revision
 // that has all its edits. The zero value is empty.
-type memo struct {
+type Memo struct {
 	// table is the serial of the table that the slots are for. A pointer would keep its slabs alive, and a weak one waits for the collector.
 	table uint64
 	slots [memoSlots]memoSlot
@@ -18,35 +18,35 @@ type memo struct {
 
 type memoSlot struct {
 	// at is zero in an empty slot, and so is not edited.
-	at entry
+	at Entry
 	// since is the revision of its newest edit.
 	since tuple.Revision
-	plain []uint32
+	plain []byte
 }
 
-// read is scratch.read, at a revision other than ever.
-func (m *memo) read(s *scratch, words *slabTable, at entry, revision tuple.Revision) Links {
+// Read is scratch.read, at a revision other than ever.
+func (m *Memo) Read(s *Scratch, words *SlabTable, at Entry, revision tuple.Revision) Links {
 	if !at.edited() {
-		return s.read(words, at, revision)
+		return s.Read(words, at, revision)
 	}
 	m.use(words)
 	slot := &m.slots[at.hash()%memoSlots]
 	if slot.at == at && slot.since <= revision {
 		start := len(s.plain)
 		s.plain = append(s.plain, slot.plain...) // The slot may be taken while the caller still has them.
-		return Links{Plain: Edges{s.plain[start:], words.wide}}
+		return Links{Plain: words.width.edgesOf(s.plain[start:])}
 	}
-	links := s.read(words, at, revision)
+	links := s.Read(words, at, revision)
 	// The payloads of guarded links lie in the slabs.
 	fits := len(links.Guarded) == 0 && links.Plain.Len() <= maxShort
 	if since := at.newestEdit(words); fits && since <= revision {
-		*slot = memoSlot{at, since, append(slot.plain[:0], links.Plain.words...)}
+		*slot = memoSlot{at, since, append(slot.plain[:0], links.Plain.packed()...)}
 	}
 	return links
 }
 
 // use empties the memo, unless it is for a table already.
-func (m *memo) use(words *slabTable) {
+func (m *Memo) use(words *SlabTable) {
 	if m.table == words.serial {
 		return
 	}
@@ -56,7 +56,7 @@ func (m *memo) use(words *slabTable) {
 	}
 }
 
-func (at entry) newestEdit(words *slabTable) (newest tuple.Revision) {
+func (at Entry) newestEdit(words *SlabTable) (newest tuple.Revision) {
 	for at.edited() {
 		before, made, _ := at.lastEdit(words)
 		at, newest = before, max(newest, made)

@@ -91,7 +91,7 @@ func TestABatchDecidesAtALongRecordUnderManyEdits(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			m, paths := &mesh{world: newWorld(t, roomy), random: rand.New(rand.NewPCG(4, 4)), oddity: 0.3}, map[string]int{}
 			if isWide {
-				m.world = newWideWorld(t, 0)
+				m.world = newWideWorld(t, 5, 0)
 			}
 			m.setSchema(grants)
 			rows := testcluster.Touch("doc:plan#space@space:low", "role:0#read@user:*", "space:top#grant@grant:0", "space:top#guest@group:1#member")

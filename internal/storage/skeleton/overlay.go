@@ -18,18 +18,21 @@ type overlay struct {
 	links    stagedLinks
 }
 
-// overlays is in order of revision, and immutable. A graph that has none holds nil.
-type overlays []overlay
+// Overlays is in order of revision, and immutable. A graph that has none holds nil.
+type Overlays []overlay
 
-func (g *graph) addOverlay(o overlay) {
-	var all overlays
+// Overlays returns those that the graph has now, or nil.
+func (g *Graph) Overlays() *Overlays { return g.overlays.Load() }
+
+func (g *Graph) addOverlay(o overlay) {
+	var all Overlays
 	if old := g.overlays.Load(); old != nil {
 		all = slices.Clip(*old)
 	}
 	g.overlays.Store(new(append(all, o)))
 }
 
-func (g *graph) removeFirstOverlay() {
+func (g *Graph) removeFirstOverlay() {
 	if rest := (*g.overlays.Load())[1:]; len(rest) > 0 {
 		g.overlays.Store(new(slices.Clone(rest)))
 	} else {
@@ -37,52 +40,52 @@ func (g *graph) removeFirstOverlay() {
 	}
 }
 
-// count returns how many links they have for a subject.
-func (all *overlays) count(subject Vertex) (links int) {
+// Count returns how many links they have for a subject.
+func (all *Overlays) Count(subject Vertex) (links int) {
 	if all == nil {
 		return 0
 	}
 	for i := range *all {
-		links += (*all)[i].links.count(subject, member)
+		links += (*all)[i].links.count(subject, Member)
 	}
 	return links
 }
 
-// memberLinks returns those of a subject, unless they would take too long to put together.
-func (v *View) memberLinks(s *scratch, subject Vertex) (Links, bool) {
-	all := v.graph.overlays.Load()
-	words, at := v.graph.entry(subject, member)
-	for now := v.graph.overlays.Load(); now != all; now = v.graph.overlays.Load() {
+// MemberLinks returns those of a subject, unless they would take too long to put together.
+func (r *Reading) MemberLinks(s *Scratch, subject Vertex) (Links, bool) {
+	all := r.Graph.overlays.Load()
+	words, at := r.Graph.entry(subject, Member)
+	for now := r.Graph.overlays.Load(); now != all; now = r.Graph.overlays.Load() {
 		all = now
-		words, at = v.graph.entry(subject, member)
+		words, at = r.Graph.entry(subject, Member)
 	}
-	cost, overlaid := at.cost(words), all.count(subject)
+	cost, overlaid := at.Cost(words), all.Count(subject)
 	if overlaid > 0 {
-		cost += overlaid + at.weight(words)/copiedPerLink
+		cost += overlaid + at.Weight(words)/CopiedPerLink
 	}
-	if cost > maxSubjectCost {
+	if cost > MaxSubjectCost {
 		return Links{}, false
 	}
-	links := s.read(words, at, v.revision)
-	for i := 0; overlaid > 0 && i < len(*all) && (*all)[i].revision <= v.revision; i++ {
+	links := s.Read(words, at, r.Revision)
+	for i := 0; overlaid > 0 && i < len(*all) && (*all)[i].revision <= r.Revision; i++ {
 		o := &(*all)[i]
-		links = s.overlay(links, o.linksOf(s, subject, words.wide))
-		_, earlier := s.gatherEdits(words, at, o.revision, anyEdge)
-		_, edits := s.gatherEdits(words, at, v.revision, anyEdge)
-		links = s.merge(links, edits[:len(edits)-len(earlier)])
+		links = s.Overlay(links, o.linksOf(s, subject, words.width))
+		_, earlier := s.GatherEdits(words, at, o.revision, AnyEdge)
+		_, edits := s.GatherEdits(words, at, r.Revision, AnyEdge)
+		links = s.Merge(links, edits[:len(edits)-len(earlier)])
 		clear(edits)
 	}
 	return links, true
 }
 
-func (o *overlay) linksOf(s *scratch, subject Vertex, isWide bool) Links {
-	pairs, guarded := o.links.of(subject, member)
+func (o *overlay) linksOf(s *Scratch, subject Vertex, w width) Links {
+	pairs, guarded := o.links.of(subject, Member)
 	start := len(s.plain)
 	for _, pair := range pairs {
 		_, edge := splitPair(pair)
-		s.plain = appendEdge(s.plain, edge, isWide)
+		s.plain = w.append(s.plain, edge)
 	}
-	return Links{Edges{s.plain[start:], isWide}, guarded}
+	return Links{w.edgesOf(s.plain[start:]), guarded}
 }
 
 // overlay makes an import's links to subjects count from a revision on, and has them written into the records later.
@@ -108,5 +111,5 @@ func (l *loader) writeOverlay() error {
 	if !pause.For(l.read.ctx, tick-time.Since(l.read.since)) { // The checks from before the import end meanwhile.
 		return l.read.ctx.Err()
 	}
-	return l.write(l.read.overlaid.links)
+	return l.write(l.read.overlaid.links, 0, 1, l.pacer())
 }

@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/branchless"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -26,18 +27,18 @@ const (
 	parts
 )
 
-func partOf(d direction) part {
-	if d == member {
+func partOf(d Direction) part {
+	if d == Member {
 		return subjectPart
 	}
 	return innerPart
 }
 
-func (p part) directions() directionSet {
+func (p part) directions() DirectionSet {
 	if p == subjectPart {
-		return 1 << member
+		return 1 << Member
 	}
-	return 1<<down | 1<<up
+	return 1<<Down | 1<<Up
 }
 
 // A part is given up once so many imports wait to be read, and the first has waited for longer than all of it took.
@@ -52,18 +53,20 @@ var errImports = errors.New("imports come faster than they can be read")
 type read struct {
 	revision tuple.Revision
 	imported bool
+	// forScopes is set if its links only make some checks quicker. The graph has its subjects without them.
+	forScopes bool
 	// time is that of the newest snapshot when it was asked for. Unless it is an import's, no earlier one has its tracks.
 	time tuple.Time
 	// lanes says where each kind's links go.
-	lanes  map[*plan.Kind]*lanes
+	lanes  map[*plan.Kind]*Lanes
 	tracks []*track
 	since  time.Time
 	// overlaid, unless it is nil, has the links already. Readers see them as an overlay, so no track waits for them.
 	overlaid *ahead
 	// urgent is set if checks lack links that they have had, until it has ended. Each then costs so much more that they would leave it no time.
 	urgent atomic.Bool
-	// numbering lets one of its goroutines at a time compete with the log for the follower's lock.
-	numbering sync.Mutex
+	// turn lets one of its goroutines at a time compete with the log for the follower's lock.
+	turn sync.Mutex
 	// ctx ends once the links are no longer wanted.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -71,7 +74,7 @@ type read struct {
 
 type wantedLinks struct {
 	kind *plan.Kind
-	in   directionSet
+	in   DirectionSet
 }
 
 // fullError names all that a graph must leave out for the rest to fit.
@@ -79,29 +82,35 @@ type fullError struct{ omitted omissions }
 
 func (*fullError) Error() string { return errFull.Error() }
 
-// extend begins the tracks that the wanted layout has in some directions, and has them read unless their kinds are new.
-func (f *follower) extend(isNew func(*plan.Kind) bool, in ...direction) {
+// extend begins the tracks that the wanted layout lacks, and has them read. Those of kinds that are new have nothing to read.
+func (f *follower) extend(newKinds map[*plan.Kind]bool) {
+	if f.extendPart(innerPart, newKinds); f.keepsSubjects {
+		f.extendPart(subjectPart, newKinds)
+	}
+}
+
+func (f *follower) extendPart(p part, newKinds map[*plan.Kind]bool) {
 	nests := map[*plan.Type]bool{}
 	var wanted []wantedLinks
-	for _, k := range f.wanted.plan.Kinds {
+	for _, k := range f.wanted.Plan.Kinds {
 		links := wantedLinks{kind: k}
-		for _, d := range in {
-			if !f.wanted.wants(k, d) || f.tracks.of(k, d) != nil {
+		for d := range directions {
+			if partOf(d) != p || !f.wanted.wants(k, d) || f.tracks.of(k, d) != nil {
 				continue
 			}
-			if f.tracks.begin(k, d).lost && (d != member || f.tracks.laneBits < mostMemberBits) {
+			if f.tracks.begin(k, d).lost && (d != Member || f.tracks.laneBits < mostMemberBits) {
 				f.retire(errors.New("the schema has more kinds of relationship than it has lanes for"))
 			}
 			links.in = links.in.with(d)
 		}
-		if links.in != 0 && !isNew(k) {
-			wanted, nests[k.Relation.Type] = append(wanted, links), nests[k.Relation.Type] || links.in.has(up)
+		if links.in != 0 && !newKinds[k] {
+			wanted, nests[k.Relation.Type] = append(wanted, links), nests[k.Relation.Type] || links.in.Has(Up)
 		}
 	}
 	// Nesting comes first: it is the first to serve, and the last to be left out.
 	for _, nesting := range []bool{true, false} {
 		some := slices.DeleteFunc(slices.Clone(wanted), func(w wantedLinks) bool { return nests[w.kind.Relation.Type] != nesting })
-		f.schedule(partOf(in[0]), some, f.through.Revision, false)
+		f.schedule(p, some, f.through.Revision, false)
 	}
 }
 
@@ -128,7 +137,7 @@ func (f *follower) schedule(p part, wanted []wantedLinks, revision tuple.Revisio
 		return false
 	}
 	for _, t := range r.tracks {
-		t.reads, t.imports = t.reads+1, t.imports+int(bit(imported))
+		t.reads, t.imports = t.reads+1, t.imports+int(branchless.Bit(imported))
 	}
 	context.AfterFunc(r.ctx, f.keeper.config.Source.Pin(revision-1))
 	r.imported = imported
@@ -141,12 +150,12 @@ func (f *follower) schedule(p part, wanted []wantedLinks, revision tuple.Revisio
 
 // newRead returns one of those links that the graph keeps.
 func (f *follower) newRead(revision tuple.Revision, wanted []wantedLinks) *read {
-	r := &read{revision: revision, time: f.through.Time, lanes: map[*plan.Kind]*lanes{}, since: time.Now()}
+	r := &read{revision: revision, time: f.through.Time, lanes: map[*plan.Kind]*Lanes{}, since: time.Now()}
 	for _, w := range wanted {
-		l := new(lanes)
+		l := new(Lanes)
 		for d := range directions {
-			if t := f.tracks.of(w.kind, d); w.in.has(d) && t != nil && !t.lost {
-				l.along[d], l.kept = t.lane, l.kept.with(d)
+			if t := f.tracks.of(w.kind, d); w.in.Has(d) && t != nil && !t.lost {
+				l.Along[d], l.kept = t.lane, l.kept.with(d)
 				r.lanes[w.kind], r.tracks = l, append(r.tracks, t)
 			}
 		}
@@ -168,6 +177,13 @@ func (f *follower) lockedFor(r *read, step func() error) error {
 		}
 		return step()
 	})
+}
+
+// lockedInTurn is lockedFor, for one of a read's many goroutines.
+func (f *follower) lockedInTurn(r *read, step func() error) error {
+	r.turn.Lock()
+	defer r.turn.Unlock()
+	return f.lockedFor(r, step)
 }
 
 // release ends a read, which is its part's first.
@@ -209,7 +225,7 @@ func (f *follower) keepReading(p part) error {
 // nextRead waits for a read, and also returns how many there are.
 func (f *follower) nextRead(p part) (r *read, waiting int, err error) {
 	for {
-		err = f.locked(func() error {
+		err = f.write(func() {
 			if waiting = len(f.reads[p]); waiting > 0 {
 				r = f.reads[p][0]
 			} else if p == innerPart {
@@ -217,7 +233,6 @@ func (f *follower) nextRead(p part) (r *read, waiting int, err error) {
 			} else {
 				pause.Wake(f.keeper.wake) // It may take over now.
 			}
-			return nil
 		})
 		if err != nil || r != nil {
 			return r, waiting, err
@@ -249,7 +264,7 @@ func (f *follower) persist(p part, r *read) error {
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()
 		}
-		isFinal := err == nil || errors.Is(err, errFull) || errors.Is(err, errNarrow)
+		isFinal := err == nil || errors.Is(err, errFull) || isNarrow(err)
 		if isFinal || !f.filled.Load() || time.Since(firstFailure) > keptTicks*tick || !pause.For(r.ctx, tick/4) {
 			return err
 		}
@@ -270,7 +285,7 @@ func (f *follower) load(p part, r *read) error {
 	if err := f.weighRead(p, r); err != nil {
 		return err
 	}
-	l := &loader{follower: f, part: p, read: r}
+	l := &loader{follower: f, part: p, read: r, additions: sync.Pool{New: func() any { return new(blockAddition) }}}
 	if r.overlaid != nil {
 		return l.writeOverlay()
 	}
@@ -299,7 +314,7 @@ func (f *follower) endRead(p part, r *read, failure error) error {
 	switch {
 	case failure == nil:
 		for _, t := range r.tracks {
-			t.reads, t.imports = t.reads-1, t.imports-int(bit(r.imported))
+			t.reads, t.imports = t.reads-1, t.imports-int(branchless.Bit(r.imported))
 			if invariants.Enabled {
 				invariants.Assert(t.reads >= 0, "a track waits for %d reads", t.reads)
 			}
@@ -309,7 +324,7 @@ func (f *follower) endRead(p part, r *read, failure error) error {
 		if r.isAwaited() { // A new layout would cost the hubs and the compiled tables.
 			f.reveal()
 		}
-	case errors.Is(failure, errNarrow) && p == innerPart:
+	case isNarrow(failure) && p == innerPart:
 		return failure
 	case p == subjectPart:
 		f.shedSubjects(failure)
@@ -329,11 +344,10 @@ func (f *follower) giveUpReads(failure error) error {
 	case full && f.reads[innerPart][0].imported:
 		return errFull // A new graph finds out which types fit.
 	case full:
-		f.keeper.config.Logger.Warn("a type does not fit in the skeleton, so checks that pass through it will be slower; raise --memory", "type", table.typeName)
+		f.keeper.config.Logger.Warn("a type does not fit in the skeleton, so checks that pass through it will be slower; raise --memory, or widen the cell",
+			"type", table.typeName, "cause", table.cause)
 		if !f.filled.Load() {
-			omitted := omissions{subjects: true, types: map[string]bool{table.typeName: true}}
-			maps.Copy(omitted.types, f.omitted.types)
-			return &fullError{omitted}
+			return f.without(table.typeName)
 		}
 		f.cut[table.typeName] = true
 	case !f.filled.Load():

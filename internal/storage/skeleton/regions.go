@@ -16,8 +16,8 @@ const (
 //
 // Each edge is in one of two samples. A dense hierarchy holds together in both, and a lone edge is absent from one.
 // Any set of groups would give true labels, so a poor choice costs only time.
-func (r *relabeller) markRegions(parts int) {
-	groups := r.denseGroups(parts)
+func (r *relabeller) markRegions() {
+	groups := r.denseGroups()
 	if r.isAwaited && len(groups) > promptGroups {
 		r.owesRegions = true
 		return
@@ -27,10 +27,10 @@ func (r *relabeller) markRegions(parts int) {
 		if len(regions) == 0 {
 			continue
 		}
-		for _, d := range [...]direction{down, up} {
+		for _, d := range [...]Direction{Down, Up} {
 			var changed []Vertex
 			for _, v := range groups {
-				if region, found := regions[r.part(v)]; found {
+				if region, found := regions[r.root(v)]; found {
 					changed = r.appendMarked(changed, v, d, 1<<region)
 				}
 			}
@@ -39,23 +39,34 @@ func (r *relabeller) markRegions(parts int) {
 	}
 }
 
-// eachLabelled visits the vertices that it has reached.
+// eachLabelled visits the vertices that it has reached, in order.
 func (r *relabeller) eachLabelled(visit func(Vertex, *relabelled)) {
-	for b, nodes := range r.nodes {
-		for i := 0; nodes != nil && i < blockSize; i++ {
-			if nodes[i].order != 0 {
-				visit(Vertex(b*blockSize+i), &nodes[i])
-			}
-		}
-		if nodes != nil {
+	for block := range r.nodes {
+		if r.visitLabelled(block, visit) {
 			r.pace()
 		}
 	}
 }
 
+// shareLabelled is eachLabelled, by the whole crew.
+func (r *relabeller) shareLabelled(visit func(Vertex, *relabelled)) {
+	r.crew.eachPaced(len(r.nodes), func(block int) bool { return r.visitLabelled(block, visit) })
+}
+
+// visitLabelled reports whether a block has any nodes.
+func (r *relabeller) visitLabelled(block int, visit func(Vertex, *relabelled)) bool {
+	nodes := r.nodes[block]
+	for i := 0; nodes != nil && i < BlockSize; i++ {
+		if nodes[i].order != 0 {
+			visit(Vertex(block*BlockSize+i), &nodes[i])
+		}
+	}
+	return nodes != nil
+}
+
 // denseGroups returns those of the parts that may have several regions.
-func (r *relabeller) denseGroups(parts int) (groups []Vertex) {
-	sizes := make([]struct{ groups, links uint32 }, parts)
+func (r *relabeller) denseGroups() (groups []Vertex) {
+	sizes := make([]struct{ groups, links uint32 }, r.foundParts)
 	r.eachLabelled(func(_ Vertex, n *relabelled) {
 		sizes[n.low].groups++
 		sizes[n.low].links += uint32(n.parents)
@@ -75,14 +86,14 @@ func (r *relabeller) findRegions(groups []Vertex, sample uint64) map[Vertex]int 
 		r.node(v).part, r.node(v).order = 0, 1
 	}
 	for i, v := range groups {
-		if i%blockSize == 0 {
+		if i%BlockSize == 0 {
 			r.pace()
 		}
-		r.eachEver(&r.scratch, v, up, func(parent Vertex) {
+		r.eachEver(&r.scratch, v, Up, func(parent Vertex) {
 			if sampleOf(parent, v) != sample || r.labelPlace(parent) == nil {
 				return
 			}
-			if above, here := r.part(parent), r.part(v); above != here {
+			if above, here := r.root(parent), r.root(v); above != here {
 				r.joinBySize(above, here)
 			}
 		})
@@ -103,8 +114,8 @@ func (r *relabeller) findRegions(groups []Vertex, sample uint64) map[Vertex]int 
 }
 
 func sampleOf(parent, child Vertex) uint64 {
-	mixed := (uint64(parent)<<wordBits | uint64(child)) * spread
-	return (mixed ^ mixed>>wordBits) * spread >> wordBits % regionSamples
+	mixed := (uint64(parent)<<WordBits | uint64(child)) * Spread
+	return (mixed ^ mixed>>WordBits) * Spread >> WordBits % regionSamples
 }
 
 // joinBySize makes one of two regions, whose vertices have their sizes as their orders.
@@ -117,14 +128,14 @@ func (r *relabeller) joinBySize(larger, smaller Vertex) {
 }
 
 // appendMarked notes that a group lies below some regions or, going up, that it does not miss them. It appends the group if that is new.
-func (r *relabeller) appendMarked(changed []Vertex, v Vertex, d direction, regions label) []Vertex {
+func (r *relabeller) appendMarked(changed []Vertex, v Vertex, d Direction, regions Label) []Vertex {
 	place := r.labelPlace(v)
 	if place == nil {
 		return changed
 	}
-	old := label(place.Load())
+	old := Label(place.Load())
 	marked := old | regions<<partBits
-	if d == up {
+	if d == Up {
 		marked = old &^ (regions << missedShift)
 	}
 	if marked == old {
@@ -134,15 +145,15 @@ func (r *relabeller) appendMarked(changed []Vertex, v Vertex, d direction, regio
 	return append(changed, v)
 }
 
-func (r *relabeller) spreadRegions(changed []Vertex, d direction) {
+func (r *relabeller) spreadRegions(changed []Vertex, d Direction) {
 	for steps := 1; len(changed) > 0; steps++ {
-		if steps%blockSize == 0 {
+		if steps%BlockSize == 0 {
 			r.pace()
 		}
 		v := changed[len(changed)-1]
 		changed = changed[:len(changed)-1]
-		l := label(r.labelPlace(v).Load())
-		regions := [...]label{down: l >> partBits, up: ^l >> missedShift}[d] % (1 << regionBits)
+		l := Label(r.labelPlace(v).Load())
+		regions := [...]Label{Down: l >> partBits, Up: ^l >> missedShift}[d] % (1 << regionBits)
 		r.eachEver(&r.scratch, v, d, func(next Vertex) { changed = r.appendMarked(changed, next, d, regions) })
 	}
 }

@@ -11,17 +11,19 @@ import (
 // relabeller computes tight labels while the log goes on editing. A level is the longest way down to a group, with each
 // cycle counted as one step, and each connected part has one origin.
 type relabeller struct {
-	*graph
-	pace    func()
-	scratch scratch
+	*Graph
+	pace func()
+	// crew takes the steps that can be shared. Unless it is replaced, it is one goroutine that calls pace.
+	crew    crew
+	scratch Scratch
 	// nodes has a page for each block that has a nested vertex.
-	nodes []*[blockSize]relabelled
+	nodes []*[BlockSize]relabelled
 	// count is how many vertices it has reached. It gives up past limit.
 	count, limit uint32
 	labels       []*labelPage
 	scope        scope
-	// firstPart is the first of its connected parts.
-	firstPart int
+	// It has found so many connected parts, and numbers them from firstPart.
+	firstPart, foundParts int
 	// owesRegions is set if it has not looked for those.
 	owesRegions bool
 	// isAwaited is set if checks wait for it.
@@ -63,46 +65,44 @@ func (f *follower) beginRelabel(pace func()) *relabeller {
 	return r
 }
 
-func (g *graph) newRelabeller(pace func()) *relabeller {
-	return &relabeller{graph: g, pace: pace, scope: wholeGraph, limit: math.MaxUint32, nodes: make([]*[blockSize]relabelled, g.blocks), labels: make([]*labelPage, g.blocks)}
+func (g *Graph) newRelabeller(pace func()) *relabeller {
+	return &relabeller{
+		Graph: g, pace: pace, crew: crew{1, func() func() { return pace }},
+		scope: wholeGraph, firstPart: g.parts + 1, limit: math.MaxUint32, nodes: make([]*[BlockSize]relabelled, g.blocks), labels: make([]*labelPage, g.blocks),
+	}
 }
 
 func (r *relabeller) node(v Vertex) *relabelled {
-	place := &r.nodes[v/blockSize]
+	place := &r.nodes[v/BlockSize]
 	if *place == nil {
-		*place = new([blockSize]relabelled)
+		*place = new([BlockSize]relabelled)
 	}
-	return &(*place)[v%blockSize]
-}
-
-func (r *relabeller) part(v Vertex) Vertex {
-	for n := r.node(v); n.part != 0; n = r.node(v) {
-		if v = n.part; r.node(v).part != 0 {
-			n.part = r.node(v).part
-		}
-	}
-	return v
+	return &(*place)[v%BlockSize]
 }
 
 func (r *relabeller) hasParents(v Vertex) bool {
 	if !r.hasNode(v) {
 		return false
 	}
-	_, at := r.entry(v, up)
-	return !at.isEmpty() || slices.ContainsFunc(r.coming, func(s stagedLinks) bool { return s.count(v, up) > 0 })
+	_, at := r.entry(v, Up)
+	return !at.IsEmpty() || slices.ContainsFunc(r.coming, func(s stagedLinks) bool { return s.count(v, Up) > 0 })
 }
 
 // eachEver is the graph's, with the links that are coming.
-func (r *relabeller) eachEver(s *scratch, v Vertex, d direction, visit func(Vertex)) {
-	r.graph.eachEver(s, v, d, visit)
+func (r *relabeller) eachEver(s *Scratch, v Vertex, d Direction, visit func(Vertex)) {
+	r.Graph.eachEver(s, v, d, visit)
+	r.eachComing(v, d, visit)
+}
+
+func (r *relabeller) eachComing(v Vertex, d Direction, visit func(Vertex)) {
 	for _, links := range r.coming {
 		pairs, guarded := links.of(v, d)
 		for _, pair := range pairs {
 			_, edge := splitPair(pair)
-			visit(r.target(edge))
+			visit(r.Target(edge))
 		}
 		for _, link := range guarded {
-			visit(r.target(link.Edge))
+			visit(r.Target(link.Edge))
 		}
 	}
 }
@@ -110,30 +110,38 @@ func (r *relabeller) eachEver(s *scratch, v Vertex, d direction, visit func(Vert
 // compute only reads the graph.
 func (r *relabeller) compute() {
 	var c climb
-	for v := range Vertex(len(r.nodes) * blockSize) {
-		if r.hasParents(v) && r.node(v).order == 0 {
-			r.settleAbove(&c, v)
+	for block := range r.nodes {
+		first := Vertex(block * BlockSize)
+		if r.entryPage(first, Up).Load() == nil && r.coming == nil {
+			continue
+		}
+		for v := first; v < first+BlockSize; v++ {
+			if r.hasParents(v) && r.node(v).order == 0 {
+				r.settleAbove(&c, v)
+			}
 		}
 	}
-	r.markRegions(r.writeLabels())
+	r.firstPart = 0
+	r.writeLabels()
+	r.markRegions()
 }
 
 // touchedPerEdge bounds the vertices that are labelled afresh for each new edge, to a few times the cost of reading it.
 const touchedPerEdge = 16
 
 // computeTouched is computeParts for those that new edges lie in.
-func (r *relabeller) computeTouched(edges []nesting, firstPart int) (parts int, ok bool) {
+func (r *relabeller) computeTouched(edges []nesting) bool {
 	children := make([]Vertex, len(edges))
 	for i, e := range edges {
 		children[i] = e.child
 	}
-	return r.computeParts(children, firstPart, touchedPerEdge*len(edges))
+	return r.computeParts(children, touchedPerEdge*len(edges))
 }
 
-// computeParts is compute for the connected parts of some nested groups. It returns their number, or false if they have over so many vertices.
-func (r *relabeller) computeParts(children []Vertex, firstPart, limit int) (parts int, ok bool) {
+// computeParts is compute for the connected parts of some nested groups. It reports false if they have over so many vertices.
+func (r *relabeller) computeParts(children []Vertex, limit int) bool {
 	c := climb{children: children}
-	r.scope, r.firstPart, r.limit = touchedParts, firstPart, uint32(min(uint64(limit), math.MaxUint32))
+	r.scope, r.limit = touchedParts, uint32(min(uint64(limit), math.MaxUint32))
 	for len(c.children) > 0 && r.count <= r.limit {
 		v := c.children[len(c.children)-1]
 		c.children = c.children[:len(c.children)-1]
@@ -142,28 +150,27 @@ func (r *relabeller) computeParts(children []Vertex, firstPart, limit int) (part
 		}
 	}
 	if r.count > r.limit {
-		return 0, false
+		return false
 	}
-	parts = r.writeLabels()
-	r.markRegions(parts)
-	return parts, true
+	r.writeLabels()
+	r.markRegions()
+	return true
 }
 
-// computeNew is compute for the ends of new edges that have no labels, as if there were no others. It returns the number
-// of connected parts.
-func (r *relabeller) computeNew(edges []nesting, firstPart int) (parts int) {
+// computeNew is compute for the ends of new edges that have no labels, as if there were no others.
+func (r *relabeller) computeNew(edges []nesting) {
 	var c climb
-	r.scope, r.firstPart = newEnds, firstPart
+	r.scope = newEnds
 	for _, e := range edges {
-		if r.label(e.child) == 0 && r.node(e.child).order == 0 {
+		if r.Label(e.child) == 0 && r.node(e.child).order == 0 {
 			r.settleAbove(&c, e.child)
 		}
 	}
-	return r.writeLabels()
+	r.writeLabels()
 }
 
-// writeLabels returns the number of connected parts, and leaves that of each vertex's part as its low.
-func (r *relabeller) writeLabels() int {
+// writeLabels leaves the number of each vertex's connected part as its low.
+func (r *relabeller) writeLabels() {
 	parts, pages := uint32(0), 0
 	for _, nodes := range r.nodes {
 		if nodes != nil {
@@ -172,34 +179,32 @@ func (r *relabeller) writeLabels() int {
 	}
 	labels := hugepage.Make[labelPage](pages)
 	for b, nodes := range r.nodes {
-		if nodes == nil {
-			continue
+		if nodes != nil {
+			r.labels[b], labels = &labels[0], labels[1:]
 		}
-		r.labels[b], labels = &labels[0], labels[1:]
-		for i, n := range nodes {
-			if n.order == 0 {
-				continue
-			}
-			// Every low is settled by now, so that of a part's vertex can hold the part's number.
-			part := r.node(r.part(Vertex(b*blockSize + i)))
-			if part.low == settled {
-				part.low, parts = parts, parts+1
-			}
-			nodes[i].low = part.low
-			r.labels[b][i].Store(uint64(label(n.level)<<originBits | origin(r.firstPart+int(part.low))))
-		}
-		r.pace()
 	}
-	return int(parts)
+	// Every low is settled by now, so that of the vertex which stands for a part can hold the part's number.
+	r.eachLabelled(func(_ Vertex, n *relabelled) {
+		if n.part == 0 {
+			n.low, parts = parts, parts+1
+		}
+	})
+	r.shareLabelled(func(v Vertex, n *relabelled) {
+		if root := r.root(v); root != v {
+			n.low = r.node(root).low
+		}
+		r.labels[v/BlockSize][v%BlockSize].Store(uint64(Label(n.level)<<originBits | origin(r.firstPart+int(n.low))))
+	})
+	r.foundParts = int(parts)
 }
 
 // labelPlace returns where it has written a vertex's label, or nil if it has not.
 func (r *relabeller) labelPlace(v Vertex) *atomic.Uint64 {
-	b := int(v / blockSize)
-	if b >= len(r.labels) || r.labels[b] == nil || r.labels[b][v%blockSize].Load() == 0 {
+	b := int(v / BlockSize)
+	if b >= len(r.labels) || r.labels[b] == nil || r.labels[b][v%BlockSize].Load() == 0 {
 		return nil
 	}
-	return &r.labels[b][v%blockSize]
+	return &r.labels[b][v%BlockSize]
 }
 
 // climb holds the stacks of Tarjan's algorithm.
@@ -239,22 +244,20 @@ func (r *relabeller) settleAbove(c *climb, first Vertex) {
 		default:
 			n.low = min(n.low, parent.low)
 		}
-		if above, here := r.part(v), r.part(top.Vertex); above != here {
-			r.node(here).part = above
-		}
+		r.join(v, top.Vertex)
 		c.parents = c.parents[:len(c.parents)-1]
 	}
 }
 
 func (r *relabeller) enter(c *climb, v Vertex) {
 	r.count++
-	if r.count%blockSize == 0 {
+	if r.count%BlockSize == 0 {
 		r.pace()
 	}
 	*r.node(v) = relabelled{order: r.count, low: r.count}
 	c.path, c.open = append(c.path, climbed{v, len(c.parents)}), append(c.open, v)
-	r.eachEver(&r.scratch, v, up, func(parent Vertex) {
-		if r.hasNode(parent) && (r.scope != newEnds || r.label(parent) == 0) {
+	r.eachEver(&r.scratch, v, Up, func(parent Vertex) {
+		if r.hasNode(parent) && (r.scope != newEnds || r.Label(parent) == 0) {
 			c.parents = append(c.parents, parent)
 		}
 	})
@@ -265,10 +268,10 @@ func (r *relabeller) enter(c *climb, v Vertex) {
 }
 
 // hasNode is false for a vertex that has been numbered since the relabelling began. Its edges are flooded afterwards.
-func (r *relabeller) hasNode(v Vertex) bool { return int(v/blockSize) < len(r.nodes) }
+func (r *relabeller) hasNode(v Vertex) bool { return int(v/BlockSize) < len(r.nodes) }
 
 func (r *relabeller) appendChildren(children []Vertex, of Vertex) []Vertex {
-	r.eachEver(&r.scratch, of, down, func(child Vertex) {
+	r.eachEver(&r.scratch, of, Down, func(child Vertex) {
 		if r.hasNode(child) {
 			children = append(children, child)
 		}
@@ -289,22 +292,31 @@ func (r *relabeller) settle(c *climb, first Vertex) {
 	c.open = c.open[:start]
 }
 
-// installNew is the writer's, for one block. No reader can see an edge of a vertex that has no label.
-func (r *relabeller) installNew(block int) {
-	for i := 0; r.labels[block] != nil && i < blockSize; i++ {
-		if v, l := Vertex(block*blockSize+i), label(r.labels[block][i].Load()); l != 0 && r.label(v) == 0 {
-			r.setLabel(v, l)
-			r.labelled++
+// installNew gives their labels to the vertices that had none, and lets the log in between. No reader can see an edge of those.
+func (f *follower) installNew(r *relabeller, pace func()) (err error) {
+	for block := 0; block < len(r.labels) && err == nil; block++ {
+		if r.labels[block] == nil {
+			continue
 		}
+		err = f.write(func() {
+			for i := range BlockSize {
+				if v, l := Vertex(block*BlockSize+i), Label(r.labels[block][i].Load()); l != 0 && r.Label(v) == 0 {
+					r.setLabel(v, l)
+					r.labelled++
+				}
+			}
+		})
+		pace()
 	}
+	return err
 }
 
 // installTouched is the writer's. No edge leads from the touched parts to the rest, so their labels
 // can be replaced, but only all in one step.
 func (r *relabeller) installTouched() {
 	for block, labels := range r.labels {
-		for i := 0; labels != nil && i < blockSize; i++ {
-			if v, l := Vertex(block*blockSize+i), label(labels[i].Load()); l != 0 && r.label(v) != l {
+		for i := 0; labels != nil && i < BlockSize; i++ {
+			if v, l := Vertex(block*BlockSize+i), Label(labels[i].Load()); l != 0 && r.Label(v) != l {
 				r.doubtLabels()
 				r.setLabel(v, l)
 			}
@@ -315,13 +327,13 @@ func (r *relabeller) installTouched() {
 
 // endTouched is the writer's, and ends a relabelling of some parts beside the log. It installs their labels if those are
 // wanted and no large import has overtaken it, and floods the edges that have come meanwhile.
-func (r *relabeller) endTouched(parts int, wanted bool) (installed bool) {
+func (r *relabeller) endTouched(wanted bool) (installed bool) {
 	since := r.sinceRelabel
 	r.sinceRelabel = nil
 	if since == nil || !wanted {
 		return false
 	}
-	r.unflooded, r.parts = append(r.unflooded, since...), r.parts+parts
+	r.unflooded, r.parts = append(r.unflooded, since...), r.parts+r.foundParts
 	r.installTouched()
 	r.flood(len(since), false)
 	return true
@@ -329,7 +341,7 @@ func (r *relabeller) endTouched(parts int, wanted bool) (installed bool) {
 
 // install is the writer's. It leaves the edges that have been added meanwhile to flood.
 func (r *relabeller) install() {
-	g := r.graph
+	g := r.Graph
 	g.doubtLabels()
 	for b := range g.blocks {
 		var labels *labelPage
@@ -337,7 +349,7 @@ func (r *relabeller) install() {
 			labels = r.labels[b]
 			g.Bytes += labelPageBytes
 		}
-		if g.labelPage(Vertex(b*blockSize)).Swap(labels) != nil {
+		if g.labelPage(Vertex(b*BlockSize)).Swap(labels) != nil {
 			g.Bytes -= labelPageBytes
 		}
 	}

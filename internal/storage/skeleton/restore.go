@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -44,11 +43,12 @@ func (k *Keeper) restore(ctx context.Context) (f *follower, _ saving) {
 		if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
 			k.config.Logger.Info("the saved skeleton is thrown away, and will be read from the cell", "cause", err)
 			k.config.File.Remove()
+			k.unsaved.Stop()
 		}
 		return nil, saving{}
 	}
 	k.config.Logger.Info("restored the skeleton", "objects", d.Usage.Objects, "revision", d.Revision, "reading", readTime, "took", time.Since(began))
-	return f, saving{saved.Schedule{Ended: time.Now()}, d, f.began}
+	return f, saving{saved.Schedule{Ended: time.Now()}, d, f.began, false}
 }
 
 func (k *Keeper) lastHead() *replica.Snapshot {
@@ -57,57 +57,67 @@ func (k *Keeper) lastHead() *replica.Snapshot {
 	return k.head
 }
 
-// judge returns an error if a file is not worth reading.
-func (k *Keeper) judge(ctx context.Context, d *description) error {
-	switch {
-	case d.Version != k.config.Version:
-		return fmt.Errorf("it was made by version %q", d.Version)
-	case d.Usage.Bytes > withSlack(k.config.MaxBytes), k.config.MaxBytes > withSlack(d.MaxBytes):
+// suits returns an error if the graph would not fit in a budget, or would have been made otherwise for it.
+func (d *description) suits(maxBytes int) error {
+	if d.Usage.Bytes > withSlack(maxBytes) || maxBytes > withSlack(d.MaxBytes) {
 		return errors.New("it was made for another size of memory")
 	}
-	if err := d.Confirm(ctx, k.config.Source); err != nil {
+	return nil
+}
+
+// judge returns an error if a file is not worth reading.
+func (k *Keeper) judge(ctx context.Context, d *description) error {
+	if err := d.suits(k.config.MaxBytes); err != nil {
 		return err
 	}
-	head := k.lastHead()
+	chain := k.unsaved.Chain()
+	if err := chain.Confirm(ctx, d.Stamp); err != nil {
+		return err
+	}
+	head, recorded := k.lastHead(), d.Revision
+	if end, ok := chain.Since(d.Revision).End(); ok {
+		recorded = end.Revision
+	}
 	// A revision costs about as much to replay as a link does to read.
-	if head.Revision > d.Revision+tuple.Revision(d.Usage.links()+saved.ManyRevisions) {
+	if head.Revision > recorded+tuple.Revision(d.Usage.links()+saved.ManyRevisions) {
 		return errors.New("the log since then is longer than the skeleton")
 	}
 	return d.LeadsTo(head)
 }
 
 // decode reads what follows the description, and returns the stamp from which the graph can be made exact.
-func (k *Keeper) decode(ctx context.Context, in *saved.Decoder, d *description) (_ *graph, end saved.Stamp, _ error) {
-	g := newGraph(d.Revision, d.VertexBits, k.config.MaxBytes, k.config.MaxObjects)
+func (k *Keeper) decode(ctx context.Context, in *saved.Decoder, d *description) (_ *Graph, end saved.Stamp, _ error) {
+	g := newGraph(d.Revision, d.Shape, k.config.MaxBytes, k.config.MaxObjects)
 	g.decodeBlocks(ctx, in, d)
 	in.Value(&end)
 	if err := cmp.Or(ctx.Err(), in.Finish()); err != nil {
 		return nil, end, err
 	}
 	g.index(d)
-	return g, end, end.Confirm(ctx, k.config.Source)
+	return g, end, k.unsaved.Chain().Confirm(ctx, end)
 }
 
 // resume has a decoded graph follow the log from the head on, and publishes it once it has replayed what it missed.
-func (k *Keeper) resume(ctx context.Context, g *graph, d *description, end saved.Stamp) (*follower, error) {
+func (k *Keeper) resume(ctx context.Context, g *Graph, d *description, end saved.Stamp) (*follower, error) {
 	k.mu.Lock()
 	if err := end.LeadsTo(k.head); err != nil {
 		k.mu.Unlock()
 		return nil, err
 	}
 	f := newFollower(ctx, k, k.head, omissions{types: d.Omitted, unfitBytes: d.UnfitBytes})
-	f.graph, f.tracks, f.keepsSubjects = g, d.Tracks.restored(), d.Subjects
+	f.graph, f.tracks, f.keepsSubjects = g, d.Tracks.restored(d.Shape.LaneBits), d.Subjects
 	f.behind, f.restored, f.replaying = true, true, true
 	f.restoredAt = k.head.Revision
 	f.filled.Store(true)
 	if d.SchemaRevision != k.head.SchemaRevision {
 		f.adoptPlan(d.Kinds)
 	}
+	f.tracks.prune(k.head.Plan) // Another version of the program may keep other kinds.
 	f.relayOut()
 	k.add(f)
 	k.mu.Unlock()
 
-	err := f.replay(d.Revision)
+	err := f.replay(d)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if err != nil {
@@ -115,7 +125,7 @@ func (k *Keeper) resume(ctx context.Context, g *graph, d *description, end saved
 		k.running--
 		return nil, fmt.Errorf("replay the log since then: %w", err)
 	}
-	k.wide = g.isWide()
+	k.numbers = max(k.numbers, g.blocks*BlockSize)
 	return f, nil
 }
 
@@ -126,13 +136,12 @@ func (k *Keeper) resume(ctx context.Context, g *graph, d *description, end saved
 func (f *follower) adoptPlan(savedKinds []string) {
 	kinds := kindsByName(f.through.Plan)
 	maps.DeleteFunc(f.tracks.named, func(name trackName, _ *track) bool { return kinds[name.kind] == nil })
-	f.tracks.prune(f.through.Plan)
 	for _, k := range f.through.Plan.Kinds {
 		if _, existed := slices.BinarySearch(savedKinds, k.String()); existed || savedKinds == nil {
 			continue
 		}
 		for d := range directions {
-			isWanted := f.wanted.wants(k, d) && (d != member || f.keepsSubjects)
+			isWanted := f.wanted.wants(k, d) && (d != Member || f.keepsSubjects)
 			if isWanted && f.tracks.of(k, d) == nil && f.tracks.hasLaneFor(k, d) {
 				f.tracks.begin(k, d) // The replay will give it all that it has.
 			}
@@ -142,17 +151,24 @@ func (f *follower) adoptPlan(savedKinds []string) {
 
 // replay makes the log's changes up to the follower's first snapshot, and leaves the rows of imports to reads.
 // No other goroutine of the follower runs yet.
-func (f *follower) replay(after tuple.Revision) error {
+func (f *follower) replay(d *description) error {
 	head := f.through
+	_, _ = f.keeper.unsaved.Flush(f.ctx) // The log's tail may pass during a long replay. If this fails, the log must do.
+	chain := f.keeper.unsaved.Chain().Since(d.Revision)
+	missed := chain.Missed(d.Kinds)
+	f.mu.Lock()
+	maps.DeleteFunc(f.tracks.named, func(name trackName, _ *track) bool { return missed[name.kind] })
+	f.relayOut()
+	f.mu.Unlock()
 	var changes []stamped
-	err := f.keeper.config.Source.Replay(f.ctx, after, head, func(record *list.Resolved) error {
+	err := chain.Replay(f.ctx, d.Revision, head, func(record *list.Resolved) error {
 		changes = appendChanges(changes, record)
 		rows := importedBy(record.Record, head)
 		if rows == nil && len(changes) < sliceLinks {
 			return nil
 		}
 		err := cmp.Or(f.replayChanges(changes), f.replayImport(rows, record.Revision))
-		if changes = changes[:0]; err == nil && f.lastImport == 0 && f.graph.isCluttered() {
+		if changes = changes[:0]; err == nil && f.lastImport == 0 && (f.graph.isCluttered() || f.graph.hasManyEdits()) {
 			err = f.fold(&replica.Snapshot{Revision: record.Revision, Time: record.Time})
 		}
 		return err
@@ -163,21 +179,22 @@ func (f *follower) replay(after tuple.Revision) error {
 	if err != nil {
 		return err
 	}
-	return f.locked(func() error {
+	return f.write(func() {
 		f.replaying = false
-		f.extend(func(*plan.Kind) bool { return false }, down, up)
-		if f.keepsSubjects {
-			f.extend(func(*plan.Kind) bool { return false }, member)
-		}
+		f.extend(nil)
 		f.reveal()
-		return nil
 	})
+}
+
+// hasManyEdits reports whether they take half of what withSlack allows for them. A replay may bring hours of them.
+func (g *Graph) hasManyEdits() bool {
+	return 2*wordBytes*(g.edits[innerPart].live+g.edits[subjectPart].live) > withSlack(g.maxBytes)-g.maxBytes
 }
 
 // replayChanges is applyAll without its yields. The log waits for nothing yet, and each would lose a turn to the loading of lists.
 func (f *follower) replayChanges(changes []stamped) error {
 	return f.locked(func() error {
-		defer f.graph.flood(len(changes)*editCost, false)
+		defer f.graph.flood(len(changes)*EditCost, false)
 		return f.apply(changes, allDirections)
 	})
 }
@@ -194,9 +211,8 @@ func (f *follower) replayImport(rows *imported, revision tuple.Revision) error {
 	for _, k := range rows.kinds {
 		unread = append(unread, wantedLinks{k, allDirections})
 	}
-	return f.locked(func() error {
+	return f.write(func() {
 		f.lastImport = revision
 		f.deferImport(unread, revision)
-		return nil
 	})
 }

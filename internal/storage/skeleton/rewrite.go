@@ -8,126 +8,111 @@ import (
 )
 
 // edit puts an edit on top of a vertex's chain.
-func (g *graph) edit(v Vertex, d direction, e edit, revision tuple.Revision) {
+func (g *Graph) edit(v Vertex, d Direction, e Edit, revision tuple.Revision) {
 	_, at := g.entry(v, d)
 	if !at.edited() {
 		g.chains = append(g.chains, chain{v, d, revision})
 	}
-	g.setEntry(v, d, g.writeEdit(d, at, &e, revision))
+	room, at := g.beginEdit(d, at, revision, linkWords(&e.Link))
+	appendLink(room, &e)
+	g.setEntry(v, d, at)
 	g.count(d, 1)
 }
 
-func (g *graph) writeEdit(d direction, at entry, e *edit, revision tuple.Revision) entry {
-	room, position := g.allocate(&g.edits[partOf(d)], editHeader+linkWords(&e.Link))
+// beginEdit writes all of an edit but its link, which takes so many words. It returns the room for that, and the new entry.
+func (g *Graph) beginEdit(d Direction, before Entry, revision tuple.Revision, size int) (linkRoom []uint32, _ Entry) {
+	room, position := g.allocate(&g.edits[partOf(d)], editHeader+size)
+	if size > linkHeader {
+		g.slabAt(position).hasText = true
+	}
 	words := g.table.Load()
-	appendEdit(room, words, at, e, revision)
-	return (at & hashMask).weighing(at.weight(words)+1) | editedFlag | entry(position)
+	return putEditHeader(room, words, before, revision), (before & hashMask).weighing(before.Weight(words)+1) | editedFlag | Entry(position)
 }
 
-func (g *graph) writeRecord(d direction, at entry, l Links) entry {
+func (g *Graph) writeRecord(d Direction, at Entry, l Links) Entry {
 	at, size := recordOf(at, l)
 	if size == 0 {
 		return at
 	}
-	room, position := g.allocate(&g.records[partOf(d)], size)
+	room, position := g.allocateRecord(partOf(d), size)
 	appendRecord(room, at, l)
-	return at | entry(position)
+	return at | Entry(position)
 }
 
-// splitChain returns a vertex's entry at a revision, and its later edits, oldest first.
-func splitChain(words *slabTable, at entry, revision tuple.Revision) (_ entry, later []entry) {
+// rewound returns a vertex's entry as it was at a revision.
+func (at Entry) rewound(words *SlabTable, revision tuple.Revision) Entry {
 	for at.edited() {
 		before, made, _ := at.lastEdit(words)
 		if made <= revision {
 			break
 		}
-		at, later = before, append(later, at)
+		at = before
 	}
-	slices.Reverse(later)
-	return at, later
+	return at
+}
+
+// splitChain is the writer's. It returns a vertex's entry at a revision, and its later edits, oldest first, which last until its next call.
+func (g *Graph) splitChain(words *SlabTable, at Entry, revision tuple.Revision) (then Entry, later []Entry) {
+	if g.later, then = g.later[:0], at.rewound(words, revision); cap(g.later) > KeptScratch {
+		g.later = nil
+	}
+	for ; at != then; at, _, _ = at.lastEdit(words) {
+		g.later = append(g.later, at)
+	}
+	slices.Reverse(g.later)
+	return then, g.later
 }
 
 // rewrite gives a vertex a new record, without the links that have expired, and on top of it some of its old edits.
-func (g *graph) rewrite(v Vertex, d direction, links Links, later []entry) {
+func (g *Graph) rewrite(v Vertex, d Direction, links Links, later []Entry) {
 	words, old := g.entry(v, d)
 	links.Guarded = slices.DeleteFunc(links.Guarded, func(l Link) bool { return l.ExpiredAt(g.oldestTime) })
 	at := g.writeRecord(d, old, links)
 	for _, next := range later {
 		_, revision, link := next.lastEdit(words)
-		e := readLink(link)
-		at = g.writeEdit(d, at, &e, revision)
+		link = link[:storedWords(link)]
+		var room []uint32
+		room, at = g.beginEdit(d, at, revision, len(link))
+		copy(room[:len(link)], link)
 	}
 	g.setEntry(v, d, at)
-	g.count(d, links.Len()+len(later)-old.weight(words))
+	g.count(d, links.Len()+len(later)-old.Weight(words))
 	for old.edited() {
 		before, _, link := old.lastEdit(words)
-		e := readLink(link)
-		g.free(old.position(), editHeader+linkWords(&e.Link))
+		g.freeEdit(old.position(), editHeader+storedWords(link))
 		old = before
 	}
-	if !old.isInline() {
-		g.free(old.position(), old.recordWords(words))
+	if !old.IsInline() {
+		g.freeRecord(words, old)
 	}
 }
 
-// addBeneath puts links that held at a revision into a vertex's record. Only later edits of them stay.
-func (g *graph) addBeneath(v Vertex, d direction, added Links, revision tuple.Revision) {
-	defer g.scratch.reset()
-	words, at := g.entry(v, d)
-	record, edits := splitChain(words, at, 0)
-	edits = slices.DeleteFunc(edits, func(at entry) bool {
-		_, made, link := at.lastEdit(words)
-		return made <= revision && added.has(readLink(link).Edge)
-	})
-	g.rewrite(v, d, g.scratch.overlay(g.scratch.read(words, record, 0), added), edits)
-}
-
-// addBeneathBlock is addBeneath for a block's vertices. If that replaces so many of its records that a sweep would move the
-// rest, it moves them at once. A read goes through the blocks in order, so it then frees old slabs as fast as it fills new ones.
-func (g *graph) addBeneathBlock(first Vertex, d direction, added *[blockSize]Links, revision tuple.Revision) {
-	var stored [blockSize]bool
-	allWords, replacedWords := 0, 0
-	for i := range added {
-		words, at := g.entry(first+Vertex(i), d)
-		if stored[i] = !at.isInline(); stored[i] {
-			allWords += at.weight(words)
-			replacedWords += at.weight(words) * int(bit(added[i].Len() > 0))
-		}
-	}
-	movesAll := replacedWords*g.garbageShare() > allWords
-	for i, links := range added {
-		if moves := movesAll && stored[i]; moves || links.Len() > 0 {
-			g.addBeneath(first+Vertex(i), d, links, revision)
-		}
-	}
-}
-
-// sweep rewrites those records of a block that lie in sparse slabs, or have links that have expired.
-func (g *graph) sweep(first Vertex, d direction, sparse map[int]bool) {
+// sweep rewrites those records of a block that lie in closed slabs, or have links that have expired.
+func (g *Graph) sweep(first Vertex, d Direction) {
 	page := g.entryPage(first, d).Load()
 	if page == nil {
 		return
 	}
-	for v := first; v < first+blockSize; v++ {
-		if entry(page[v%blockSize].Load()).isInline() {
+	for v := first; v < first+BlockSize; v++ {
+		if Entry(page[v%BlockSize].Load()).IsInline() {
 			continue
 		}
 		words, at := g.entry(v, d)
-		record, edits := splitChain(words, at, 0)
-		moves := !record.isInline() && sparse[int(record.position()>>offsetBits)]
-		if record.isShort() && !moves {
+		record, edits := g.splitChain(words, at, 0)
+		moves := !record.IsInline() && g.slabAt(record.position()).isClosed
+		if record.IsShort() && !moves {
 			continue
 		}
-		links := g.scratch.read(words, record, 0)
+		links := g.scratch.Read(words, record, 0)
 		if moves || slices.ContainsFunc(links.Guarded, func(l Link) bool { return l.ExpiredAt(g.oldestTime) }) {
 			g.rewrite(v, d, links, edits)
 		}
-		g.scratch.reset()
+		g.scratch.Reset()
 	}
 }
 
 // forget gives up the revisions before oldest, and returns the chains for fold. They last until its next call.
-func (g *graph) forget(oldest tuple.Revision, time tuple.Time) (chains []chain) {
+func (g *Graph) forget(oldest tuple.Revision, time tuple.Time) (chains []chain) {
 	for p := range parts {
 		g.raiseOldest(p, oldest)
 	}
@@ -148,33 +133,78 @@ type folding struct {
 	subjectEpoch uint64
 }
 
-// warmChains overlaps the first two waits for memory of each fold.
-func (g *graph) warmChains(chains []chain) {
+// takeDue fills due with the first chains that have edits to fold, and returns the rest. It keeps those that it passes
+// for the next time. They are most, since an edit waits for several ticks.
+func (g *Graph) takeDue(due, chains []chain, through [parts]tuple.Revision) (_, rest []chain) {
+	for passed := 0; len(chains) > 0 && len(due) < cap(due) && passed < sliceLinks; chains = chains[1:] {
+		if c := chains[0]; c.first <= through[partOf(c.direction)] {
+			due = append(due, c)
+		} else {
+			g.chains, passed = append(g.chains, c), passed+1
+		}
+	}
+	return due, chains
+}
+
+// warmChains overlaps the waits for memory of up to Overlap folds. It goes down their chains together, to the records.
+func (g *Graph) warmChains(chains []chain) {
+	const mostEdits = 64
+	type step struct {
+		words *SlabTable
+		at    Entry
+	}
+	pin := g.readers.Pin()
+	defer pin.Release()
 	for _, c := range chains {
 		prefetch.One(g.entryPlace(c.vertex, c.direction))
 	}
+	steps := make([]step, 0, Overlap)
 	for _, c := range chains {
 		words, at := g.entry(c.vertex, c.direction)
-		at.prefetch(words)
+		steps = append(steps, step{words, at})
+	}
+	for depth := 0; len(steps) > 0 && depth < mostEdits; depth++ {
+		for _, s := range steps {
+			s.at.Prefetch(s.words)
+		}
+		deeper := steps[:0]
+		for _, s := range steps {
+			if s.at.edited() {
+				s.at, _, _ = s.at.lastEdit(s.words)
+				deeper = append(deeper, s)
+			}
+		}
+		steps = deeper
 	}
 }
 
-// prepareFold does the part of fold that may be long, and only reads. The result lasts until the scratch is reset.
-func (g *graph) prepareFold(s *scratch, c chain, through tuple.Revision) folding {
+// warmEdits starts to load the room that the next few edits will take. Each is published by an atomic store, which
+// would otherwise wait for that memory.
+func (g *Graph) warmEdits(count int) {
+	for p := range parts {
+		if s := g.edits[p].current; s != nil {
+			prefetch.Slice(s.words[s.used:], count*(editHeader+linkHeader)*wordBytes)
+		}
+	}
+}
+
+// prepareFold does the part of fold that may be long, and only reads, under a pin.
+// The result lasts until the pin is released or the scratch is reset.
+func (g *Graph) prepareFold(s *Scratch, c chain, through tuple.Revision) folding {
 	f := folding{chain: c, through: through, subjectEpoch: g.subjectEpoch.Load()}
 	if c.first <= through {
 		words, at := g.entry(c.vertex, c.direction)
-		at, _ = splitChain(words, at, through)
-		f.links, f.ready = s.read(words, at, through), at.edited()
+		at = at.rewound(words, through)
+		f.links, f.ready = s.Read(words, at, through), at.edited()
 	}
 	return f
 }
 
 // fold works the edits that no reader can do without into their record.
-func (g *graph) fold(f *folding) {
+func (g *Graph) fold(f *folding) {
 	words, at := g.entry(f.vertex, f.direction)
 	if f.ready && f.subjectEpoch == g.subjectEpoch.Load() {
-		_, later := splitChain(words, at, f.through)
+		_, later := g.splitChain(words, at, f.through)
 		g.rewrite(f.vertex, f.direction, f.links, later)
 		if len(later) == 0 {
 			return

@@ -8,20 +8,20 @@ import (
 	"slices"
 	"time"
 
-	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/saved"
 )
 
-// FileName is that of the saved skeleton, in a node's directory.
+// FileName is that of the saved skeleton in a node's directory.
 const FileName = "skeleton"
 
 const (
 	// A save is due at once when the links have grown by a part in grownShare.
 	grownShare = 8
-	// Saving so many objects costs about what replaying one revision does.
-	objectsPerRevision = 32
+	// A save is due after a change for each linksPerChange links, up to quickChanges, which take a few seconds to replay.
+	// A larger graph waits for one for each objectsPerChange, which take about as long as its file does to read.
+	linksPerChange, quickChanges, objectsPerChange = 4, 4 << 20, 16
 )
 
 var errOvertaken = errors.New("the skeleton changed its form while it was being saved")
@@ -34,14 +34,13 @@ var errOvertaken = errors.New("the skeleton changed its form while it was being 
 // Objects that are numbered after the first are left out, with the links to them, which that replay adds again.
 type description struct {
 	saved.Stamp
-	// Version and MaxBytes are the Config's.
-	Version  string
+	// MaxBytes is the Config's.
 	MaxBytes int
 	Usage    Usage
 
 	// These are the graph's.
-	VertexBits, Blocks    int
-	Next                  map[string]Vertex
+	Shape                 shape
+	Banks                 []savedBank
 	Wear, Labelled, Parts int
 
 	// These are the follower's.
@@ -68,6 +67,12 @@ type saving struct {
 	// last is what was last saved or restored, or failed to be saved, and began is its follower's.
 	last  description
 	began time.Time
+	// lacksFile is set if that failed, or the file has been removed since.
+	lacksFile bool
+}
+
+func newUnsaved(c *Config) *saved.Changes {
+	return c.File.Changes(c.Source, mayKeepAny, c.MaxBytes, c.Logger)
 }
 
 // keepSaving saves the graph that serves, whenever that is due, until the context ends.
@@ -75,6 +80,10 @@ func (k *Keeper) keepSaving(ctx context.Context, s saving) {
 	for pause.For(ctx, tick) {
 		if k.config.File.GiveWay() {
 			k.config.Logger.Warn("the saved skeleton was removed to make room on the disk, so the next start will take longer")
+		}
+		if !s.lacksFile && !k.config.File.Exists() {
+			s.lacksFile = true
+			k.unsaved.Stop()
 		}
 		f := k.serving.Load()
 		if f == nil {
@@ -85,47 +94,68 @@ func (k *Keeper) keepSaving(ctx context.Context, s saving) {
 			continue
 		}
 		attempt := saved.Begin()
-		switch err := f.save(due, attempt); {
+		err := f.save(due, attempt)
+		switch {
 		case err == nil:
+			k.unsaved.Forget(due.Revision)
 			k.saves.Add(1)
 		case f.ctx.Err() == nil && !errors.Is(err, errOvertaken):
 			k.config.Logger.Warn("the skeleton could not be saved, so the next start will take longer", "error", err)
 		}
-		s = saving{attempt.End(), due.description, f.began}
+		if s = (saving{attempt.End(), due.description, f.began, err != nil}); ctx.Err() == nil && !k.config.File.Exists() {
+			k.unsaved.Stop()
+		}
 	}
 }
 
 // imageIfDue returns nil unless the graph is whole, and it is time to save it.
 func (f *follower) imageIfDue(s *saving) *image {
+	f.keeper.mu.Lock() // So that the head is the graph's, unless that is behind.
+	defer f.keeper.mu.Unlock()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	g, config := f.graph, &f.keeper.config
 	isWhole := f.filled.Load() && len(f.reads[innerPart])+len(f.reads[subjectPart])+len(f.cut) == 0
 	isImporting := f.lastImport > f.through.Revision // Its links would count as saved, and the file would lack them.
-	if !isWhole || isImporting || f.spent.Load() || g.Objects == 0 || !s.schedule.IsDue(f.staleness(s)) {
+	if !isWhole || isImporting || f.spent.Load() || g.Objects == 0 {
 		return nil
 	}
+	if staleness, isStale := f.staleness(s); !isStale || !s.schedule.IsDue(staleness) {
+		return nil
+	}
+	f.keeper.unsaved.Mark()
 	return &image{at: f.through, subjectEpoch: g.subjectEpoch.Load(), description: description{
-		Version: config.Version, MaxBytes: config.MaxBytes, Usage: g.Usage,
-		VertexBits: int(g.vertexBits), Blocks: g.blocks, Next: maps.Clone(g.next), Wear: g.wear, Labelled: g.labelled, Parts: g.parts,
+		MaxBytes: config.MaxBytes, Usage: g.Usage,
+		Shape: shape{int(g.vertexBits), f.tracks.laneBits, int(g.bankBits)}, Banks: g.savedBanks(), Wear: g.wear, Labelled: g.labelled, Parts: g.parts,
 		Tracks: f.tracks.saved(), Omitted: f.omitted.types, Subjects: f.keepsSubjects,
 		UnfitBytes: f.omitted.unfitBytes, Kinds: slices.Sorted(maps.Keys(kindsByName(f.through.Plan))),
 	}}
 }
 
-func (f *follower) staleness(s *saving) saved.Staleness {
+// staleness reports false while the file and the changes since are all that a restart needs.
+func (f *follower) staleness(s *saving) (_ saved.Staleness, isStale bool) {
 	last, now := &s.last, f.graph.Usage
 	hasGrown := now.links() > last.Usage.links()+max(last.Usage.links()/grownShare, sliceLinks)
+	manyChanges := max(saved.ManyRevisions, min(now.links()/linksPerChange, quickChanges), now.Objects/objectsPerChange)
+	hasBetterLabels := last.Wear*wornShare > last.Labelled && !f.graph.isWorn() // Each start would otherwise compute them again.
+	changes, areRecorded := f.keeper.unsaved.Backlog(last.Revision)
 	switch {
-	case f.through.Revision-last.Revision >= saved.MostRevisions:
-		return saved.Expiring
 	case !f.began.Equal(s.began), f.through.SchemaRevision != last.SchemaRevision, hasGrown:
-		return saved.Outdated
-	case f.through.Revision-last.Revision >= tuple.Revision(max(saved.ManyRevisions, now.Objects/objectsPerRevision)), f.lastImport > last.Revision:
-		return saved.Behind
+		return saved.Outdated, true
+	case changes >= manyChanges, hasBetterLabels, f.lastImport > last.Revision, !areRecorded && f.through.Revision-last.Revision >= saved.ManyRevisions:
+		return saved.Behind, true
 	default:
-		return saved.Slight
+		return saved.Slight, s.lacksFile || !areRecorded || last.Subjects != f.keepsSubjects || f.hasNewMemberLanes(last)
 	}
+}
+
+func (f *follower) hasNewMemberLanes(since *description) bool {
+	for group, taken := range f.tracks.taken {
+		if group.direction == Member && taken != since.Tracks.Taken[Member][group.typeName] {
+			return true
+		}
+	}
+	return false
 }
 
 func (f *follower) save(of *image, attempt *saved.Attempt) (err error) {
@@ -139,9 +169,14 @@ func (f *follower) save(of *image, attempt *saved.Attempt) (err error) {
 		out := saved.NewEncoder(w, magic)
 		out.Value(of.description)
 		f.graph.encodeBlocks(f.ctx, out, &of.description, func() { attempt.Rest(pace) })
+		// If the changes cannot be written, the file will have to do with the log.
+		end, unflushed := f.keeper.unsaved.Flush(f.ctx)
 		var last *replica.Snapshot
 		err := f.locked(func() error {
-			if last = f.through; last.SchemaRevision != of.SchemaRevision || f.graph.subjectEpoch.Load() != of.subjectEpoch {
+			isReplanned := f.through.SchemaRevision != of.SchemaRevision
+			// The file would have links in lanes that its description leaves free.
+			hasNewLanes := of.Subjects && f.hasNewMemberLanes(&of.description)
+			if last = f.through; isReplanned || hasNewLanes || f.graph.subjectEpoch.Load() != of.subjectEpoch {
 				return errOvertaken
 			}
 			return nil
@@ -149,7 +184,9 @@ func (f *follower) save(of *image, attempt *saved.Attempt) (err error) {
 		if err != nil {
 			return err
 		}
-		end, err := saved.StampOf(f.ctx, config.Source, last)
+		if unflushed != nil {
+			end, err = saved.StampOf(f.ctx, config.Source, last)
+		}
 		out.Value(end)
 		return errors.Join(err, out.Finish())
 	})

@@ -1,7 +1,10 @@
 package skeleton_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -34,9 +37,14 @@ func (w *world) isSaving() bool {
 	return err == nil
 }
 
-func (w *world) editFile(edit func([]byte) []byte) {
-	content := edit(must.Get(disk.ReadFile(w.config.File.FS, skeleton.FileName)))
-	file := must.Get(w.config.File.FS.Create(skeleton.FileName, vfs.WriteCategoryUnspecified))
+func (w *world) editFile(edit func([]byte) []byte) { w.editFileAt(skeleton.FileName, edit) }
+
+func (w *world) editFileAt(path string, edit func([]byte) []byte) {
+	w.putFile(path, edit(must.Get(disk.ReadFile(w.config.File.FS, path))))
+}
+
+func (w *world) putFile(path string, content []byte) {
+	file := must.Get(w.config.File.FS.Create(path, vfs.WriteCategoryUnspecified))
 	must.Get(file.Write(content))
 	must.Do(file.Close())
 }
@@ -46,7 +54,9 @@ func TestRandomCasesMatchTheReferenceAcrossRestarts(t *testing.T) {
 	for seed := range uint64(24) {
 		synctest.Test(t, func(t *testing.T) {
 			w, random := newSavingWorld(t), rand.New(rand.NewPCG(seed, 0))
-			w.wide = seed%4 == 3
+			if seed%4 == 3 {
+				w.linkBytes = 5 + int(seed%3)
+			}
 			w.restart()
 			c := randomcase.Generate(seed, randomcase.Options{Now: tuple.TimeOf(time.Now()), ExpireWithin: 10 * time.Second})
 			isReplanned := false // It is set while the file is of an earlier schema.
@@ -143,16 +153,25 @@ func TestAFileThatIsInAnyDoubtIsThrownAway(t *testing.T) {
 		},
 		"of another history":           func(w *world, _ tuple.Revision) { w.forkedAt = 1 },
 		"with a write that was undone": func(w *world, during tuple.Revision) { w.forkedAt = during },
-		"older than the log":           func(w *world, during tuple.Revision) { w.log.Delete(during) },
+		"older than the log":           func(w *world, _ tuple.Revision) { w.log.Delete(w.head.Revision) },
 		"behind by more than its size": func(w *world, _ tuple.Revision) {
 			for range saved.ManyRevisions + 100 {
 				w.head.Revision++
 				w.log.Store(w.head.Revision, &change.Record{Revision: w.head.Revision})
 			}
 		},
-		"of another layout":  func(w *world, _ tuple.Revision) { w.head.Plan.Fingerprint++ },
-		"of another version": func(w *world, _ tuple.Revision) { w.config.Version = "next" },
-		"for less memory":    func(w *world, _ tuple.Revision) { w.config.MaxBytes *= 2 },
+		"of another layout": func(w *world, _ tuple.Revision) { w.head.Plan.Fingerprint++ },
+		"of another format": func(w *world, _ tuple.Revision) {
+			w.editFile(func(b []byte) []byte {
+				b[bytes.IndexByte(b, '\n')-1]++
+				b = b[:len(b)-crc32.Size]
+				return binary.LittleEndian.AppendUint32(b, crc32.Checksum(b, crc32.MakeTable(crc32.Castagnoli)))
+			})
+		},
+		"with damaged changes": func(w *world, _ tuple.Revision) {
+			w.editFileAt(w.changeFiles()[0], func(b []byte) []byte { b[len(b)-10] ^= 1; return b })
+		},
+		"for less memory": func(w *world, _ tuple.Revision) { w.config.MaxBytes *= 2 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			inSavedOffice(t, func(w *world, during tuple.Revision) {
@@ -334,6 +353,23 @@ func TestASaveThatGaveWayToChecksDoesNotPutOffTheNext(t *testing.T) {
 		w.setSchema(documents + "\ndefinition other {}")
 		if time.Sleep(5 * time.Second); w.State().Saves != 2 {
 			t.Errorf("the skeleton is %+v", w.State())
+		}
+	})
+}
+
+func TestLabelsThatWereSavedWornAreSavedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &mesh{world: newSavingWorld(t), random: rand.New(rand.NewPCG(1, 1)), count: 1, levels: 9, width: 14}
+		m.busy.Store(true)
+		m.writeAll()
+		m.AssumeWorn()
+		time.Sleep(5 * time.Second)
+		m.busy.Store(false)
+		time.Sleep(2 * time.Minute)
+		m.restart()
+		restored := m.State()
+		if time.Sleep(5 * time.Second); !restored.Restored || m.State().Relabellings != restored.Relabellings {
+			t.Errorf("a skeleton of %+v became %+v", restored, m.State())
 		}
 	})
 }

@@ -138,7 +138,7 @@ func TestSearchesFromBothEndsMatchTheReferenceAsLabelsChange(t *testing.T) {
 					answers[m.compare(m.head, q)]++
 				}
 			}
-			if counts := m.pass.Searches(); counts.Meetings < 50 || m.gets > 0 || answers["yes"] == 0 || answers["no"] == 0 || m.State().Relabellings == 0 {
+			if counts := m.pass.Searches(); counts.Bidirectional < 50 || m.gets > 0 || answers["yes"] == 0 || answers["no"] == 0 || m.State().Relabellings == 0 {
 				t.Errorf("seed %d: %+v and %d lists gave %v, in a skeleton of %+v", seed, counts, m.gets, answers, m.State())
 			}
 		})
@@ -283,7 +283,7 @@ func TestAnImportOfHierarchiesIsLabelledTogetherAndJoinedToTheOldOnes(t *testing
 			w.compare(w.head, query(fmt.Sprintf("group:%dx%d#member@user:bob", i, 7*i)))
 		}
 		w.expect(w.head, "group:old#member@user:ana", "yes", true)
-		if counts := w.pass.Searches(); counts.Meetings == 0 || counts.Unlabelled > 0 {
+		if counts := w.pass.Searches(); counts.Bidirectional == 0 || counts.Unlabelled > 0 {
 			t.Errorf("the searches were %+v", counts)
 		}
 	})
@@ -320,7 +320,7 @@ func TestAHierarchyThatIsImportedInPartsIsNeverFlooded(t *testing.T) {
 				t.Errorf("at revision %d the labels rule out %d edges", m.head.Revision, broken)
 			}
 		}
-		if counts := m.pass.Searches(); counts.Meetings == 0 || counts.Unlabelled > 0 || m.gets > 0 || answers["yes"] == 0 || answers["no"] == 0 {
+		if counts := m.pass.Searches(); counts.Bidirectional == 0 || counts.Unlabelled > 0 || m.gets > 0 || answers["yes"] == 0 || answers["no"] == 0 {
 			t.Errorf("%+v and %d lists gave %v", counts, m.gets, answers)
 		}
 	})

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 	"time"
-
-	"quillhouse.example/pemba/internal/model/plan"
 )
 
 // After subjects have been shed they stay out for a time, which doubles from the first to the last of these.
@@ -25,13 +23,14 @@ func (f *follower) mayKeepSubjects() bool {
 }
 
 func (f *follower) hasSubjects() bool {
-	return f.keepsSubjects && !slices.ContainsFunc(f.reads[subjectPart], (*read).isAwaited) && !f.replaying
+	isNeeded := func(r *read) bool { return r.isAwaited() && !r.forScopes }
+	return f.keepsSubjects && !slices.ContainsFunc(f.reads[subjectPart], isNeeded) && !f.replaying
 }
 
 // awaitsSubjects reports whether subjects have yet to be weighed, some kind of theirs is being read whole, or the saved graph
 // lacked an import of them. Later imports do not count, or a node that starts during a run of those would never be warm.
 func (f *follower) awaitsSubjects() bool {
-	isFirst := func(r *read) bool { return !r.imported || r.revision <= f.restoredAt }
+	isFirst := func(r *read) bool { return !r.forScopes && (!r.imported || r.revision <= f.restoredAt) }
 	return !f.filled.Load() || slices.ContainsFunc(f.reads[subjectPart], isFirst)
 }
 
@@ -43,7 +42,7 @@ func (f *follower) servesBetterThan(successor *follower) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for name, t := range f.tracks.named {
-		if t.lost && name.direction != member {
+		if t.lost && name.direction != Member {
 			return false
 		}
 	}
@@ -55,7 +54,7 @@ func (f *follower) servesBetterThan(successor *follower) bool {
 func (f *follower) inheritPause(predecessor *follower) {
 	predecessor.mu.Lock()
 	defer predecessor.mu.Unlock()
-	if !predecessor.keepsSubjects && !predecessor.narrow.Load() {
+	if !predecessor.keepsSubjects && predecessor.neededNumbers.Load() == 0 {
 		f.subjectKeeping = predecessor.subjectKeeping
 	}
 }
@@ -74,14 +73,14 @@ func (f *follower) weighSubjects() {
 	case !f.keepsSubjects && f.mayKeepSubjects() && sizeBytes+neededBytes <= maxBytes && time.Now().After(f.subjectsAfter) && !f.applying:
 		f.keepsSubjects = true
 		f.graph.raiseOldest(subjectPart, f.through.Revision)
-		f.extend(func(*plan.Kind) bool { return false }, member)
+		f.extendPart(subjectPart, nil)
 		f.reveal()
 	}
 }
 
 // subjectNumberBytes returns what the IDs and the cells take, of the objects that are only subjects.
-func (g *graph) subjectNumberBytes() int {
-	return g.subjectBlocks * (idPageBytes + blockSize*cellBytes)
+func (g *Graph) subjectNumberBytes() int {
+	return g.subjectBlocks * (idPageBytes + BlockSize*cellBytes)
 }
 
 // shedSubjects drops their links. The numbers that only those needed stay, and count as garbage.
@@ -97,7 +96,7 @@ func (f *follower) shedSubjects(cause error) {
 		f.subjectsPause = max(f.subjectsPause, time.Minute)
 	}
 	f.subjectsAfter = time.Now().Add(f.subjectsPause)
-	f.tracks.endAll(member)
+	f.tracks.endAll(Member)
 	f.reserve(f.graph.Bytes)
 	f.reveal()
 }

@@ -4,15 +4,17 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/platform/hugepage"
+	"quillhouse.example/pemba/internal/platform/reclaim"
 )
 
 // A position is the index of a slab above an offset in its words.
 const (
-	positionBits = 36
+	positionBits = 38
 	offsetBits   = 21
 	maxSlabs     = 1 << (positionBits - offsetBits)
-	// A graph is full at fullSlabs, which hold 240 GB. The rest are for the step that finds it so.
+	// A graph is full at fullSlabs, which hold 960 GB. The rest are for the step that finds it so.
 	fullSlabs = maxSlabs - maxSlabs/8
 
 	leastSlabWords = 256
@@ -20,86 +22,114 @@ const (
 	slabShare = 128
 	// Records are moved out of sparse slabs once one of so many of their words is of no use.
 	roomyGarbageShare, tightGarbageShare = 5, 10
+	// spareSlabs is how many emptied slabs of edits a heap keeps for reuse.
+	spareSlabs = 2
 )
 
 // An offset reaches all of the largest slab that is shared.
 const _ = uint(wordBytes<<offsetBits - hugepage.BlockBytes)
 
-// slabTable holds the words of all records and edits. Words are only ever appended, and a table never changes: it is
-// replaced when a slab comes or goes. The collector frees a slab once the last reader has left it.
-type slabTable struct {
+// SlabTable holds the words of all records and edits. A table never changes: it is replaced when a slab comes or goes.
+//
+// Words that an entry leads to stay as they are for as long as the reader that loaded the entry holds its pin. After that
+// they may be reused, unless they hold the text of a condition: readers keep those strings for as long as they like.
+type SlabTable struct {
 	slabs [][]uint32
 	// serial is not zero, and no other table in the process has it.
 	serial uint64
-	// wide is the graph's.
-	wide bool
+	// width is the graph's.
+	width width
 }
 
 var tablesMade atomic.Uint64
 
-func newSlabTable(slabs [][]uint32, isWide bool) *slabTable {
-	return &slabTable{slabs, tablesMade.Add(1), isWide}
+func newSlabTable(slabs [][]uint32, w width) *SlabTable {
+	return &SlabTable{slabs, tablesMade.Add(1), w}
 }
 
-func (t *slabTable) from(position uint64) []uint32 {
+func (t *SlabTable) from(position uint64) []uint32 {
 	return t.slabs[position>>offsetBits][position%(1<<offsetBits):]
 }
 
-// pile is the slabs of one use. Edits have their own, which are all of no use within seconds.
-type pile struct {
+func (t *SlabTable) word(position uint64) *uint32 {
+	return &t.slabs[position>>offsetBits][position%(1<<offsetBits)]
+}
+
+// heap is the slabs of one use. Records reuse each other's holes (holes.go). Edits are all folded within seconds, so they
+// have slabs of their own, which are reused whole.
+type heap struct {
 	// current is the slab that is being appended to, or nil.
 	current *slab
 	// used counts the words that have been appended, and live those that a vertex leads to.
 	used, live int
+
+	holes holes
+	// emptied holds slabs of edits that a reader may still be in, and spare those that no reader is in.
+	emptied reclaim.Queue[[]uint32]
+	spare   [][]uint32
 }
 
 type slab struct {
-	index      int
-	pile       *pile
+	index int
+	// serial tells it from the earlier slabs at its index. It changes when the slab is to be emptied, which voids its holes.
+	serial     uint32
+	heap       *heap
 	words      []uint32
 	used, live int
+	// isClosed is set while a sweep moves its records out. hasText is set once an edit with a condition has been put in it.
+	isClosed, hasText bool
 }
 
 // memory is the writer's account of a graph's arrays.
 type memory struct {
 	supply               hugepage.Supply
 	maxBytes, blockBytes int
+	// slabBytes is the most that a shared slab takes. Unlike blockBytes, only the writer reads it, so a test may lower it.
+	slabBytes int
 	// slabs is in step with the table, and has nil for an index that is free.
 	slabs          []*slab
-	records, edits [parts]pile
+	lastSerial     uint32
+	records, edits [parts]heap
 }
 
-// allocate returns room for so many words, and its position.
-func (g *graph) allocate(p *pile, size int) ([]uint32, uint64) {
-	s := p.current
+// allocate returns room for so many words at the end of a heap, and its position.
+func (g *Graph) allocate(h *heap, size int) ([]uint32, uint64) {
+	s := h.current
 	if s == nil || s.used+size > len(s.words) {
-		usual := min(max(p.used, leastSlabWords), g.blockBytes/wordBytes)
-		s = g.addSlab(p, max(usual, size))
+		usual := min(max(h.used, leastSlabWords), g.slabBytes/wordBytes)
+		s = g.addSlab(h, max(usual, size))
 		if size <= usual {
-			g.closeCurrent(p)
-			p.current = s
+			g.closeCurrent(h)
+			h.current = s
 		}
 	}
 	room, position := s.words[s.used:s.used:s.used+size], uint64(s.index)<<offsetBits|uint64(s.used)
 	g.use(s, size)
-	s.live, p.live = s.live+size, p.live+size
+	s.countLive(size)
 	return room, position
 }
 
-func (g *graph) use(s *slab, words int) {
-	s.used, s.pile.used, g.Bytes = s.used+words, s.pile.used+words, g.Bytes+words*wordBytes
+func (g *Graph) slabAt(position uint64) *slab { return g.slabs[position>>offsetBits] }
+
+func (s *slab) countLive(words int) { s.live, s.heap.live = s.live+words, s.heap.live+words }
+
+func (g *Graph) use(s *slab, words int) {
+	s.used, s.heap.used, g.Bytes = s.used+words, s.heap.used+words, g.Bytes+words*wordBytes
 }
 
-// closeCurrent counts the rest of a pile's slab as garbage.
-func (g *graph) closeCurrent(p *pile) {
-	if s := p.current; s != nil {
+// closeCurrent counts the rest of a heap's slab as garbage.
+func (g *Graph) closeCurrent(h *heap) {
+	if s := h.current; s != nil {
 		g.use(s, len(s.words)-s.used)
-		p.current = nil
+		h.current = nil
 	}
 }
 
-func (g *graph) addSlab(p *pile, size int) *slab {
-	s := &slab{index: slices.Index(g.slabs, nil), pile: p, words: hugepage.Take[uint32](&g.supply, size)}
+func (g *Graph) addSlab(h *heap, size int) *slab {
+	s := &slab{index: slices.Index(g.slabs, nil), serial: g.nextSerial(), heap: h, words: g.takeSpare(h, size)}
+	if s.words == nil {
+		s.words = hugepage.Take[uint32](&g.supply, size)
+	}
 	if s.index < 0 {
 		s.index, g.slabs = len(g.slabs), append(g.slabs, nil)
 	}
@@ -108,56 +138,88 @@ func (g *graph) addSlab(p *pile, size int) *slab {
 	return s
 }
 
-func (g *graph) publishSlabs() {
+func (g *Graph) nextSerial() uint32 {
+	g.lastSerial++
+	return g.lastSerial
+}
+
+// takeSpare returns an emptied slab of at least some words, or nil. It drops the smaller ones that it passes.
+func (g *Graph) takeSpare(h *heap, size int) []uint32 {
+	g.collectSlabs(h)
+	for len(h.spare) > 0 {
+		words := h.spare[0]
+		if h.spare = slices.Delete(h.spare, 0, 1); len(words) >= size {
+			return words
+		}
+	}
+	return nil
+}
+
+func (g *Graph) collectSlabs(h *heap) {
+	h.emptied.Collect(&g.readers, func(words []uint32) {
+		invariants.Poison(words)
+		h.spare = append(h.spare, words)
+	})
+}
+
+func (g *Graph) publishSlabs() {
 	table := make([][]uint32, len(g.slabs))
 	for i, s := range g.slabs {
 		if s != nil {
 			table[i] = s.words
 		}
 	}
-	g.table.Store(newSlabTable(table, g.isWide()))
+	g.table.Store(newSlabTable(table, g.width))
 }
 
-// free notes that no vertex leads to some words any more.
-func (g *graph) free(position uint64, size int) {
-	s := g.slabs[position>>offsetBits]
-	s.live, s.pile.live = s.live-size, s.pile.live-size
-	if s.live == 0 {
-		g.removeSlab(s)
-		g.publishSlabs()
+// free notes that no vertex leads to some words any more, and reports whether that has removed their slab.
+func (g *Graph) free(s *slab, size int) (removed bool) {
+	if s.countLive(-size); s.live > 0 {
+		return false
+	}
+	g.removeSlab(s)
+	g.publishSlabs()
+	return true
+}
+
+// freeEdit is free, for an edit.
+func (g *Graph) freeEdit(position uint64, size int) {
+	s := g.slabAt(position)
+	if g.free(s, size) && !s.hasText && len(s.words)*wordBytes <= g.slabBytes {
+		s.heap.emptied.Retire(s.words, spareSlabs-len(s.heap.spare))
 	}
 }
 
-func (g *graph) removeSlab(s *slab) {
+func (g *Graph) removeSlab(s *slab) {
 	g.use(s, -s.used)
-	s.pile.live -= s.live
+	s.heap.live -= s.live
 	g.slabs[s.index] = nil
-	if s.pile.current == s {
-		s.pile.current = nil
+	if s.heap.current == s {
+		s.heap.current = nil
 	}
 }
 
 // garbageShare spends more time on moving records once the graph takes over two thirds of its budget.
-func (g *graph) garbageShare() int {
+func (g *Graph) garbageShare() int {
 	if g.Bytes > g.maxBytes/3*2 {
 		return tightGarbageShare
 	}
 	return roomyGarbageShare
 }
 
-// sparseSlabs returns the slabs of a part's records that are worth emptying, by index.
-func (g *graph) sparseSlabs(of part) map[int]bool {
-	p, sparse, share := &g.records[of], map[int]bool{}, g.garbageShare()
-	if (p.used-p.live)*share <= p.used+share*leastSlabWords {
-		return nil
+// closeSparseSlabs closes the slabs of a part's records that are worth emptying, and reports whether there are any.
+func (g *Graph) closeSparseSlabs(of part) (found bool) {
+	h, share := &g.records[of], g.garbageShare()
+	if (h.used-h.live)*share <= h.used+share*leastSlabWords {
+		return false
 	}
 	for _, s := range g.slabs {
-		if s != nil && s.pile == p && (s.used-s.live)*share > s.used {
-			sparse[s.index] = true
+		if s != nil && s.heap == h && (s.used-s.live)*share > s.used {
+			s.isClosed, s.serial, found = true, g.nextSerial(), true
 		}
 	}
-	if p.current != nil && sparse[p.current.index] {
-		g.closeCurrent(p)
+	if h.current != nil && h.current.isClosed {
+		g.closeCurrent(h)
 	}
-	return sparse
+	return found
 }

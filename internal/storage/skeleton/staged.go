@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/platform/pace"
 )
 
 // stagedLinks holds links that are not in the graph yet, by the blocks that they belong to.
@@ -16,48 +16,42 @@ type stagedBlock struct {
 	guarded map[Vertex][]Link
 }
 
-// stage adds the links of some relationships, whose ends are given in pairs. It returns about what they will take in records.
-func (s *stagedLinks) stage(g *graph, edges []list.Edge, ends []Vertex, r *read) (sizeBytes int) {
-	for i := range edges {
-		lanes := r.lanes[edges[i].Kind]
-		for d := range directions {
-			if lanes.kept.has(d) {
-				from, to := d.orient(ends[2*i], ends[2*i+1])
-				sizeBytes += s.block(from)[d].add(from%blockSize, Link{g.edge(lanes.along[d], to), edges[i].Payload})
-			}
+// addAll adds some links. It divides the indexes of their blocks by a stride, which suits links that are all of one stripe.
+func (s *stagedLinks) addAll(links looseLinks, stride Vertex) {
+	blockOf := func(l looseLink) *stagedBlock {
+		i := int(l.from / BlockSize / stride)
+		if i >= len(*s) {
+			*s = slices.Grow(*s, i+1-len(*s))[:i+1]
 		}
+		if (*s)[i] == nil {
+			(*s)[i] = new([directions]stagedBlock)
+		}
+		return &(*s)[i][l.direction]
 	}
-	return sizeBytes
+	for _, l := range links.plain {
+		blockOf(l).addPlain(l.from%BlockSize, l.edge)
+	}
+	for _, l := range links.guarded {
+		blockOf(l.looseLink).addGuarded(l.from%BlockSize, Link{l.edge, l.Payload})
+	}
 }
 
-func (s *stagedLinks) block(of Vertex) *[directions]stagedBlock {
-	if more := int(of/blockSize) + 1 - len(*s); more > 0 {
-		*s = append(*s, make(stagedLinks, more)...)
-	}
-	place := &(*s)[of/blockSize]
-	if *place == nil {
-		*place = new([directions]stagedBlock)
-	}
-	return *place
+func (s *stagedBlock) addPlain(place Vertex, e Edge) {
+	s.plain = append(s.plain, uint64(place)<<edgeBits|uint64(e))
 }
 
-func (s *stagedBlock) add(place Vertex, link Link) (recordBytes int) {
-	if link == (Link{Edge: link.Edge}) {
-		s.plain = append(s.plain, uint64(place)<<edgeBits|uint64(link.Edge))
-		return wordBytes
-	}
+func (s *stagedBlock) addGuarded(place Vertex, link Link) {
 	if s.guarded == nil {
 		s.guarded = map[Vertex][]Link{}
 	}
 	s.guarded[place] = append(s.guarded[place], link)
-	return linkWords(&link) * wordBytes
 }
 
 func (s *stagedBlock) isEmpty() bool { return s.plain == nil && s.guarded == nil }
 
 // sort must precede any reading of the links.
-func (s *stagedBlock) sort() {
-	slices.Sort(s.plain)
+func (s *stagedBlock) sort(step func()) {
+	pace.Sort(s.plain, step)
 	for _, guarded := range s.guarded {
 		slices.SortFunc(guarded, func(a, b Link) int { return cmp.Compare(a.Edge, b.Edge) })
 	}
@@ -80,15 +74,20 @@ func (s *stagedBlock) each(first Vertex, visit func(from Vertex, _ Link)) {
 	}
 }
 
-// copyInto gives each place its links.
-func (s *stagedBlock) copyInto(links *[blockSize]Links, isWide bool) {
-	clear(links[:])
-	words := make([]uint32, 0, len(s.plain)<<bit(isWide))
-	for _, pair := range s.plain {
-		place, edge := splitPair(pair)
-		start := len(words) - len(links[place].Plain.words)
-		words = appendEdge(words, edge, isWide)
-		links[place].Plain = Edges{words[start:], isWide}
+// copyInto gives each place of an addition its links, in place of the last block's.
+func (s *stagedBlock) copyInto(a *blockAddition, w width) {
+	links := &a.added
+	for place := range links {
+		links[place] = Links{Plain: Edges{width: w}}
+	}
+	a.packed = slices.Grow(a.packed[:0], len(s.plain)*int(w)+8)
+	packed := a.packed
+	for rest := s.plain; len(rest) > 0; {
+		place, start := Vertex(rest[0]>>edgeBits), len(packed)
+		for ; len(rest) > 0 && Vertex(rest[0]>>edgeBits) == place; rest = rest[1:] {
+			packed = w.append(packed, Edge(rest[0]%(1<<edgeBits)))
+		}
+		links[place].Plain = w.edgesOf(packed[start:])
 	}
 	for place, guarded := range s.guarded {
 		links[place].Guarded = slices.Clone(guarded) // A rewrite drops those that have expired, in place.
@@ -96,18 +95,18 @@ func (s *stagedBlock) copyInto(links *[blockSize]Links, isWide bool) {
 }
 
 // of returns the links of one vertex: the plain ones as pairs.
-func (s stagedLinks) of(v Vertex, d direction) (pairs []uint64, guarded []Link) {
-	if int(v/blockSize) >= len(s) || s[v/blockSize] == nil {
+func (s stagedLinks) of(v Vertex, d Direction) (pairs []uint64, guarded []Link) {
+	if int(v/BlockSize) >= len(s) || s[v/BlockSize] == nil {
 		return nil, nil
 	}
-	block, place := &s[v/blockSize][d], v%blockSize
+	block, place := &s[v/BlockSize][d], v%BlockSize
 	byPlace := func(pair uint64, place Vertex) int { return cmp.Compare(Vertex(pair>>edgeBits), place) }
 	start, _ := slices.BinarySearchFunc(block.plain, place, byPlace)
 	count, _ := slices.BinarySearchFunc(block.plain[start:], place+1, byPlace)
 	return block.plain[start : start+count], block.guarded[place]
 }
 
-func (s stagedLinks) count(v Vertex, d direction) int {
+func (s stagedLinks) count(v Vertex, d Direction) int {
 	pairs, guarded := s.of(v, d)
 	return len(pairs) + len(guarded)
 }
@@ -117,7 +116,7 @@ func (s stagedLinks) sort(pace func()) {
 	for _, block := range s {
 		if block != nil {
 			for d := range block {
-				block[d].sort()
+				block[d].sort(pace)
 			}
 			pace()
 		}

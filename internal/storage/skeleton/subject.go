@@ -15,134 +15,151 @@ import (
 // costs more than it saves.
 const filterBitsEach, mostFiltered = 32, 1024
 
-// subject is the relationships that put a subject directly in sets: its links, if it is numbered, or else its list.
-type subject struct {
-	numbered bool
-	// filter has a bit for each of their objects: by its number, or by the hash in its entry. Its length is a power of two.
-	filter []uint64
-	count  int
-	// overflowed has the bits of the kinds that the list lacks.
-	overflowed uint64
-	links      Links
-	// edits lie on top of the links, newest first. A batch leaves them so, since merging would copy all the links.
-	edits []edit
-	list  list.List
-	// words and at are where the links are.
-	words *slabTable
-	at    entry
+// Subject is the relationships that put a subject directly in sets: its links, if it is numbered, or else its list.
+type Subject struct {
+	Numbered bool
+	// Filter holds their objects: by their numbers, or else by the hashes in their entries.
+	Filter Filter
+	Count  int
+	// Overflowed has the bits of the kinds that the list lacks.
+	Overflowed uint64
+	Links      Links
+	// Edits lie on top of the links, newest first. A batch leaves them so, since merging would copy all the links.
+	Edits []Edit
+	List  list.List
+	// Words and at are where the links are.
+	Words *SlabTable
+	At    Entry
 }
 
-// maxSubjectCost bounds the time that a subject's links take to put together. One that has had very many edits within
+// MaxSubjectCost bounds the time that a subject's links take to put together. One that has had very many edits within
 // seconds, or has very many conditions or expiries, is read from its list, which is searched where it lies.
-const maxSubjectCost = 1024
+const MaxSubjectCost = 1024
 
-var fullFilter = []uint64{^uint64(0)}
+// Filter has a bit for each of some keys, which others may share. Its length is a power of two.
+type Filter []uint64
 
-func (s *subject) mayBeIn(key uint32) bool {
-	return s.filter[int(key/64)&(len(s.filter)-1)]>>(key%64)&1 != 0
-}
+var fullFilter = Filter{^uint64(0)}
 
-// mayBeAt is mayBeIn, for an object whose entry is at hand.
-func (s *subject) mayBeAt(v Vertex, at entry) bool {
-	if s.numbered {
-		return s.mayBeIn(uint32(v))
+// MayHold reports false only for a key that it lacks.
+func (f Filter) MayHold(key uint32) bool { return *f.word(key)&(1<<(key%64)) != 0 }
+
+func (f Filter) add(key uint32) { *f.word(key) |= 1 << (key % 64) }
+
+func (f Filter) word(key uint32) *uint64 { return &f[int(key/64)&(len(f)-1)] }
+
+// addTargets is by itself, so that its loop has the registers.
+//
+//go:noinline
+func (f Filter) addTargets(g *Graph, edges Edges) {
+	for _, target := range g.Splitter().All(edges) {
+		f.add(uint32(target))
 	}
-	return s.mayBeIn(uint32(at.hash())) || at == 0 // One that the graph lacks has no entry, and one that was only a subject may have none.
 }
 
-// fillFilter counts the relationships, and cuts the filter from some words.
-func (s *subject) fillFilter(g *graph, words *[]uint64) {
-	s.count, s.overflowed = s.links.Len()+len(s.edits), 0
-	for rest := s.list; len(rest) > 0; {
+// MayBeAt asks the filter about an object whose entry is at hand.
+func (s *Subject) MayBeAt(v Vertex, at Entry) bool {
+	if s.Numbered {
+		return s.Filter.MayHold(uint32(v))
+	}
+	return s.Filter.MayHold(uint32(at.hash())) || at == 0 // One that the graph lacks has no entry, and one that was only a subject may have none.
+}
+
+// FillFilter counts the relationships, and cuts the filter from some words. Only a numbered subject needs the graph.
+func (s *Subject) FillFilter(g *Graph, words *[]uint64) {
+	s.Count, s.Overflowed = s.Links.Len()+len(s.Edits), 0
+	for rest := s.List; len(rest) > 0; {
 		var run list.Run
 		if run, rest = rest.Next(); run.Overflowed() {
-			s.overflowed |= tagBit(run.Tag())
+			s.Overflowed |= tagBit(run.Tag())
 		}
-		s.count += run.Len()
+		s.Count += run.Len()
 	}
-	if s.count > mostFiltered {
-		s.filter = fullFilter
+	if s.Count > mostFiltered {
+		s.Filter = fullFilter
 		return
 	}
-	start, size := len(*words), 1<<bits.Len(uint(s.count*filterBitsEach/64))
+	start, size := len(*words), 1<<bits.Len(uint(s.Count*filterBitsEach/64))
 	*words = slices.Grow(*words, size)[:start+size]
-	filter := (*words)[start:]
-	clear(filter)
-	add := func(key uint32) { filter[int(key/64)&(len(filter)-1)] |= 1 << (key % 64) }
-	for e := range s.links.Plain.all {
-		add(uint32(g.target(e)))
+	s.Filter = (*words)[start:]
+	clear(s.Filter)
+	if s.Links.Plain.Len() > 0 {
+		s.Filter.addTargets(g, s.Links.Plain)
 	}
-	for i := range s.edits {
-		add(uint32(g.target(s.edits[i].Edge)))
+	for i := range s.Edits {
+		s.Filter.add(uint32(g.Target(s.Edits[i].Edge)))
 	}
-	for i := range s.links.Guarded {
-		add(uint32(g.target(s.links.Guarded[i].Edge)))
+	for i := range s.Links.Guarded {
+		s.Filter.add(uint32(g.Target(s.Links.Guarded[i].Edge)))
 	}
-	for rest := s.list; len(rest) > 0; {
+	for rest := s.List; len(rest) > 0; {
 		var run list.Run
 		run, rest = rest.Next()
 		for i := range run.Len() {
-			add(uint32(hashOf(run.ID(i))))
+			s.Filter.add(uint32(HashOf(run.ID(i))))
 		}
 	}
-	s.filter = filter
 }
 
-// membership returns the payload of the relationship of one kind that puts the subject in an object, if there is one.
+// Membership returns the payload of the relationship of one kind that puts the subject in an object, if there is one.
 // The object is named by its number if the subject is numbered, and otherwise by its ID.
-func (s *subject) membership(g *graph, kind heldKind, v Vertex, id ident.ID) (_ tuple.Payload, found bool) {
-	if !s.numbered {
-		run := s.list.Find(kind.tag)
+func (s *Subject) Membership(g *Graph, kind HeldKind, v Vertex, id ident.ID) (_ tuple.Payload, found bool) {
+	if !s.Numbered {
+		run := s.List.Find(kind.tag)
 		if i, found := run.Search(id); found {
 			return run.Payload(i), true
 		}
 		return tuple.Payload{}, false
 	}
-	edge := g.edge(kind.lane, v)
-	for i := range s.edits {
-		if e := &s.edits[i]; e.Edge == edge {
+	edge := g.Edge(kind.lane, v)
+	for i := range s.Edits {
+		if e := &s.Edits[i]; e.Edge == edge {
 			return e.Payload, !e.remove
 		}
 	}
-	if found := s.links.Plain.has(edge); found || len(s.links.Guarded) == 0 {
+	if found := s.Links.Plain.Has(edge); found || len(s.Links.Guarded) == 0 {
 		return tuple.Payload{}, found
 	}
-	if i, found := position(s.links.Guarded, edge); found {
-		return s.links.Guarded[i].Payload, true
+	if i, found := position(s.Links.Guarded, edge); found {
+		return s.Links.Guarded[i].Payload, true
 	}
 	return tuple.Payload{}, false
 }
 
-// mergeEdits must precede any use of all the links.
-func (s *subject) mergeEdits(into *scratch) { s.links, s.edits = into.merge(s.links, s.edits), nil }
+// MergeEdits must precede any use of all the links.
+func (s *Subject) MergeEdits(into *Scratch) { s.Links, s.Edits = into.Merge(s.Links, s.Edits), nil }
 
-func (l *layout) heldKind(k *plan.Kind) heldKind {
-	return heldKind{k.Tag, l.kinds[k.Index].along[member]}
+// HeldKind returns both names of a kind.
+func (l *Layout) HeldKind(k *plan.Kind) HeldKind {
+	return HeldKind{k.Tag, l.Kinds[k.Index].Along[Member]}
 }
 
 // SubjectList returns the list of a subject, if the view has it and it is not long. That costs a load from memory for each entry.
 func (v *View) SubjectList(t *plan.Type, id ident.ID, limits list.Limits) (list.List, bool) {
-	if v.graph == nil || !v.subjects || v.layout.subjects[t.Index].lacking {
+	if v.Graph == nil || !v.subjects || v.Layout.Subjects[t.Index].lacking {
 		return nil, false
 	}
-	var s scratch
+	var s Scratch
 	var b list.Builder
-	links, ok := v.memberLinks(&s, v.graph.find(id))
+	var r Reading
+	r.Open(*v)
+	defer r.Close()
+	links, ok := r.MemberLinks(&s, v.Graph.Find(id))
 	if !ok || links.Len() > mostFiltered {
 		return nil, false
 	}
-	for e := range links.Plain.all {
-		prefetch.One(v.graph.idPlace(v.graph.target(e)))
+	for e := range links.Plain.All {
+		prefetch.One(v.Graph.IDPlace(v.Graph.Target(e)))
 	}
-	for l, kind := range v.layout.subjects[t.Index].kinds {
+	for l, kind := range v.Layout.Subjects[t.Index].Kinds {
 		if kind == nil {
 			continue
 		}
-		run := v.graph.run(links, lane(l))
+		run := v.Graph.Run(links, Lane(l))
 		add := func(e Edge, payload tuple.Payload) {
-			b.Add(list.Entry{Tag: kind.Tag, ID: v.graph.id(v.graph.target(e)), Payload: payload, Limit: limits.Subject})
+			b.Add(list.Entry{Tag: kind.Tag, ID: v.Graph.ID(v.Graph.Target(e)), Payload: payload, Limit: limits.Subject})
 		}
-		for e := range run.Plain.all {
+		for e := range run.Plain.All {
 			add(e, tuple.Payload{})
 		}
 		for _, link := range run.Guarded {
@@ -152,67 +169,16 @@ func (v *View) SubjectList(t *plan.Type, id ident.ID, limits list.Limits) (list.
 	return b.Finish(), v.Exact()
 }
 
-// appendSeeds appends the groups that a subject is directly in. Those that have no numbers, and so no links, it gives to leftOut.
-func (v *View) appendSeeds(seeds []membership, t *plan.Type, s *subject, leftOut func(ident.ID)) []membership {
-	everyone := setIndex(len(v.layout.plan.Relations)) + setIndex(t.Index)
-	if set := &v.layout.sets[everyone]; set.nested {
-		if vertex := v.graph.find(set.wildcard); vertex != 0 {
-			seeds = append(seeds, membership{state: state{vertex, everyone}})
-		}
-	}
-	add := func(kind *plan.Kind, vertex Vertex, conditional bool) {
-		if kind != nil {
-			for _, set := range v.layout.seeds[kind.Index] {
-				seeds = append(seeds, membership{state{vertex, set}, conditional})
-			}
-		}
-	}
-	lanes := &v.layout.subjects[t.Index]
-	for e := range s.links.Plain.all {
-		add(lanes.kind(v.graph.lane(e)), v.graph.target(e), false)
-	}
-	for _, link := range s.links.Guarded {
-		if !link.ExpiredAt(v.time) {
-			add(lanes.kind(v.graph.lane(link.Edge)), v.graph.target(link.Edge), link.Caveat != "")
-		}
-	}
-	v.eachGroup(t, s.list, func(kind *plan.Kind, run list.Run, i int, vertex Vertex) {
-		switch expired, conditional := run.Terms(i, v.time); {
-		case expired:
-		case vertex == 0:
-			leftOut(run.ID(i))
-		default:
-			add(kind, vertex, conditional)
-		}
-	})
-	return seeds
-}
-
-// eachGroup numbers the objects of a subject's list that may be groups.
-func (v *View) eachGroup(t *plan.Type, held list.List, each func(kind *plan.Kind, run list.Run, i int, vertex Vertex)) {
-	for len(held) > 0 {
-		var run list.Run
-		run, held = held.Next()
-		kind := v.layout.plan.Tagged(run.Tag())
-		if kind == nil || kind.Subject != t || v.layout.seeds[kind.Index] == nil {
-			continue
-		}
-		for first := 0; first < run.Len(); first += overlap {
-			ids := make([]ident.ID, 0, overlap)
-			for i := first; i < min(first+overlap, run.Len()); i++ {
-				ids = append(ids, run.ID(i))
-			}
-			v.graph.warm(ids)
-			for i, id := range ids {
-				each(kind, run, first+i, v.graph.find(id))
-			}
-		}
-	}
-}
-
-func (s *subjectLanes) kind(l lane) *plan.Kind {
-	if int(l) < len(s.kinds) {
-		return s.kinds[l]
+// Kind returns the kind that a lane stands for, or nil.
+func (s *SubjectLanes) Kind(l Lane) *plan.Kind {
+	if int(l) < len(s.Kinds) {
+		return s.Kinds[l]
 	}
 	return nil
+}
+
+// HeldKind names a kind of relationship in both forms of a subject: by its tag in a list, and by its lane in links.
+type HeldKind struct {
+	tag  plan.Tag
+	lane Lane
 }

@@ -40,7 +40,8 @@ func (f *follower) run() error {
 	workers.Go(func() { f.end(f.keepUp()) })
 	workers.Go(func() { f.end(f.keepSweeping()) })
 	workers.Go(func() { f.end(f.keepHubs()) })
-	workers.Go(func() { f.end(f.keepSharpening()) })
+	workers.Go(func() { f.end(f.keepScopes()) })
+	workers.Go(func() { f.end(f.keepRelabellingParts()) })
 	workers.Go(f.keepWeighingOmissions)
 	f.end(f.tend())
 	workers.Wait()
@@ -76,7 +77,7 @@ func (f *follower) settleLabels() {
 // without labels meanwhile.
 func (f *follower) flood() (err error) {
 	for done := false; !done && err == nil; f.keeper.yield() {
-		err = f.locked(func() error { done = f.graph.flood(sliceLinks, true); return nil })
+		err = f.write(func() { done = f.graph.flood(sliceLinks, true) })
 	}
 	return err
 }
@@ -127,8 +128,8 @@ func (f *follower) weighAtTick() *replica.Snapshot {
 	return f.through
 }
 
-func (g *graph) isBlurred() bool   { return g.wear*urgentShare > g.labelled }
-func (g *graph) isCluttered() bool { return len(g.chains) > max(g.Objects/urgentShare, fewChains) }
+func (g *Graph) isBlurred() bool   { return g.wear*urgentShare > g.labelled }
+func (g *Graph) isCluttered() bool { return len(g.chains) > max(g.Objects/urgentShare, fewChains) }
 
 // pacer gives way to checks, unless the work is urgent or the labels are blurred.
 func (f *follower) pacer(urgent bool) func() {
@@ -151,7 +152,7 @@ func (f *follower) fold(oldest *replica.Snapshot) error {
 	var chains []chain
 	var through [parts]tuple.Revision
 	pace := func() {}
-	err := f.locked(func() error {
+	err := f.write(func() {
 		if !f.replaying {
 			pace = f.pacer(f.graph.isCluttered())
 		}
@@ -161,44 +162,80 @@ func (f *follower) fold(oldest *replica.Snapshot) error {
 				through[p] = min(through[p], reads[0].revision)
 			}
 		}
-		return nil
 	})
-	var s scratch
-	links := 0
-	for i := 0; i < len(chains) && err == nil; i++ {
-		if i%overlap == 0 {
-			f.graph.warmChains(chains[i:min(i+overlap, len(chains))])
-		}
-		f.rewriting.Lock()
-		folding := f.graph.prepareFold(&s, chains[i], through[partOf(chains[i].direction)])
-		err = f.locked(func() error { f.graph.fold(&folding); return nil })
-		f.rewriting.Unlock()
-		s.reset()
-		links += 8 + folding.links.Len()
-		if links > sliceLinks {
+	var s Scratch
+	due, links := make([]chain, 0, Overlap), 0
+	step := func(moreLinks int) {
+		if links += moreLinks; links > sliceLinks {
 			pace()
 			links = 0
+		}
+	}
+	for ; len(chains) > 0 && err == nil; step(sliceLinks / 16) {
+		err = f.write(func() {
+			due, chains = f.graph.takeDue(due[:0], chains, through)
+			f.graph.warmEdits(len(due))
+		})
+		f.graph.warmChains(due)
+		for i := 0; i < len(due) && err == nil; i++ {
+			f.rewritingOf(due[i].vertex).Lock()
+			pin := f.graph.readers.Pin()
+			folding := f.graph.prepareFold(&s, due[i], through[partOf(due[i].direction)])
+			err = f.write(func() { f.graph.fold(&folding) })
+			pin.Release()
+			f.rewritingOf(due[i].vertex).Unlock()
+			s.Reset()
+			step(4 + folding.links.Len())
 		}
 	}
 	if err != nil {
 		return err
 	}
 	return f.locked(func() error {
-		u := f.graph.Usage
-		awaitsLinks := len(f.reads[innerPart])+len(f.reads[subjectPart]) > 0 || slices.ContainsFunc(f.aheads, (*ahead).hasLinks)
-		if !awaitsLinks && u.Objects > 2*(u.Relationships+u.Memberships)+f.keeper.config.MaxBytes/bytesPerDeadObject {
-			f.retire(errGarbage)
-		} else if f.graph.isNearlyOutOfNumbers() && int(f.graph.lastVertex)*objectBytes < f.keeper.config.MaxBytes {
-			f.narrow.Store(true)
-			f.retire(errNarrow)
-		}
+		f.weighNumbers()
 		return f.checkSize()
 	})
 }
 
-// keepSweeping frees memory, until the graph is given up.
+// weighNumbers asks for a successor if most of the graph's numbers are garbage, or few are left. Numbers are never reused,
+// so even one of the widest gains by that, unless it has been short of them from the start.
+func (f *follower) weighNumbers() {
+	g, config := f.graph, &f.keeper.config
+	awaitsLinks := !f.filled.Load() || len(f.reads[innerPart])+len(f.reads[subjectPart]) > 0 || slices.ContainsFunc(f.aheads, (*ahead).hasLinks)
+	var shortage error
+	if int(g.lastVertex)*objectBytes < config.MaxBytes { // Otherwise memory runs out first.
+		shortage = g.checkNumbers(g.blocks * BlockSize)
+	}
+	switch {
+	case !awaitsLinks && g.Objects > 2*g.links()+config.MaxBytes/bytesPerDeadObject:
+		f.retire(errGarbage)
+	case shortage == nil:
+		f.hadSpareNumbers = f.hadSpareNumbers || !awaitsLinks
+	case isNarrow(shortage) || f.hadSpareNumbers:
+		f.neededNumbers.Store(2 * int64(g.blocks*BlockSize))
+		f.retire(shortage)
+	default:
+		f.warnOfNumbers.Do(func() {
+			config.Logger.Warn("the skeleton will soon do without subjects or types, and checks will then be far slower", "cause", shortage)
+		})
+	}
+}
+
+// relieveDictionary grows the shards that the log has crowded.
+func (f *follower) relieveDictionary() {
+	pace := f.keeper.config.Pacer()
+	for shard := range dictionaryShards {
+		if grownBytes := f.graph.relieve(shard, growSlowly); grownBytes != 0 {
+			_ = f.write(func() { f.graph.Bytes += grownBytes })
+			pace()
+		}
+	}
+}
+
+// keepSweeping frees memory and tends the dictionary, until the graph is given up.
 func (f *follower) keepSweeping() error {
 	for ticks := 1; pause.For(f.ctx, tick); ticks++ {
+		f.relieveDictionary()
 		for p := range parts {
 			if err := f.sweep(p, ticks%expiryTicks == 0, f.keeper.config.Pacer()); err != nil {
 				return err
@@ -210,24 +247,22 @@ func (f *follower) keepSweeping() error {
 
 // sweep empties a part's sparse slabs. If it has none, it goes through the records only to drop the links that have expired.
 func (f *follower) sweep(p part, forExpiry bool, pace func()) error {
-	var sparse map[int]bool
+	var hasSparse bool
 	var blocks int
-	err := f.locked(func() error {
-		sparse, blocks = f.graph.sparseSlabs(p), f.graph.blocks
-		return nil
+	err := f.write(func() {
+		hasSparse, blocks = f.graph.closeSparseSlabs(p), f.graph.blocks
 	})
-	if sparse == nil && !forExpiry {
+	if !hasSparse && !forExpiry {
 		return err
 	}
 	for block := 0; block < blocks && err == nil; block++ {
 		pace()
-		err = f.locked(func() error {
+		err = f.write(func() {
 			for d := range directions {
 				if partOf(d) == p {
-					f.graph.sweep(Vertex(block*blockSize), d, sparse)
+					f.graph.sweep(Vertex(block*BlockSize), d)
 				}
 			}
-			return nil
 		})
 	}
 	return err
@@ -239,23 +274,24 @@ func (f *follower) relabelIfWorn() error {
 		return nil
 	}
 	defer f.relabelling.Release(1)
-	return f.relabel(f.pacer(false), func() bool { return f.graph.isWorn() && f.mayRelabel() })
+	return f.relabel(crew{1, f.relabellingPacer}, func() bool { return f.graph.isWorn() && f.mayRelabel() })
 }
 
 func (f *follower) mayRelabel() bool { return len(f.reads[innerPart]) == 0 && !f.applying }
 
 // relabel computes new labels if they are due, which it asks as the writer. The caller holds f.relabelling.
-func (f *follower) relabel(pace func(), isDue func() bool) error {
+func (f *follower) relabel(c crew, isDue func() bool) error {
 	var r *relabeller
-	err := f.locked(func() error {
+	pace := c.pacer()
+	err := f.write(func() {
 		if isDue() {
 			r = f.beginRelabel(pace)
 		}
-		return nil
 	})
 	if r == nil {
 		return err
 	}
+	r.settleAcyclic(c)
 	r.compute()
 	return f.locked(func() error {
 		if f.graph.sinceRelabel == nil {
@@ -266,59 +302,4 @@ func (f *follower) relabel(pace func(), isDue func() bool) error {
 		f.publish()
 		return nil
 	})
-}
-
-// labelImport makes the nesting edges that an import has added keep the labels' rule. Flooded one by one, in no order,
-// those of a new hierarchy would raise its labels again and again, while every search did without. So if they are many,
-// the hierarchies that they touch are labelled afresh, while searches go on with the old labels. If those hierarchies are far
-// larger than the import, only the groups that had no label get theirs together, and the edges that join them to others are flooded.
-func (f *follower) labelImport() error {
-	g := f.graph
-	var r *relabeller
-	var edges []nesting
-	var firstPart int
-	err := f.locked(func() error {
-		edges, firstPart, g.imported, g.importing = g.imported, g.parts+1, nil, false
-		if len(edges) > sliceLinks && g.haveLabels(edges) {
-			edges = g.passLabelled(edges)
-		}
-		if len(edges) > sliceLinks {
-			r, g.sinceRelabel = g.newRelabeller(runtime.Gosched), nil
-			r.isAwaited = true
-		}
-		return nil
-	})
-	parts := 0
-	if r != nil {
-		var afresh bool
-		if parts, afresh = r.computeTouched(edges, firstPart); !afresh {
-			if err := f.locked(func() error { r = g.newRelabeller(runtime.Gosched); return nil }); err != nil {
-				return err
-			}
-			parts = r.computeNew(edges, firstPart)
-		}
-		for block := 0; block < len(r.labels) && err == nil; block++ {
-			err = f.locked(func() error { r.installNew(block); return nil })
-		}
-		if afresh && err == nil {
-			err = f.locked(func() error { r.installTouched(); return nil })
-		}
-		edges = slices.DeleteFunc(edges, g.keepsRule)
-	}
-	if err == nil {
-		err = f.locked(func() error {
-			g.parts += parts
-			if r != nil && r.owesRegions {
-				g.wear = max(g.wear, g.labelled/wornShare+1)
-			}
-			for _, e := range edges {
-				g.noteNesting(e.parent, e.child)
-			}
-			return nil
-		})
-	}
-	if err != nil {
-		return err
-	}
-	return f.flood()
 }

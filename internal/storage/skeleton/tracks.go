@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// leastLaneBits leaves a narrow graph numbers for half a billion objects.
-	leastLaneBits = 3
 	// mostMemberBits is the most that is taken from numbers for the sake of subjects.
 	mostMemberBits = 5
 	// objectBytes is the least that an object takes: its ID, its entry and its cell of the dictionary.
@@ -20,7 +18,7 @@ const (
 // track is one direction of one kind of relationship, in one graph. It outlasts changes of schema. From its beginning it
 // gets every change of the log, and it is whole once the owners have supplied the rest.
 type track struct {
-	lane lane
+	lane Lane
 	// reads counts those that it waits for, and imports those of them that are only of an import.
 	reads, imports int
 	// lost is set once a read has been given up. The track then gets no changes, and is never whole.
@@ -34,51 +32,54 @@ func (t *track) lacksOnlyImports() bool { return t != nil && t.reads == t.import
 
 type trackName struct {
 	kind      string
-	direction direction
+	direction Direction
 }
 
 // tracks holds those of one graph. A lane is never given to a second track, since the first one's links stay.
 type tracks struct {
 	laneBits int
 	named    map[trackName]*track
-	taken    map[laneGroup]lane
+	taken    map[laneGroup]Lane
 }
 
 // laneGroup stands for the links that lie in the same records.
 type laneGroup struct {
 	typeName  string
-	direction direction
+	direction Direction
 }
 
-func groupOf(k *plan.Kind, d direction) laneGroup {
-	if d == down {
+func groupOf(k *plan.Kind, d Direction) laneGroup {
+	if d == Down {
 		return laneGroup{k.Relation.Type.Name, d}
 	}
 	return laneGroup{k.Subject.Name, d}
 }
 
-// newTracks makes room for the lanes that a layout wants and one more, or for as many as the budget leaves numbers unused.
-func newTracks(wanted *layout, subjects bool, maxBytes int) tracks {
-	t := tracks{laneBits: max(leastLaneBits, wordBits-bits.Len(uint(maxBytes/objectBytes+2*blockSize))), named: map[trackName]*track{}, taken: map[laneGroup]lane{}}
-	counts := map[laneGroup]uint{}
-	for _, k := range wanted.plan.Kinds {
+func newTracks(laneBits int) tracks {
+	return tracks{laneBits: laneBits, named: map[trackName]*track{}, taken: map[laneGroup]Lane{}}
+}
+
+// laneBitsFor makes room for the lanes that a layout wants, and one more.
+func laneBitsFor(wanted *Layout, subjects bool) int {
+	laneBits, counts := leastLaneBits, map[laneGroup]uint{}
+	for _, k := range wanted.Plan.Kinds {
 		for d := range directions {
-			if wanted.wants(k, d) && (d != member || subjects) {
+			if wanted.wants(k, d) && (d != Member || subjects) {
 				counts[groupOf(k, d)]++
 			}
 		}
 	}
 	for group, count := range counts {
 		needed := bits.Len(count)
-		if group.direction == member {
+		if group.direction == Member {
 			needed = min(needed, mostMemberBits)
 		}
-		t.laneBits = max(t.laneBits, needed)
+		laneBits = max(laneBits, needed)
 	}
-	return t
+	return laneBits
 }
 
-func (t *tracks) of(k *plan.Kind, d direction) *track { return t.named[trackName{k.String(), d}] }
+func (t *tracks) of(k *plan.Kind, d Direction) *track { return t.named[trackName{k.String(), d}] }
 
 // hasAll reports whether some tracks still get the log's changes.
 func (t *tracks) hasAll(some []*track) bool {
@@ -90,7 +91,7 @@ func (t *tracks) hasAll(some []*track) bool {
 }
 
 // lacking returns the links of some kinds, but for those of the given tracks in the given directions.
-func (t *tracks) lacking(kinds []*plan.Kind, given []*track, in directionSet) (wanted []wantedLinks) {
+func (t *tracks) lacking(kinds []*plan.Kind, given []*track, in DirectionSet) (wanted []wantedLinks) {
 	isGiven := map[*track]bool{}
 	for _, each := range given {
 		isGiven[each] = true
@@ -98,7 +99,7 @@ func (t *tracks) lacking(kinds []*plan.Kind, given []*track, in directionSet) (w
 	for _, k := range kinds {
 		links := wantedLinks{kind: k}
 		for d := range directions {
-			if !in.has(d) || !isGiven[t.of(k, d)] {
+			if !in.Has(d) || !isGiven[t.of(k, d)] {
 				links.in = links.in.with(d)
 			}
 		}
@@ -107,12 +108,24 @@ func (t *tracks) lacking(kinds []*plan.Kind, given []*track, in directionSet) (w
 	return wanted
 }
 
-func (t *tracks) hasLaneFor(k *plan.Kind, d direction) bool {
-	return bits.Len32(uint32(t.taken[groupOf(k, d)])) <= t.laneBits
+func (t *tracks) hasLaneFor(k *plan.Kind, d Direction) bool {
+	return t.haveLanesFor([]*plan.Kind{k}, d)
+}
+
+func (t *tracks) haveLanesFor(kinds []*plan.Kind, d Direction) bool {
+	added := map[laneGroup]Lane{}
+	for _, k := range kinds {
+		group := groupOf(k, d)
+		if bits.Len32(uint32(t.taken[group]+added[group])) > t.laneBits {
+			return false
+		}
+		added[group]++
+	}
+	return true
 }
 
 // begin gives a kind a track. That is lost from the start if no lane is left.
-func (t *tracks) begin(k *plan.Kind, d direction) *track {
+func (t *tracks) begin(k *plan.Kind, d Direction) *track {
 	group := groupOf(k, d)
 	begun := &track{lane: t.taken[group], lost: !t.hasLaneFor(k, d)}
 	t.taken[group]++
@@ -133,18 +146,17 @@ func (t *tracks) prune(p *plan.Plan) {
 }
 
 // endAll ends the tracks of a direction whose links are all being dropped.
-func (t *tracks) endAll(d direction) {
+func (t *tracks) endAll(d Direction) {
 	maps.DeleteFunc(t.named, func(name trackName, _ *track) bool { return name.direction == d })
-	maps.DeleteFunc(t.taken, func(group laneGroup, _ lane) bool { return group.direction == d })
+	maps.DeleteFunc(t.taken, func(group laneGroup, _ Lane) bool { return group.direction == d })
 }
 
 // mayKeep reports false for what no graph keeps under the kind's plan.
-func mayKeep(k *plan.Kind, d direction) bool {
-	if d == member {
-		return k.Held
-	}
-	return k.Walked && k.Relation.Type.Inner
+func mayKeep(k *plan.Kind, d Direction) bool {
+	return (k.Walked && k.Relation.Type.Inner) || (d == Member && k.Held)
 }
+
+func mayKeepAny(k *plan.Kind) bool { return mayKeep(k, Member) }
 
 func kindsByName(p *plan.Plan) map[string]*plan.Kind {
 	kinds := make(map[string]*plan.Kind, len(p.Kinds))
@@ -168,16 +180,15 @@ func byResourceType(kinds []*plan.Kind) (tables [][]*plan.Kind) {
 
 // savedTracks is tracks, in a file.
 type savedTracks struct {
-	LaneBits int
 	// Lanes has each track's by the name of its kind, unless the track is lost. Taken counts them by the name of a type.
-	Lanes, Taken [directions]map[string]lane
+	Lanes, Taken [directions]map[string]Lane
 }
 
 // saved is for tracks that wait for no read.
 func (t *tracks) saved() savedTracks {
-	s := savedTracks{LaneBits: t.laneBits}
+	var s savedTracks
 	for d := range directions {
-		s.Lanes[d], s.Taken[d] = map[string]lane{}, map[string]lane{}
+		s.Lanes[d], s.Taken[d] = map[string]Lane{}, map[string]Lane{}
 	}
 	for name, each := range t.named {
 		if each.isWhole() {
@@ -190,8 +201,8 @@ func (t *tracks) saved() savedTracks {
 	return s
 }
 
-func (s *savedTracks) restored() tracks {
-	t := tracks{laneBits: s.LaneBits, named: map[trackName]*track{}, taken: map[laneGroup]lane{}}
+func (s *savedTracks) restored(laneBits int) tracks {
+	t := newTracks(laneBits)
 	for d := range directions {
 		for kind, l := range s.Lanes[d] {
 			t.named[trackName{kind, d}] = &track{lane: l}

@@ -22,6 +22,7 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/query/batch"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -37,12 +38,14 @@ type world struct {
 	cluster ident.Cluster
 	history *reference.History
 	head    *snapshot
-	// wide makes the graphs of later keepers so.
-	wide bool
+	// linkBytes, unless it is zero, gives the graphs of later keepers all numbers, and links of that width.
+	linkBytes int
 	// log holds each record, and imports each one's rows, by revision or by its one part.
 	log, imports sync.Map
 	// From forkedAt on, unless that is zero, the revisions are of another history than they were.
 	forkedAt tuple.Revision
+	// The revisions before oldest cannot be identified.
+	oldest tuple.Revision
 	// While stalled is set the owners do not answer, and while stallImports is, not about imports. While broken is, they fail.
 	stalled, stallImports, broken atomic.Bool
 	// While stallSubjects is set, they do not answer about the kinds that only subjects hold.
@@ -56,7 +59,7 @@ type world struct {
 	// fills counts the tables of inner objects that have been asked for.
 	fills       atomic.Int32
 	pass        eval.Pass
-	evaluator   skeleton.Evaluator
+	evaluator   batch.Evaluator
 	subjectRoom atomic.Int64
 	// gets counts the lists of inner objects that passes have read.
 	gets int
@@ -64,6 +67,8 @@ type world struct {
 	subjectLimit int
 	// retained names the kinds that the next schemas retain.
 	retained []string
+	// numberedClimbs counts those beyond groups, of the passes that had their subjects in the graph.
+	numberedClimbs atomic.Int64
 }
 
 // snapshot has all the lists of one revision.
@@ -82,7 +87,13 @@ func newLimitedWorld(t *testing.T, limits skeleton.Config) *world {
 	w.config = limits
 	w.subjectRoom.Store(roomy)
 	w.start()
-	t.Cleanup(func() { w.stop() })
+	t.Cleanup(func() {
+		synctest.Wait()
+		if pins := w.Pins(); pins != 0 {
+			t.Errorf("%d readers have not released the graph", pins)
+		}
+		w.stop()
+	})
 	return w
 }
 
@@ -93,8 +104,8 @@ func (w *world) start() {
 	c.Reserve, c.Pacer, c.Logger = w.reserve, func() func() { return w.pace }, slog.New(slog.DiscardHandler)
 	k := skeleton.NewKeeper(c)
 	k.PauseFloodsWith(w.pace)
-	if w.wide {
-		k.Widen()
+	if w.linkBytes > 0 {
+		k.Widen(w.linkBytes)
 	}
 	k.Reset(w.head.Snapshot)
 	var running sync.WaitGroup
@@ -105,6 +116,9 @@ func (w *world) start() {
 }
 
 func (w *world) Identify(_ context.Context, revision tuple.Revision) (string, error) {
+	if revision < w.oldest {
+		return "", errors.New("the revision has left the history")
+	}
 	return fmt.Sprint(revision, w.forkedAt != 0 && revision >= w.forkedAt), nil
 }
 
@@ -218,6 +232,9 @@ func (w *world) commit(body change.Body, updates []tuple.Update, next *schema.Sc
 	record := &change.Record{Revision: s.Revision, Time: s.Time, Body: body}
 	w.log.Store(s.Revision, record)
 	w.Apply([]list.Resolved{list.Resolve(record, before.Plan, &w.cluster, nil)}, s.Snapshot)
+	if freesUnderReaders {
+		w.FreeUnderReaders()
+	}
 	return s
 }
 
@@ -267,7 +284,7 @@ func (s source) Get(ref list.Ref) (list.List, bool) {
 
 type secondOpinion struct {
 	pass      eval.Pass
-	evaluator skeleton.Evaluator
+	evaluator batch.Evaluator
 }
 
 var secondOpinions = sync.Pool{New: func() any { return new(secondOpinion) }}
@@ -278,9 +295,11 @@ func (w *world) evaluate(p *eval.Pass, lists source, q reference.Query, steps in
 	defer secondOpinions.Put(second)
 	answer := w.walk(p, view.WithoutSubjects(), lists, q, steps)
 	if view.HasSubjects(lists.Plan.Type(q.Subject.Type), lists.Plan.Type(q.Resource.Type).Relation(q.Permission)) && answer != "error" {
+		climbs := second.pass.Searches().Climbs
 		if numbered := w.walk(&second.pass, view, source{lists.snapshot, new(int)}, q, steps); numbered != answer {
 			w.Errorf("%v at revision %d is %s with the subject's list, and %s without", q, lists.Revision, answer, numbered)
 		}
+		w.numberedClimbs.Add(int64(second.pass.Searches().Climbs - climbs))
 	}
 	batched, _ := w.decide(&second.evaluator, view, &inputs{snapshot: lists.snapshot, queries: []reference.Query{q}, numbering: view.Numbering()})
 	if batched[0] != "" && batched[0] != answer && answer != "error" {

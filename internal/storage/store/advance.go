@@ -7,6 +7,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/delta"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
@@ -64,7 +65,7 @@ func (s *Store) Follow(records []change.Record) ([]list.Resolved, error) {
 	for i := 0; i < len(records) && err == nil; i++ {
 		v, record := s.layers.Load(), &records[i]
 		if record.Kind != change.Write && record.Kind != change.Tick {
-			s.addEdits(v) // They belong to the layers before the record.
+			s.noted.addTo(v) // They belong to the layers before the record.
 		}
 		resolved[i], room = list.Resolve(record, v.plan, &v.cluster, room), room[len(record.Updates):]
 		switch record.Kind {
@@ -82,37 +83,73 @@ func (s *Store) Follow(records []change.Record) ([]list.Resolved, error) {
 			s.advanced = records[i].Revision
 		}
 	}
-	s.addEdits(s.layers.Load())
+	s.noted.addTo(s.layers.Load())
 	return resolved, err
 }
 
-// note adds a write's rows to the delta, and its edits to those that wait for addEdits. The caller holds headMu.
+// noted holds the rows and the edits of a few changes. They are added together, so that their waits for memory overlap.
+type noted struct {
+	rows []delta.Row
+	// bytes has the rows' positions and values.
+	bytes []byte
+	edits []delta.Edit
+	burst prefetch.Burst
+}
+
+// notedRows are enough for that. The memory for them is kept unless some are very long.
+const notedRows, keptNotedBytes = 32, 64 << 10
+
+// note has a write's rows and edits added to the delta, by noted.addTo at the latest. The caller holds headMu.
 func (s *Store) note(v *Layers, record *list.Resolved) {
 	for i := range record.Changes {
 		c := &record.Changes[i]
 		for side, anchor := range [...]ident.ID{list.Resource: c.ResourceID, list.Subject: c.SubjectID} {
-			side, r := list.Side(side), &s.noted
-			if !v.whole.Has(anchor.Slot()) && !v.filling.Has(anchor.Slot()) {
-				continue
-			}
-			r.Revision, r.Position = record.Revision, row.AppendPosition(r.Position[:0], side.Rows(), anchor, &c.Key)
-			if r.Value = r.Value[:0]; !c.Delete {
-				r.Value = row.AppendValue(r.Value, side.Rows(), &c.Tuple)
-			}
-			d := &v.deltas[shardOf(anchor.Slot())]
-			if v.rows.Add(*r); c.Kind != nil {
-				s.written.note(c.Kind, shardOf(anchor.Slot()), record.Revision)
-			}
-			if side.Holds(c.Kind) {
-				e := delta.Edit{Revision: record.Revision}
-				e.Key, e.Edit = c.Edit(side, v.limits)
-				d.PrefetchIndex(e.Key)
-				s.edits = append(s.edits, e)
+			if slot := anchor.Slot(); v.whole.Has(slot) || v.filling.Has(slot) {
+				s.noted.add(c, list.Side(side), anchor, record.Revision)
+				if c.Kind != nil {
+					s.written.note(c.Kind, shardOf(slot), record.Revision)
+				}
 			}
 		}
-		if len(s.edits) >= editsAtOnce {
-			s.addEdits(v)
+		if len(s.noted.rows) >= notedRows-1 {
+			s.noted.addTo(v)
 		}
+	}
+}
+
+func (n *noted) add(c *list.Change, side list.Side, anchor ident.ID, revision tuple.Revision) {
+	start := len(n.bytes)
+	n.bytes = row.AppendPosition(n.bytes, side.Rows(), anchor, &c.Key)
+	end := len(n.bytes)
+	if !c.Delete {
+		n.bytes = row.AppendValue(n.bytes, side.Rows(), &c.Tuple)
+	}
+	n.rows = append(n.rows, delta.Row{Revision: revision, Position: n.bytes[start:end], Value: n.bytes[end:]})
+	if side.Holds(c.Kind) {
+		n.edits = append(n.edits, delta.Edit{Revision: revision})
+		e := &n.edits[len(n.edits)-1]
+		e.Key, e.ID = c.Ends(side)
+		e.Tag, e.Payload, e.Remove = c.Kind.Tag, c.Payload, c.Delete
+	}
+}
+
+// addTo adds all to the delta.
+func (n *noted) addTo(v *Layers) {
+	tableOf := func(e *delta.Edit) *delta.Table { return v.deltas[shardOf(e.Key.Slot())].Table }
+	for i := range n.edits {
+		n.burst = tableOf(&n.edits[i]).AppendIndex(n.burst, n.edits[i].Key)
+	}
+	n.burst = n.burst.Start()
+	v.rows.Add(n.rows...)
+	for i := range n.edits {
+		n.burst = tableOf(&n.edits[i]).AppendNewest(n.burst, n.edits[i].Key)
+	}
+	n.burst = n.burst.Start()
+	for i := range n.edits {
+		tableOf(&n.edits[i]).Add(&n.edits[i])
+	}
+	if n.rows, n.bytes, n.edits = n.rows[:0], n.bytes[:0], n.edits[:0]; cap(n.bytes) > keptNotedBytes {
+		*n = noted{}
 	}
 }
 
@@ -137,21 +174,6 @@ func (w *lastWrites) moveTo(v *Layers) {
 		}
 	}
 	*w = nil
-}
-
-// editsAtOnce are added together, so that their waits for memory overlap.
-const editsAtOnce = 32
-
-// addEdits adds the edits that have been noted. The caller holds headMu.
-func (s *Store) addEdits(v *Layers) {
-	for i := range s.edits {
-		v.deltas[shardOf(s.edits[i].Key.Slot())].PrefetchNewest(s.edits[i].Key)
-	}
-	for i := range s.edits {
-		v.deltas[shardOf(s.edits[i].Key.Slot())].Add(&s.edits[i])
-	}
-	clear(s.edits)
-	s.edits = s.edits[:0]
 }
 
 // replan follows a change of schema. If it moves a kind to another list, or gives its tag to another, even after it was
@@ -182,29 +204,35 @@ func (s *Store) replan(record *change.Record) error {
 	return nil
 }
 
+// editsPerPace are copied in some tens of microseconds.
+const editsPerPace = 256
+
 // trimDeltas prepares a delta without the rows and edits that are obsolete, and returns the change that puts them in place.
 // Nearly all the copying is done before that change, which holds up the log.
-func (s *Store) trimDeltas(slots ident.SlotSet, through tuple.Revision) func(*Layers) {
+func (s *Store) trimDeltas(slots ident.SlotSet, through tuple.Revision, pace func()) func(*Layers) {
 	var old, trimmed [shards]*delta.Table
 	var copied [shards]int
-	catchUp := func(shard int) {
+	catchUp := func(shard int, pace func()) {
 		for e := range old[shard].From(copied[shard]) {
 			if copied[shard]++; e.Revision > through || !slots.Has(e.Key.Slot()) {
 				trimmed[shard].Add(e)
+			}
+			if copied[shard]%editsPerPace == 0 {
+				pace()
 			}
 		}
 	}
 	for shard, d := range s.layers.Load().deltas {
 		if !slots.Intersect(slotsOfShard(shard)).Empty() {
 			old[shard], trimmed[shard] = d.Table, new(delta.Table)
-			catchUp(shard)
+			catchUp(shard, pace)
 		}
 	}
 	return func(v *Layers) {
 		v.rows = v.rows.Without(slots, through)
 		for shard := range v.deltas {
 			if v.deltas[shard].Table == old[shard] {
-				catchUp(shard)
+				catchUp(shard, func() {})
 				v.deltas[shard].Table = trimmed[shard]
 			}
 		}

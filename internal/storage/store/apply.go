@@ -16,7 +16,7 @@ import (
 // that it already covers are ignored. Nothing is durable until Sync, but a crash leaves whole records only.
 // Apply never reads a row, so the slots need not be whole.
 //
-// If this node was not sent its share of an Import, Apply stops before it with a *MissingShareError.
+// If this node was not sent its partition of an Import, Apply stops before it with a *MissingPartitionError.
 func (s *Store) Apply(records []change.Record) error {
 	records, err := following(s.Applied(), records)
 	if err == nil {
@@ -57,7 +57,7 @@ func isLandmark(record change.Record) bool {
 	return isLoad || len(record.Terms) > 0 || !isCommon
 }
 
-// applyAndSave returns the files of an import's shares that no slot needs.
+// applyAndSave returns the files of an import's partitions that no slot needs.
 func (s *Store) applyAndSave(records []change.Record) (unused []*layer, _ error) {
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
@@ -83,7 +83,7 @@ func (s *Store) applyAndSave(records []change.Record) (unused []*layer, _ error)
 		s.head.Store(&head)
 	}
 	if imported.Parts != nil {
-		pause.Wake(s.mergeWanted)
+		pause.Wake(s.merger.mergeWanted)
 	}
 	return imported.unused, err
 }
@@ -91,7 +91,7 @@ func (s *Store) applyAndSave(records []change.Record) (unused []*layer, _ error)
 // Reset durably removes every relationship, all history and the caller's state, and starts again from
 // the checkpoint. No slot is then held.
 func (s *Store) Reset(start change.Checkpoint) error {
-	defer s.interruptMerges()()
+	defer s.merger.interrupt()()
 	s.oldestMu.Lock()
 	defer s.oldestMu.Unlock()
 	s.timelineIsWhole.Store(false)
@@ -138,8 +138,8 @@ func (s *Store) empty(start *change.Checkpoint) error {
 
 // Drop durably removes slots that are not held, history included.
 func (s *Store) Drop(slots ident.SlotSet) error {
-	defer s.interruptMerges()()
-	err := s.installTrimmed(slots, delta.Everything, func(v *Layers) []*layer {
+	defer s.merger.interrupt()()
+	err := s.installTrimmed(slots, delta.Everything, func() {}, func(v *Layers) []*layer {
 		v.missedImport = v.missedImport.Minus(slots)
 		return append(withdraw(&v.all, slots, anyLayer), withdraw(&v.history, slots, anyLayer)...)
 	})

@@ -50,10 +50,10 @@ func (b *batch) setAuthor(hour uint64, name string) {
 }
 
 // RecentAuthors returns the names of the client keys that have written in the last few days. It has all those since a time.
-func (s *Store) RecentAuthors() (_ change.Clients, since tuple.Time, _ error) {
+func (t *timeline) RecentAuthors() (_ change.Clients, since tuple.Time, _ error) {
 	var names []string
-	since = s.Checkpoint().Time + 1
-	err := s.iterate(within(authors.key(0), authors.end()), func(it *pebble.Iterator) {
+	since = t.Checkpoint().Time + 1
+	err := t.iterate(within(authors.key(0), authors.end()), func(it *pebble.Iterator) {
 		for valid := it.First(); valid; valid = it.Next() {
 			nextHour := numberOf(it.Key())>>authorHashBits + 1
 			names, since = append(names, string(it.Value())), min(since, tuple.Time(nextHour*hourMicroseconds))

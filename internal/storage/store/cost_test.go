@@ -45,7 +45,7 @@ const subgroup, viewer = "group:top#member@group:0#member", "doc:plan#viewer@use
 func withSubgroups(t testing.TB, count int) *Store {
 	s := groupsStore(t)
 	writeRange(s, subgroup, 0, count, false)
-	must.Do(s.mergeBase(t.Context(), ident.AllSlots(), func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), ident.AllSlots(), func() {}))
 	return s
 }
 
@@ -102,7 +102,7 @@ func listViewers(t testing.TB, s *Store, at tuple.Revision) (count int) {
 
 // settle does all the merges that the schedule asks for.
 func settle(t testing.TB, s *Store) {
-	for must.Get(s.mergeOnce(t.Context(), true)) != unneeded {
+	for must.Get(s.merger.mergeOnce(t.Context(), true)) != unneeded {
 	}
 }
 

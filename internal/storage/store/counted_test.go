@@ -14,16 +14,16 @@ import (
 )
 
 // A commit goes on without a node whose disk is slow, and then surveys that node too.
-func TestASurveyCountsNoShareThatAPowerCutWouldLose(t *testing.T) {
+func TestASurveyCountsNoPartitionThatAPowerCutWouldLose(t *testing.T) {
 	const expires = 1 << 40
 	for name, prepare := range map[string]func(*Store) (id ImportID, add func() error){
-		"sorted from a pile": func(s *Store) (ImportID, func() error) {
-			order := pileUp(t, s, ImportID{1}, viewers(10))
-			return order.Share(), func() error { return s.Sort(t.Context(), order, allSlots, 0) }
+		"sorted from a spill": func(s *Store) (ImportID, func() error) {
+			order := spillParts(t, s, ImportID{1}, viewers(10))
+			return order.Partition(), func() error { return s.Sort(t.Context(), order, allSlots, 0) }
 		},
 		"sorted alone": func(s *Store) (ImportID, func() error) {
-			share := Share{ID: ImportID{1}, Slots: allSlots, Expires: expires}
-			return share.ID, func() error { return stage(t, s, share, viewers(10)) }
+			partition := Partition{ID: ImportID{1}, Slots: allSlots, Expires: expires}
+			return partition.ID, func() error { return stage(t, s, partition, viewers(10)) }
 		},
 	} {
 		var slow atomic.Bool
@@ -62,8 +62,8 @@ func TestASurveyCountsNoShareThatAPowerCutWouldLose(t *testing.T) {
 	}
 }
 
-// The same parts give a share the same ID, so a sort can make one again while its first copy is being removed.
-func TestTheRemovalOfAShareSparesOneThatHasTakenItsPlace(t *testing.T) {
+// The same parts give a partition the same ID, so a sort can make one again while its first copy is being removed.
+func TestTheRemovalOfAPartitionSparesOneThatHasTakenItsPlace(t *testing.T) {
 	var meanwhile atomic.Pointer[func()]
 	fs := vfs.NewCrashableMem()
 	s := newStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -75,7 +75,7 @@ func TestTheRemovalOfAShareSparesOneThatHasTakenItsPlace(t *testing.T) {
 		}
 		return nil
 	})))
-	orders := []Sorting{pileUp(t, s, ImportID{1}, viewers(10)), pileUp(t, s, ImportID{2}, viewers(10))}
+	orders := []Sorting{spillParts(t, s, ImportID{1}, viewers(10)), spillParts(t, s, ImportID{2}, viewers(10))}
 	sortAll := func() {
 		for _, order := range orders {
 			must.Do(s.Sort(t.Context(), order, allSlots, 0))
@@ -83,11 +83,11 @@ func TestTheRemovalOfAShareSparesOneThatHasTakenItsPlace(t *testing.T) {
 	}
 	sortAll()
 	meanwhile.Store(&sortAll)
-	must.Do(s.removeShares(func(*stagedShare) bool { return true }))
+	must.Do(s.removePartitions(func(*stagedPartition) bool { return true }))
 	must.Get(s.Sync())
 	restarted := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
 	for _, order := range orders {
-		counted, kept := must.Get(s.Keep(order.Share(), unchangedExpiry)), must.Get(restarted.Keep(order.Share(), unchangedExpiry))
+		counted, kept := must.Get(s.Keep(order.Partition(), unchangedExpiry)), must.Get(restarted.Keep(order.Partition(), unchangedExpiry))
 		if counted != allSlots || kept != allSlots {
 			t.Errorf("%d slots are counted, and %d outlast a restart", counted.Len(), kept.Len())
 		}

@@ -157,7 +157,7 @@ func (c *cursor) openLayer(l *layer) bool {
 	}
 	if !l.segment.Acquire() {
 		if c.layers == c.store.layers.Load() {
-			c.stop(errNotStaged) // The layers that are current are open, so it was a share.
+			c.stop(errNotStaged) // The layers that are current are open, so it was a partition.
 		}
 		return false
 	}
@@ -338,9 +338,9 @@ func (c *cursor) nextWithin(prefix []byte) bool {
 
 // passDead counts versions that a merge would spare later reads. The more a shard has, the likelier it is to be reported.
 func (c *cursor) passDead(slot ident.Slot, versions int) {
-	c.store.deadRead[shardOf(slot)].Add(int64(versions))
+	c.store.merger.deadRead[shardOf(slot)].Add(int64(versions))
 	if c.dead += versions; c.dead%manyDead < versions {
-		c.store.reportDead(slot)
+		c.store.merger.reportDead(slot)
 	}
 }
 

@@ -15,7 +15,7 @@ func TestAScanOfRowsThatAreOftenRewrittenHasThemMerged(t *testing.T) {
 			writeRange(s, subgroup, 0, 10, false)
 		}
 		rows := must.Get(scanAll(t, s, allSlots, s.Applied()))
-		must.Get(s.mergeOnce(t.Context(), true))
+		must.Get(s.merger.mergeOnce(t.Context(), true))
 		if left := s.Layers().rows.Size(allSlots).Rows; len(rows) != 20 || (left < 40*versions) != (versions > 1) {
 			t.Errorf("with %d more versions of each, the scan found %d rows, and the delta then had %d", versions, len(rows), left)
 		}

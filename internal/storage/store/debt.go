@@ -13,7 +13,8 @@ import (
 
 // Debt is what merges have yet to do. It slows writers, and never readers. As the delta outgrows its budget:
 //
-//	at 1      shards are merged, with the cores that checks leave
+//	at 1      shards are merged, with up to an eighth of a busy node's cores
+//	from 1.1  merges take all the cores that checks leave
 //	from 1.25 the node asks the log for fewer writes: half as many for each further sixteenth
 //	at 1.75   merges no longer give way. It comes to that only on a node that is much slower than the others
 //	at 3      the node stops following the log, until it has merged some. Here slots that wait to be mended count too
@@ -22,14 +23,16 @@ import (
 const (
 	neededDebt, slowingDebt, overdueDebt, stoppingDebt = 1, 1.25, 1.75, 3
 	halvingDebt                                        = 1.0 / 16
+	// hurryingDebt counts from where shards are merged.
+	hurryingDebt = 0.1
 	// leastBytesPerMergeRow makes the least budget 8 MiB, below which shards would be merged for a few rows each.
 	leastBytesPerMergeRow = 8 << 20 / DefaultMergeRows
-	// underWayBytesPerMergeRow leaves room for the largest proposal, which is more than the log's windows of heavy writes.
+	// underWayBytesPerMergeRow leaves room for the largest proposal, which adds more than the log's windows of heavy writes.
 	underWayBytesPerMergeRow = change.MaxProposalBytes / DefaultMergeRows
 
 	// writeBytesPerCore is the weight of the writes that one core follows and merges in a second. An ordinary write weighs
 	// about 650 bytes. One goroutine follows the log, so more than mostWriteCores add nothing.
-	writeBytesPerCore, mostWriteCores = 64 << 20, 2.5
+	writeBytesPerCore, mostWriteCores = 96 << 20, 2.5
 
 	// While the node is busy, it stages and commits importsAtOnce at most, and none above importDepth layers.
 	importsAtOnce = 4
@@ -43,7 +46,11 @@ const (
 func (s *Store) debt(v *Layers) float64 { return s.debtOf(v, v.mergeable()) }
 
 func (s *Store) debtOf(v *Layers, slots ident.SlotSet) float64 {
-	all, part := v.rows.Size(allSlots), v.rows.Size(slots)
+	all := v.rows.Size(allSlots)
+	part := all
+	if !v.rows.Occupied().Minus(slots).Empty() {
+		part = v.rows.Size(slots)
+	}
 	return float64(v.editBytes()+all.MemoryBytes) * float64(part.Rows) / float64(max(all.Rows, 1)) / float64(s.deltaBudget())
 }
 

@@ -43,7 +43,7 @@ func TestTheLimitOnWritesFallsWithTheDebtAndMergesLiftIt(t *testing.T) {
 		t.Error("rows that cannot be merged count as debt")
 	}
 	s.Hold(allSlots, ident.SlotSet{})
-	for must.Get(s.mergeOnce(t.Context(), false)) != unneeded {
+	for must.Get(s.merger.mergeOnce(t.Context(), false)) != unneeded {
 	}
 	if s.WriteLimit() != 0 || s.debt(s.Layers()) > neededDebt {
 		t.Errorf("merges left a debt of %v", s.debt(s.Layers()))
@@ -73,8 +73,12 @@ func TestWritesAreLimitedButNotStoppedWhileChecksQueue(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		must.Do(s.governor.Run(ctx))
-		if limit := s.WriteLimit(); limit < writeBytesPerCore/2 || limit > max(runtime.GOMAXPROCS(0), 8)*writeBytesPerCore/16 {
-			t.Errorf("a flood of checks leaves a limit of %d", limit)
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+		for cores, wantMiB := range map[int]int{1: 32, 4: 32, 8: 48, 16: 96, 32: 192} { // A sixteenth of the cores, or a third of one.
+			runtime.GOMAXPROCS(cores)
+			if limit := s.WriteLimit(); limit != wantMiB<<20 {
+				t.Errorf("on %d cores a flood of checks leaves a limit of %d, want %d MiB", cores, limit, wantMiB)
+			}
 		}
 	})
 	s.governor = pace.New(nil)
@@ -106,42 +110,57 @@ func TestANodeHasRoomForTheWritesThatAreOnTheirWayWhenItAsksForFewer(t *testing.
 }
 
 func TestImportsWaitForMergesOnlyWhileTheNodeIsBusy(t *testing.T) {
-	w := newWorld(t, 1, nil)
-	s := w.store
-	admit := func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 20*debtPause)
-		defer cancel()
-		done, err := s.AdmitImport(ctx)
-		if err == nil {
-			done()
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 1, nil)
+		s := w.store
+		admit := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*debtPause)
+			defer cancel()
+			done, err := s.AdmitImport(ctx)
+			if err == nil {
+				done()
+			}
+			return err
 		}
-		return err
-	}
-	for range importDepth + 1 {
+		for range importDepth + 1 {
+			must.Do(admit())
+			w.load([][]tuple.Tuple{filler(3)}, s)
+			w.applyAll()
+		}
 		must.Do(admit())
-		w.load([][]tuple.Tuple{filler(3)}, s)
-		w.applyAll()
-	}
-	must.Do(admit())
-	if s.governor.SetBusy(true); !errors.Is(admit(), context.DeadlineExceeded) {
-		t.Fatal("an import was admitted above all those layers")
-	}
-	for must.Get(s.mergeOnce(t.Context(), false)) != unneeded {
-	}
-	for range 2 * importsAtOnce {
-		must.Get(s.AdmitImport(t.Context()))()
+		if s.governor.SetBusy(true); !errors.Is(admit(), context.DeadlineExceeded) {
+			t.Fatal("an import was admitted above all those layers")
+		}
+		for must.Get(s.merger.mergeOnce(t.Context(), false)) != unneeded {
+		}
+		for range 2 * importsAtOnce {
+			must.Get(s.AdmitImport(t.Context()))()
+		}
+	})
+}
+
+// This needs the real clock, since work gives way only once it has taken some time.
+func TestRowsThatTheLogWaitsForAreWrittenWithoutGivingWay(t *testing.T) {
+	s, processors := groupsStore(t), new(watchedProcessors)
+	s.deltaBytes, s.mergeRowsAtLeast = 8<<20, DefaultMergeRows
+	s.governor = pace.New(processors)
+	writeRange(s, viewer, 0, 50_000, false)
+	if _, _, written := s.files.Span(); processors.asked.Load() > 0 || written == 0 {
+		t.Errorf("%d bytes were written, and %d slices would have waited", written, processors.asked.Load())
 	}
 }
 
-func TestRowsThatTheLogWaitsForAreWrittenWithoutGivingWay(t *testing.T) {
+func TestASteadyFlowOfWritesNeverWaitsForALookAtTheDisk(t *testing.T) {
 	s := groupsStore(t)
-	s.deltaBytes, s.mergeRowsAtLeast = 8<<20, DefaultMergeRows
-	s.governor = pace.New(flooded{}) // A slice that waits begins only once the context has ended.
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	context.AfterFunc(ctx, func() { _ = s.governor.Run(ctx) })
-	writeRange(s, viewer, 0, 50_000, false)
-	if _, _, written := s.files.Span(); ctx.Err() != nil || written == 0 {
-		t.Errorf("%d bytes were written, and the wait for a slice ended with: %v", written, ctx.Err())
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s.lookAtDisk()
+		for range 200 {
+			if time.Sleep(5 * time.Millisecond); !s.KnowsRoom() {
+				t.Fatal("the last look is too old")
+			}
+		}
+		if time.Sleep(time.Second); s.KnowsRoom() {
+			t.Error("a look still serves after a pause")
+		}
+	})
 }

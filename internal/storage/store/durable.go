@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 
@@ -48,6 +47,7 @@ func (s *Store) Sync() (tuple.Revision, error) {
 	if err := s.failure.Check(s.files.Remove(needed)); err != nil {
 		return 0, err
 	}
+	s.noteSync(head.Revision)
 	s.durable.Store(uint64(head.Revision))
 	return head.Revision, s.removeExpired(head.Time)
 }
@@ -62,7 +62,7 @@ func (s *Store) save(head *change.Checkpoint, from int64, durability *pebble.Wri
 	if s.wasCramped() { // The last file is never removed, and a trickle of revocations would keep it the last.
 		fileBytes = min(fileBytes, crampedDeltaBytes)
 	}
-	extents, err := s.files.Sync(from, fileBytes)
+	extents, err := s.files.Sync(from, fileBytes, s.Oldest())
 	if err != nil {
 		return s.failure.Check(err)
 	}
@@ -78,9 +78,11 @@ func (s *Store) writeRows(through tuple.Revision) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	giveWay, logWaits := s.pacer(needed), s.mustSpill()
+	giveWay, takeTurns, logWaits := s.pacer(needed), s.pacer(overdue), s.mustSpill()
 	return s.failure.Check(s.files.Write(s.layers.Load().rows, through, func() {
-		if logWaits = logWaits || s.mustSpill(); !logWaits {
+		if logWaits = logWaits || s.mustSpill(); logWaits {
+			takeTurns()
+		} else {
 			giveWay()
 		}
 	}))
@@ -101,10 +103,6 @@ func (s *Store) spill() error {
 	return s.writeRows(s.Applied())
 }
 
-func (s *Store) syncLog() error {
-	return s.write(pebble.Sync, func(b *batch) { b.err = b.pebble.LogData(nil, nil) })
-}
-
 // openDelta reads the files that Pebble names.
 func (s *Store) openDelta() error {
 	encoded, err := s.get(extentsKey)
@@ -119,22 +117,4 @@ func (s *Store) openDelta() error {
 	v := s.layers.Load()
 	s.files, v.rows, err = delta.Open(s.fs, dir, s.deltaBudget(), extents, func(slot ident.Slot) tuple.Revision { return v.stacks[slot].base })
 	return err
-}
-
-// forgetUnsavedTimes removes the times of the records that a crash has undone. The log may have lost them too.
-func (s *Store) forgetUnsavedTimes() error {
-	var unsaved [][]byte
-	applied := uint64(s.Applied())
-	err := s.iterate(within(times.key(applied+1), times.end()), func(it *pebble.Iterator) {
-		for valid := it.First(); valid; valid = it.Next() {
-			if numberOf(it.Key())-batchLen(it.Value()) >= applied {
-				unsaved = append(unsaved, bytes.Clone(it.Key()))
-			}
-		}
-	})
-	return cmp.Or(err, s.write(pebble.NoSync, func(b *batch) {
-		for _, key := range unsaved {
-			b.delete(key)
-		}
-	}))
 }

@@ -31,7 +31,7 @@ func TestAFaultAtAnyWriteOfTheDeltaLosesNothingDurable(t *testing.T) {
 		for at := 8; at <= len(w.log) && err == nil; at += 6 {
 			err = errors.Join(s.Advance(w.log[:min(at+2, len(w.log))]), s.Apply(w.log[:at]))
 			if _, syncErr := s.Sync(); at == 14 {
-				err = errors.Join(err, syncErr, s.mergeBase(t.Context(), ident.AllSlots(), func() {}))
+				err = errors.Join(err, syncErr, s.merger.mergeBase(t.Context(), ident.AllSlots(), func() {}))
 			}
 		}
 		if crashed := d.crashed.Load(); crashed != nil {

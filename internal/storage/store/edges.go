@@ -59,7 +59,7 @@ func (s *Store) ScanImportedEdges(
 	})
 }
 
-// ScanStagedEdges is ScanEdges for what the commit of some staged shares would write.
+// ScanStagedEdges is ScanEdges for what the commit of some staged partitions would write.
 func (s *Store) ScanStagedEdges(
 	ctx context.Context, kinds []tuple.Filter, slots ident.SlotSet, ids []ImportID, after row.Position, visit EdgeVisitor,
 ) (next row.Position, _ error) {
@@ -71,8 +71,8 @@ func (s *Store) ScanStagedEdges(
 	if err != nil {
 		return nil, err
 	}
-	return s.scanEdges(ctx, &edgeSkimmer{cursor: c, kinds: kinds, visit: visit}, after, s.importPacer(), func(e *row.Edge) (found, more bool) {
-		more = c.gather() && !c.stop(e.Decode(c.position, c.versions[0].Value)) // Staged rows have no revision, so the last share's counts.
+	return s.scanEdges(ctx, &edgeSkimmer{cursor: c, kinds: kinds, visit: visit}, after, s.ImportPacer(), func(e *row.Edge) (found, more bool) {
+		more = c.gather() && !c.stop(e.Decode(c.position, c.versions[0].Value)) // Staged rows have no revision, so the last partition's counts.
 		return more, more
 	})
 }

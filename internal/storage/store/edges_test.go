@@ -77,10 +77,10 @@ func TestEdgesAreThoseOfTheModelWhetherOrNotTheyAreSkimmed(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w := newWorld(t, seed, nil)
 			for range 10 {
-				pick(w.random, w.write, w.write, func() { w.loadPiled(nil) }, func() { w.load(w.randomParts(), w.store) })()
+				pick(w.random, w.write, w.write, func() { w.loadSpilled(nil) }, func() { w.load(w.randomParts(), w.store) })()
 				w.applyAll()
-				if must.Do(w.store.promote()); w.random.IntN(3) == 0 {
-					must.Do(w.store.mergeBase(t.Context(), w.slots(), func() {}))
+				if must.Do(w.store.merger.promote()); w.random.IntN(3) == 0 {
+					must.Do(w.store.merger.mergeBase(t.Context(), w.slots(), func() {}))
 				}
 			}
 			for at := tuple.Revision(2); at <= w.head(); at++ {

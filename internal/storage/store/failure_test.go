@@ -33,7 +33,7 @@ func grow(t *testing.T, s *Store) error {
 	}
 	if id := (ImportID{byte(revision)}); revision%3 == 0 {
 		record.Body = change.Body{Kind: change.Import, Data: id.RecordData()}
-		if err := stage(t, s, Share{ID: id, Slots: ident.AllSlots(), Expires: 2}, tuples); err != nil {
+		if err := stage(t, s, Partition{ID: id, Slots: ident.AllSlots(), Expires: 2}, tuples); err != nil {
 			return err
 		}
 	}

@@ -60,16 +60,16 @@ func (p *pipe) recv() (frame []byte, _ error) {
 	return frame, nil
 }
 
-func stage(t testing.TB, s *Store, share Share, tuples []tuple.Tuple) error {
-	frames, err := deal(t, s, share, tuples)
+func stage(t testing.TB, s *Store, partition Partition, tuples []tuple.Tuple) error {
+	frames, err := deal(t, s, partition, tuples)
 	if err != nil {
 		return err
 	}
-	return s.Stage(t.Context(), share, frames.recv)
+	return s.Stage(t.Context(), partition, frames.recv)
 }
 
-// deal returns the frames that bring a node its share of some relationships.
-func deal(t testing.TB, s *Store, share Share, tuples []tuple.Tuple) (*pipe, error) {
+// deal returns the frames that bring a node its partition of some relationships.
+func deal(t testing.TB, s *Store, partition Partition, tuples []tuple.Tuple) (*pipe, error) {
 	spool := s.NewSpool(testCluster)
 	defer spool.Close()
 	spool.limit = max(len(tuples)*20, 512)
@@ -79,6 +79,8 @@ func deal(t testing.TB, s *Store, share Share, tuples []tuple.Tuple) (*pipe, err
 		}
 	}
 	var frames pipe
-	err := spool.Send(t.Context(), func(frame []byte) error { return frames.send(must.Get(IndexFrame(frame)).Select(nil, &share.Slots)) })
+	err := spool.Send(t.Context(), func(frame []byte) error {
+		return frames.send(must.Get(IndexFrame(frame)).Select(nil, &partition.Slots))
+	})
 	return &frames, err
 }

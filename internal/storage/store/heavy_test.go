@@ -78,12 +78,29 @@ func (w *writer) second(after tuple.Revision) (records []change.Record) {
 	return records
 }
 
+// sizesOf measures the parts of a store that writes add to. For the delta's files that is all that has been appended.
+func sizesOf(s *Store) map[string]int64 {
+	v := s.Layers()
+	_, _, end := s.files.Span()
+	sizes := map[string]int64{"delta": end, "lists": int64(v.Memory().ListBytes)}
+	for _, l := range v.all {
+		sizes["segments"] += l.segment.SizeBytes * int64(l.Slots.Len()) / int64(l.SlotCount)
+	}
+	for _, l := range v.history {
+		sizes["history"] += l.segment.SizeBytes * int64(l.Slots.Len()) / int64(l.SlotCount)
+	}
+	return sizes
+}
+
 // BenchmarkHeavyWrites gives a store on a real disk a second's writes in each iteration, and does the merges that they
 // make necessary. It reports the CPU time and the allocation of each write. The delta has what it would have in a
 // node with 40 B of memory for each tuple.
 func BenchmarkHeavyWrites(b *testing.B) {
 	world := must.Get(workload.New(workload.Spec{Workload: *heavyWorkload, Seed: 1, Tuples: *heavyTuples}))
-	owned := slotRange(0, ident.Slots / *heavyShare)
+	var owned ident.SlotSet
+	for slot := 0; slot < ident.Slots; slot += *heavyShare {
+		owned.Add(ident.Slot(slot))
+	}
 	s := must.Get(Open(Config{FS: vfs.Default, Dir: b.TempDir(), ListBytes: 1 << 40, DeltaBytes: int(*heavyTuples) * 5 / *heavyShare}))
 	defer s.Close()
 	must.Do(s.Reset(change.Checkpoint{Revision: 2, Time: 1, Cluster: *testCluster, SchemaRevision: 2, SchemaText: world.Schema()}))
@@ -93,11 +110,11 @@ func BenchmarkHeavyWrites(b *testing.B) {
 		for t := range world.Part("", part, 8) {
 			tuples = append(tuples, world.Spell(t))
 		}
-		must.Do(stage(b, s, Share{ID: ImportID{byte(part)}, Slots: owned, Expires: 1 << 40}, tuples))
+		must.Do(stage(b, s, Partition{ID: ImportID{byte(part)}, Slots: owned, Expires: 1 << 40}, tuples))
 		applyOne(s, change.Body{Kind: change.Import, Data: ImportID{byte(part)}.RecordData()})
 	}
-	for shard := range shards / *heavyShare {
-		must.Do(s.mergeBase(b.Context(), slotsOfShard(shard), func() {}))
+	for shard := range shards {
+		must.Do(s.merger.mergeBase(b.Context(), slotsOfShard(shard).Intersect(owned), func() {}))
 	}
 	loadedBytes := must.Get(s.Usage()).StoreBytes
 	for _, l := range s.Layers().all {
@@ -127,15 +144,15 @@ func BenchmarkHeavyWrites(b *testing.B) {
 			meters[1].add(func() { must.Get(s.Sync()) })
 		}
 		meters[2].add(func() {
-			for must.Get(s.mergeOnce(b.Context(), false)) != unneeded {
-				must.Do(s.joinAll(b.Context(), func() {}))
+			for must.Get(s.merger.mergeOnce(b.Context(), false)) != unneeded {
+				must.Do(s.merger.joinAll(b.Context(), func() {}))
 			}
 		})
 	}
-	for len(s.Layers().history) < shards/2 / *heavyShare && s.Applied() < 100*writesPerSecond {
+	for len(s.Layers().history) < shards/2 && s.Applied() < 100*writesPerSecond {
 		second()
 	}
-	first := s.Applied()
+	first, before := s.Applied(), sizesOf(s)
 	meters = [3]meter{}
 	for b.Loop() {
 		second()
@@ -144,6 +161,9 @@ func BenchmarkHeavyWrites(b *testing.B) {
 	for i, step := range []string{"follow", "save", "merge"} {
 		b.ReportMetric(float64(meters[i].cpu)/writes, step+"-ns")
 		b.ReportMetric(float64(meters[i].allocated)/writes, step+"-B")
+	}
+	for part, sizeBytes := range sizesOf(s) {
+		b.ReportMetric(float64(sizeBytes-before[part])/writes, part+"-growth-B")
 	}
 	b.ReportMetric(float64(loadedBytes)/tuples, "disk-B/tuple")
 	b.ReportMetric(float64(loading.cpu)/tuples, "load-ns/tuple")

@@ -11,7 +11,6 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
@@ -40,6 +39,8 @@ type archiver struct {
 func (a *archiver) add(position row.Position, versions []rankedVersion) error {
 	if newest := &versions[0]; len(newest.Value) > 0 && (newest.Revision > a.oldest || !a.hasExpired(newest.Value)) {
 		a.out.Add(position, newest.Value, newest.Revision)
+	} else {
+		a.out.Drop(position)
 	}
 	return a.addOlder(position, versions)
 }
@@ -138,18 +139,6 @@ func (v *Layers) historyAfter(revision tuple.Revision, slots ident.SlotSet) (fil
 	return files
 }
 
-// oldestTime returns the log's time at the oldest snapshot. Without it nothing counts as expired, which only keeps more.
-func (s *Store) oldestTime() (tuple.Time, error) {
-	if s.Oldest() == 0 {
-		return 0, nil
-	}
-	t, err := s.TimeAt(s.Oldest())
-	if errors.Is(err, ErrCompacted) || errors.Is(err, ErrNotApplied) {
-		return 0, nil
-	}
-	return t, err
-}
-
 // CollectGarbage gives up the snapshots below a revision, and removes the files of the history that only those could
 // see. Joins then take such versions out of the other files. Expired relationships go at the next merge.
 func (s *Store) CollectGarbage(ctx context.Context, below tuple.Revision) error {
@@ -163,15 +152,6 @@ func (s *Store) CollectGarbage(ctx context.Context, below tuple.Revision) error 
 		return err
 	}
 	return s.compact(ctx, timelineStart, times.end())
-}
-
-// compact frees the space of what has been deleted from Pebble between two keys, if the disk has room for what is left.
-func (s *Store) compact(ctx context.Context, start, end []byte) error {
-	if err := s.enter(); err != nil {
-		return err
-	}
-	defer s.gate.leave()
-	return s.failure.Check(disk.Compact(ctx, s.db, start, end))
 }
 
 func (s *Store) cutTimeline(below tuple.Revision) error {

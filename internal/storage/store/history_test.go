@@ -43,7 +43,7 @@ func TestAFaultAtAnyWriteOfJoiningOrDroppingTheHistoryLosesNothing(t *testing.T)
 	eachFault(t, w.fs, func(d *faultyDisk, writes int) error {
 		s := openStore(t, d)
 		d.arm(writes)
-		err := errors.Join(s.CollectGarbage(t.Context(), below), s.joinAll(t.Context(), func() {}), s.joinAll(t.Context(), func() {}))
+		err := errors.Join(s.CollectGarbage(t.Context(), below), s.merger.joinAll(t.Context(), func() {}), s.merger.joinAll(t.Context(), func() {}))
 		if left := s.Layers().history; err == nil && (len(left) > 4 || slices.ContainsFunc(left, func(l *layer) bool { return l.First <= below })) {
 			t.Errorf("%d files are left, or one has garbage", len(left))
 		}
@@ -122,7 +122,7 @@ func TestAJoinDoesNotBringBackSlotsThatWereDroppedDuringIt(t *testing.T) {
 	w.toggle(rowsPerPace + 10)
 	s := w.store
 	s.Hold(ident.SlotSet{}, ident.SlotSet{})
-	must.Do(s.joinAll(t.Context(), sync.OnceFunc(func() { must.Do(s.Drop(allSlots)) })))
+	must.Do(s.merger.joinAll(t.Context(), sync.OnceFunc(func() { must.Do(s.Drop(allSlots)) })))
 	if noStrayFiles(t, s); len(s.Layers().history) > 0 {
 		t.Error("the history has a file")
 	}
@@ -134,7 +134,7 @@ func TestAShardThatIsMergedInPartsKeepsItsPast(t *testing.T) {
 	w.update(tuple.Update{Tuple: relationship(toggled, 1<<41)})
 	w.applyAll()
 	shard := slotsOfShard(shardOf(refOf(w.store, "doc", "a").ID.Slot()))
-	must.Do(w.store.mergeInParts(t.Context(), shard, 4, func() {}))
+	must.Do(w.store.merger.mergeInParts(t.Context(), shard, 4, func() {}))
 	for slot := range shard.All() {
 		if base := w.store.Layers().stacks[slot].layers[0]; base.Last != w.head() || base.SlotCount != slotsPerShard/4 {
 			t.Fatalf("slot %d has a base of %d slots, at revision %d", slot, base.SlotCount, base.Last)
@@ -146,21 +146,21 @@ func TestAShardThatIsMergedInPartsKeepsItsPast(t *testing.T) {
 
 func TestFewRowsWithLongContextsAreMergedIntoTablesThatCanBeResident(t *testing.T) {
 	s, updates := groupsStore(t), make([]tuple.Update, 2000)
-	s.largeListBytes = 256 << 10
+	s.merger.largeListBytes = 256 << 10
 	for i := range updates {
 		u := &updates[i]
 		u.Tuple = tuple.MustParse(viewer)
 		u.Resource.ID, u.Caveat, u.Context = strconv.Itoa(i), "note", strings.Repeat("x", 1<<10)
 	}
 	applyOne(s, change.Body{Kind: change.Write, Updates: updates})
-	backlogs := s.backlogs(s.Layers(), s.Applied(), 0)
-	must.Do(s.mergeBases(t.Context(), backlogs, backlogs[0].urgency))
+	backlogs := s.merger.backlogs(s.Layers(), s.Applied(), 0)
+	must.Do(s.merger.mergeBases(t.Context(), backlogs, backlogs[0].urgency))
 	for _, l := range s.Layers().all {
-		if size := l.listBytesIn(allSlots); size > 2*s.largeListBytes {
-			t.Errorf("a file has %d bytes of lists, which is over twice the %d that merges aim for", size, s.largeListBytes)
+		if size := l.listBytesIn(allSlots); size > 2*s.merger.largeListBytes {
+			t.Errorf("a file has %d bytes of lists, which is over twice the %d that merges aim for", size, s.merger.largeListBytes)
 		}
 	}
-	if size := s.Layers().Memory().ListBytes; size < 4*s.largeListBytes {
+	if size := s.Layers().Memory().ListBytes; size < 4*s.merger.largeListBytes {
 		t.Errorf("only %d bytes of lists were merged", size)
 	}
 }
@@ -172,7 +172,7 @@ func TestOneRowsHistoryIsHeldAPieceAtATimeThoughManyFilesHaveIt(t *testing.T) {
 	for i := range versions {
 		applyOne(s, change.Body{Kind: change.Write, Updates: []tuple.Update{u}})
 		if i%90 == 89 {
-			must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+			must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 		}
 	}
 	twice := func(v *Layers) []*layer { return slices.Repeat(v.history, 2) } // As after a migration that was cut short.
@@ -195,8 +195,8 @@ func TestManyMergesLeaveFewFiles(t *testing.T) {
 	const merges = 100
 	for range merges {
 		writeRange(s, viewer, 0, 1, false)
-		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
-		must.Do(s.joinAll(t.Context(), func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.merger.joinAll(t.Context(), func() {}))
 	}
 	// The relationship has rows in two sectors. Each has up to three files in each of three tiers.
 	if files := len(s.Layers().history); files > 2*3*3 || listViewers(t, s, 3) != 1 {
@@ -210,7 +210,7 @@ func TestAReadOfThePastDoesNotPassThroughEveryVersion(t *testing.T) {
 	for range 30_000 {
 		writeRange(s, viewer, 0, 1, s.Applied()%2 == 1)
 	}
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	fs, sizeBytes := s.fs.(*countingFS), s.Layers().history[0].segment.SizeBytes
 	for _, at := range []tuple.Revision{3, 4, 15_001, 15_002, s.Applied() - 1} {
 		listViewers(t, s, at) // The table remembers where the blocks on its way start.
@@ -229,7 +229,7 @@ func BenchmarkReadThePast(b *testing.B) {
 			for doc := range docs {
 				writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", doc), 0, 3, false)
 			}
-			must.Do(s.mergeBase(b.Context(), allSlots, func() {}))
+			must.Do(s.merger.mergeBase(b.Context(), allSlots, func() {}))
 		}
 		b.Run(fmt.Sprint("files=", files), func(b *testing.B) {
 			for doc := 0; b.Loop(); doc++ {

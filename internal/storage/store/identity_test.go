@@ -29,7 +29,7 @@ func TestAStoreOfFormat2OpensWholeAndIsWrittenAgain(t *testing.T) {
 	w.applyAll()
 	w.compareAll()
 	w.store.mergeRowsAtLeast = 1 << 30
-	for must.Get(w.store.mergeOnce(t.Context(), true)) != unneeded {
+	for must.Get(w.store.merger.mergeOnce(t.Context(), true)) != unneeded {
 	}
 	if w.restart(); hasOldSegments(w.store) {
 		t.Error("a segment of the old format is left")
@@ -64,7 +64,7 @@ func TestASoundSegmentInTheWrongPlaceIsNotBelieved(t *testing.T) {
 		w := newWorld(t, 1, nil)
 		for i := range 3 {
 			if w.load([][]tuple.Tuple{{relationship(fmt.Sprint("doc:a#own@doc:", i), 0)}}, w.store); i < 2 {
-				w.applyAll() // The last stays a share.
+				w.applyAll() // The last stays a partition.
 			}
 		}
 		must.Do(w.store.Close())
@@ -84,8 +84,8 @@ func TestASoundSegmentInTheWrongPlaceIsNotBelieved(t *testing.T) {
 	})
 }
 
-func TestACopyIsSentInAFormatThatPeersReadAndTakenOnlyWhereItBelongs(t *testing.T) {
-	for _, level := range []byte{1, 2, 3, 4} {
+func TestACopyIsSentInTheNewestFormatAndTakenOnlyWhereItBelongs(t *testing.T) {
+	for _, level := range []byte{1, 2, 3, 4, 5} {
 		source := newStore(t, vfs.NewMem())
 		applyOne(source, change.Body{Kind: change.Placement, Data: []byte{level}})
 		importTuples(t, source, viewers(200))
@@ -97,7 +97,7 @@ func TestACopyIsSentInAFormatThatPeersReadAndTakenOnlyWhereItBelongs(t *testing.
 			_, err := s.Ingest(t.Context(), slots, new(frames).recv)
 			return s, err
 		}
-		if s := must.Get(ingest(*testCluster, slotsBelow(2000))); hasOldSegments(s) || s.Layers().all[0].segment.IsCurrent() != (level == 4) {
+		if s := must.Get(ingest(*testCluster, slotsBelow(2000))); hasOldSegments(s) || !s.Layers().all[0].segment.IsCurrent() {
 			t.Errorf("at level %d, the copy has the wrong format", level)
 		}
 		if s, err := ingest(*testCluster, allSlots.Minus(slotsBelow(2000))); err == nil || s.Err() != nil {

@@ -18,7 +18,7 @@ func TestASmallImportIsListedWithoutAPassOverItsBase(t *testing.T) {
 		s.Hold(allSlots, ident.SlotSet{})
 		importTuples(t, s, viewers(rowsPerImportScan+1))
 		small := importTuples(t, s, viewers(1))
-		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 		if next := must.Get(s.ScanImport(t.Context(), tuple.Filter{}, allSlots, small, nil, func(ident.Slot, *tuple.Update) bool { return true })); next != nil {
 			t.Errorf("listing an import of one row has passed %d rows of the base, and has not ended", rowsPerImportScan)
 		}

@@ -16,10 +16,10 @@ func TestOnePassFindsWhatEachImportsOwnDoes(t *testing.T) {
 	for seed := range uint64(12) {
 		w := newWorld(t, seed, nil)
 		for range 16 {
-			pick(w.random, w.write, func() { w.loadPiled(nil) }, func() { w.load(w.randomParts(), w.store) })()
+			pick(w.random, w.write, func() { w.loadSpilled(nil) }, func() { w.load(w.randomParts(), w.store) })()
 			w.applyAll()
-			must.Do(w.store.promote())
-			pick(w.random, func() {}, func() {}, w.mergeImports, func() { must.Do(w.store.mergeBase(t.Context(), w.slots(), func() {})) })()
+			must.Do(w.store.merger.promote())
+			pick(w.random, func() {}, func() {}, w.mergeImports, func() { must.Do(w.store.merger.mergeBase(t.Context(), w.slots(), func() {})) })()
 		}
 		var revisions []tuple.Revision
 		want, got := map[tuple.Revision][]tuple.Update{}, map[tuple.Revision][]tuple.Update{}

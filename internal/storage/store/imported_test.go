@@ -16,7 +16,7 @@ import (
 
 func importTuples(t *testing.T, s *Store, tuples []tuple.Tuple) tuple.Revision {
 	id := ImportID{byte(s.Applied())}
-	must.Do(stage(t, s, Share{ID: id, Slots: allSlots, Expires: 1 << 40}, tuples))
+	must.Do(stage(t, s, Partition{ID: id, Slots: allSlots, Expires: 1 << 40}, tuples))
 	applyOne(s, change.Body{Kind: change.Import, Data: id.RecordData()})
 	return s.Applied()
 }
@@ -44,7 +44,7 @@ func TestAnImportIsListedUntilItsHistoryGoes(t *testing.T) {
 	if updates := must.Get(listImport(t, s, first)); len(updates) != 40 {
 		t.Errorf("a layer gave %d rows, want 40", len(updates))
 	}
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	if _, err := listImport(t, s, first); !errors.Is(err, ErrCompacted) {
 		t.Errorf("without its history, a merged import gave %v", err)
 	}

@@ -24,18 +24,18 @@ const (
 
 func slotsOfSector(sector int) ident.SlotSet { return slotRange(sector*slotsPerSector, slotsPerSector) }
 
-func (s *Store) keepJoining(ctx context.Context) error {
+func (m *merger) keepJoining(ctx context.Context) error {
 	for {
 		select {
-		case <-s.joinWanted:
+		case <-m.joinWanted:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		err := s.joinAll(ctx, s.pacer(needed))
+		err := m.joinAll(ctx, m.store.pacer(needed))
 		if errors.Is(err, disk.ErrNoRoom) {
-			s.logger.Warn("old history cannot be removed yet; free some of the disk, or give the node a larger one", "cause", err)
+			m.store.logger.Warn("old history cannot be removed yet; free some of the disk, or give the node a larger one", "cause", err)
 			pause.For(ctx, disk.NoRoomPause)
-			pause.Wake(s.joinWanted)
+			pause.Wake(m.joinWanted)
 		} else if err != nil {
 			return err
 		}
@@ -44,12 +44,12 @@ func (s *Store) keepJoining(ctx context.Context) error {
 
 // joinAll does the joins that are due, at most one for each sector. Each changes the layers, which asks for the next.
 // If one has no room it returns disk.ErrNoRoom, but only after the others, which may free some.
-func (s *Store) joinAll(ctx context.Context, pace func()) (noRoom error) {
+func (m *merger) joinAll(ctx context.Context, pace func()) (noRoom error) {
 	for sector := range sectors {
 		slots := slotsOfSector(sector)
-		files, purpose, err := s.dueJoin(slots)
+		files, purpose, err := m.dueJoin(slots)
 		if len(files) > 0 {
-			err = s.join(ctx, slots, files, purpose, pace)
+			err = m.join(ctx, slots, files, purpose, pace)
 		}
 		if errors.Is(err, disk.ErrNoRoom) {
 			noRoom = err
@@ -62,13 +62,13 @@ func (s *Store) joinAll(ctx context.Context, pace func()) (noRoom error) {
 
 // dueJoin returns the files of a tier that is full or else one that has garbage, if there is room to join them.
 // It returns disk.ErrNoRoom if garbage must wait. A store that already refuses writes tries whatever its room.
-func (s *Store) dueJoin(slots ident.SlotSet) ([]*layer, use, error) {
-	v, oldest := s.layers.Load(), s.Oldest()
-	if tier := v.fullTier(slots, s.mergeRowsAtLeast); tier != nil && s.hasRoomToJoin(joinedBytes(tier, slots, oldest)) {
+func (m *merger) dueJoin(slots ident.SlotSet) ([]*layer, use, error) {
+	v, oldest := m.store.layers.Load(), m.store.Oldest()
+	if tier := v.fullTier(slots, m.store.mergeRowsAtLeast); tier != nil && m.store.hasRoomToJoin(joinedBytes(tier, slots, oldest)) {
 		return tier, forUpkeep, nil
 	}
 	garbage := v.oldestWithGarbage(slots, oldest)
-	if size := joinedBytes(garbage, slots, oldest); garbage != nil && !s.hasRoomToJoin(size) && !s.Cramped() {
+	if size := joinedBytes(garbage, slots, oldest); garbage != nil && !m.store.hasRoomToJoin(size) && !m.store.Cramped() {
 		return nil, forFreeing, fmt.Errorf("%w: a file of about %d MiB does not fit beside its reserve", disk.ErrNoRoom, size>>20+1)
 	}
 	return garbage, forFreeing, nil
@@ -114,24 +114,24 @@ func (v *Layers) oldestWithGarbage(slots ident.SlotSet, oldest tuple.Revision) (
 }
 
 // join writes the slots' part of the chosen files as one, without its garbage. It holds no lock, so slots may be dropped meanwhile.
-func (s *Store) join(ctx context.Context, slots ident.SlotSet, chosen []*layer, purpose use, pace func()) error {
+func (m *merger) join(ctx context.Context, slots ident.SlotSet, chosen []*layer, purpose use, pace func()) error {
 	var inputs []*layer
-	c, err := s.open(selection{slots: &slots, history: func(v *Layers) []*layer {
+	c, err := m.store.open(selection{slots: &slots, history: func(v *Layers) []*layer {
 		inputs = slices.DeleteFunc(v.historyAfter(0, slots), func(l *layer) bool { return !l.isAmong(chosen) })
 		return inputs
 	}})
 	if err != nil {
 		return err
 	}
-	joined, err := s.writeHistory(purpose, func(add versionSink) error {
-		err := c.eachVersionAfter(ctx, s.Oldest(), add, pace)
+	joined, err := m.store.writeHistory(purpose, func(add versionSink) error {
+		err := c.eachVersionAfter(ctx, m.store.Oldest(), add, pace)
 		return cmp.Or(c.close(), err)
 	})
 	if err != nil {
 		return err
 	}
 	isInput := func(l *layer) bool { return l.isAmong(inputs) }
-	return s.install(func(v *Layers) []*layer {
+	return m.store.install(func(v *Layers) []*layer {
 		var held ident.SlotSet
 		for _, l := range v.history {
 			if isInput(l) {

@@ -44,6 +44,8 @@ type layer struct {
 	History bool   `cbor:"9,keyasint,omitempty"`
 	// Final is set for a staged segment that was written as a base would be (promote.go).
 	Final bool `cbor:"10,keyasint,omitempty"`
+	// Swept is a revision by which none of a base's rows had both been written and expired.
+	Swept tuple.Revision `cbor:"11,keyasint,omitempty"`
 
 	segment *segment.Segment
 	// tables is indexed by list.Ref.Table, under the plan of the layers that this is one of.
@@ -66,7 +68,7 @@ type boundTable struct {
 
 func (l *layer) isBase() bool { return l.First == 0 }
 
-// isPart reports whether the layer is a share, which may be one of several in its import.
+// isPart reports whether the layer is a partition, which may be one of several in its import.
 func (l *layer) isPart() bool { return l.Staged && !l.isBase() }
 
 // isAmong reports whether one of the layers has the same file.
@@ -145,6 +147,9 @@ func (s *Store) writeSegment(slots ident.SlotSet, base bool, purpose use, fill f
 	l, err := s.writeFile(slots, purpose, func(out io.Writer) error {
 		w = s.newWriter(out)
 		w.KeepLists, w.LongestKeptBytes = true, s.listRoom().longestBytes()
+		if spared := s.spared.Load(); spared != nil {
+			w.Numbers = spared.Numbers
+		}
 		return finish(w, fill)
 	})
 	if err != nil {

@@ -24,6 +24,9 @@ const (
 	slotsPerShard = ident.Slots / shards
 )
 
+// A shard is one word of a SlotSet.
+var _ [shards]uint64 = ident.SlotSet{}
+
 func shardOf(slot ident.Slot) int { return int(slot / slotsPerShard) }
 
 func slotsOfShard(shard int) ident.SlotSet { return shardSlots[shard] }
@@ -100,8 +103,8 @@ func (s *Store) change(edit func(*Layers)) {
 	next.restack()
 	s.layers.Store(&next)
 	pause.Wake(s.layersChanged)
-	pause.Wake(s.mergeWanted)
-	pause.Wake(s.joinWanted)
+	pause.Wake(s.merger.mergeWanted)
+	pause.Wake(s.merger.joinWanted)
 }
 
 // restack gives slots one stack if they have the same shard and layers, and are alike in being whole.
@@ -211,6 +214,8 @@ func (b *batch) setManifest(v *Layers, applied tuple.Revision) {
 // Readers see the change before it is durable. That is safe because every change leaves each slot's content
 // as it was, or concerns slots that are not whole. Records wait for the write, but not for the sync.
 func (s *Store) install(edit func(*Layers) (spent []*layer)) error {
+	s.purge.installs.Add(1)
+	defer s.purge.installs.Add(-1)
 	var spent []*layer
 	s.applyMu.Lock()
 	s.headMu.Lock()
@@ -274,4 +279,10 @@ func (v *Layers) resetDeltas() {
 	for shard := range v.deltas {
 		v.deltas[shard] = shardDelta{Table: new(delta.Table), written: map[plan.Tag]tuple.Revision{}}
 	}
+}
+
+func (s *Store) rebind() {
+	s.headMu.Lock()
+	defer s.headMu.Unlock()
+	s.change((*Layers).rebind)
 }

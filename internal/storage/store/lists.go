@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -114,6 +113,29 @@ func (s *Store) Read(v *Layers, ref list.Ref, at tuple.Revision, reader *segment
 	return l, from, ok, err
 }
 
+// AddToBatch adds the blocks that Read needs for a list. It reports false unless reading those is most of Read's work.
+func (v *Layers) AddToBatch(batch *segment.Batch, ref list.Ref, at tuple.Revision) bool {
+	st, before := v.stacks[ref.ID.Slot()], batch.Len()
+	if !st.gives(ref) || st.delta.Newest(ref.Key()).Len() > quickParts {
+		return false
+	}
+	for _, l := range st.layers {
+		switch t := &l.tables[ref.Table]; {
+		case l.First <= at && l.Last > at:
+			return false
+		case l.First > at || t.Table == nil || !t.filter.MayHold(ref.ID):
+		case t.stale || t.LongListBytes(ref.ID) > quickBytes:
+			return false
+		case t.Resident() == nil && !batch.Add(t.Table, ref.ID):
+			return false
+		}
+	}
+	return batch.Len() > before
+}
+
+// ReadBatch reads a batch's blocks.
+func (s *Store) ReadBatch(batch *segment.Batch) { batch.Read(s.readsDirectly.Load()) }
+
 // assemble applies to a base's list what the imports add, and then the edits. Without a reader it must be quick.
 func (v *Layers) assemble(ref list.Ref, at tuple.Revision, chain delta.Chain, scratch *Scratch, reader *segment.ListReader) (l list.List, from tuple.Revision, ok bool, _ error) {
 	st, quick := v.stacks[ref.ID.Slot()], reader == nil
@@ -212,9 +234,6 @@ func (l *layer) list(ref list.Ref, scratch *Scratch, reader *segment.ListReader)
 		return nil, false, nil
 	}
 	defer l.segment.Release()
-	// A goroutine that waits for the disk keeps its processor, so few reads would overlap. Others run meanwhile instead.
-	t.Prefetch(ref.ID)
-	runtime.Gosched()
 	part, err := reader.Take(t.Table, ref.ID)
 	return part, err == nil, err
 }

@@ -98,22 +98,22 @@ func LoadIn(metadata []byte) (load ImportID, ok bool) {
 }
 
 // CommittedAt returns the last revision that committed a load which the ID stands for, or zero if none has up to the applied one.
-func (s *Store) CommittedAt(load ImportID) (tuple.Revision, error) {
-	return s.lastLoad(loading.ID(load).Significant())
+func (t *timeline) CommittedAt(load ImportID) (tuple.Revision, error) {
+	return t.lastLoad(loading.ID(load).Significant())
 }
 
 // CommittedAsAnyRun is CommittedAt for a load of the same content that named no run.
-func (s *Store) CommittedAsAnyRun(load ImportID) (tuple.Revision, error) {
+func (t *timeline) CommittedAsAnyRun(load ImportID) (tuple.Revision, error) {
 	anyRun := loading.ID(load).AnyRun()
-	return s.lastLoad(anyRun[:])
+	return t.lastLoad(anyRun[:])
 }
 
 // ErrLoadsUnknown reports that the store has started from a checkpoint, and IngestTimeline has yet to give it the loads before that.
 var ErrLoadsUnknown = errors.New("this node has yet to copy the names of past imports from another")
 
-func (s *Store) lastLoad(prefix []byte) (revision tuple.Revision, _ error) {
+func (t *timeline) lastLoad(prefix []byte) (revision tuple.Revision, _ error) {
 	var unknown error
-	err := s.iterate(within(loads.key(0), loads.end()), func(it *pebble.Iterator) {
+	err := t.iterate(within(loads.key(0), loads.end()), func(it *pebble.Iterator) {
 		unknown = checkLoadsKnown(it)
 		for valid := it.Last(); valid && revision == 0 && unknown == nil; valid = it.Prev() {
 			if bytes.HasPrefix(it.Value(), prefix) {
@@ -125,13 +125,13 @@ func (s *Store) lastLoad(prefix []byte) (revision tuple.Revision, _ error) {
 }
 
 // HasOnlyLoads reports whether every load up to the applied revision is certainly one of these.
-func (s *Store) HasOnlyLoads(ids []loading.ID) bool {
+func (t *timeline) HasOnlyLoads(ids []loading.ID) bool {
 	known := map[loading.ID]bool{}
 	for _, id := range ids {
 		known[id] = true
 	}
 	only := false
-	err := s.iterate(within(loads.key(0), loads.end()), func(it *pebble.Iterator) {
+	err := t.iterate(within(loads.key(0), loads.end()), func(it *pebble.Iterator) {
 		only = checkLoadsKnown(it) == nil
 		for valid := it.First(); valid && only; valid = it.Next() {
 			var name loading.ID
@@ -143,9 +143,9 @@ func (s *Store) HasOnlyLoads(ids []loading.ID) bool {
 }
 
 // LoadsThrough returns the names of the loads up to a revision that has been applied. With ErrLoadsUnknown, they may not be all.
-func (s *Store) LoadsThrough(last tuple.Revision) (names []loading.ID, _ error) {
+func (t *timeline) LoadsThrough(last tuple.Revision) (names []loading.ID, _ error) {
 	var unknown error
-	err := s.iterate(within(loads.key(0), loads.key(uint64(last)+1)), func(it *pebble.Iterator) {
+	err := t.iterate(within(loads.key(0), loads.key(uint64(last)+1)), func(it *pebble.Iterator) {
 		unknown = checkLoadsKnown(it)
 		for valid := it.SeekGE(loads.key(1)); valid; valid = it.Next() {
 			var name loading.ID
@@ -165,22 +165,22 @@ func checkLoadsKnown(it *pebble.Iterator) error {
 }
 
 // KnowsLoads reports whether the store has every load up to the applied revision.
-func (s *Store) KnowsLoads() bool {
-	unknown, err := s.get(unknownLoadsKey)
+func (t *timeline) KnowsLoads() bool {
+	unknown, err := t.get(unknownLoadsKey)
 	return err == nil && unknown == nil
 }
 
 // markUnknownLoads is for a store of an earlier release, which showed that it lacked loads only by a hole in its times.
-func (s *Store) markUnknownLoads() error {
-	if s.Applied() < max(1, s.Oldest()) || !s.KnowsLoads() || s.HasTimeline() {
-		return s.Err()
+func (t *timeline) markUnknownLoads() error {
+	if t.Applied() < max(1, t.Oldest()) || !t.KnowsLoads() || t.HasTimeline() {
+		return t.Err()
 	}
-	return s.write(pebble.NoSync, func(b *batch) { b.set(unknownLoadsKey, uvarint(uint64(s.Applied()))) })
+	return t.write(pebble.NoSync, func(b *batch) { b.set(unknownLoadsKey, uvarint(uint64(t.Applied()))) })
 }
 
 // NeverImported reports whether the store has seen every record up to the applied revision, and none was an Import.
 // One that an earlier release began cannot tell.
-func (s *Store) NeverImported() bool {
-	marked, err := s.get(unimportedKey)
+func (t *timeline) NeverImported() bool {
+	marked, err := t.get(unimportedKey)
 	return err == nil && marked != nil
 }

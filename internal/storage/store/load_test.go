@@ -25,7 +25,7 @@ func stageViewers(t *testing.T, s *Store, n int, parts ...byte) (ids []ImportID)
 			tuples[i].Caveat = fmt.Sprint("part", part)
 		}
 		ids = append(ids, ImportID{part})
-		must.Do(stage(t, s, Share{ID: ImportID{part}, Slots: ident.AllSlots(), Expires: 1 << 40}, tuples))
+		must.Do(stage(t, s, Partition{ID: ImportID{part}, Slots: ident.AllSlots(), Expires: 1 << 40}, tuples))
 	}
 	return ids
 }
@@ -80,13 +80,13 @@ func TestALoadNeedsEveryPart(t *testing.T) {
 	load := Load{ID: ImportID{9}, Parts: append(stageViewers(t, s, 50, 1), ImportID{2})}
 	s.Hold(slotsBelow(7), ident.SlotSet{})
 	err := s.Apply([]change.Record{{Revision: 2, Body: change.Body{Kind: change.Import, Data: load.RecordData()}}})
-	if missing, ok := errors.AsType[*MissingShareError](err); !ok || missing.Slots != slotsBelow(7) || must.Get(count(t, s)) != 0 {
+	if missing, ok := errors.AsType[*MissingPartitionError](err); !ok || missing.Slots != slotsBelow(7) || must.Get(count(t, s)) != 0 {
 		t.Fatal(err)
 	}
 }
 
 func TestStagedRowsAreReadInOrder(t *testing.T) {
-	const rows = 20_000 // So that a share is many blocks.
+	const rows = 20_000 // So that a partition is many blocks.
 	s, slots := newStore(t, vfs.NewMem()), slotsBelow(3000)
 	want, got := 0, 0
 	for _, t := range viewers(rows) {
@@ -107,11 +107,11 @@ func TestStagedRowsAreReadInOrder(t *testing.T) {
 	}
 }
 
-func TestAKeptShareOutlastsItsFirstExpiryAndACrash(t *testing.T) {
+func TestAKeptPartitionOutlastsItsFirstExpiryAndACrash(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	s, id := newStore(t, disk), ImportID{1}
 	must.Get(s.Sync())
-	must.Do(stage(t, s, Share{ID: id, Slots: slotsBelow(7), Expires: 9}, viewers(200)))
+	must.Do(stage(t, s, Partition{ID: id, Slots: slotsBelow(7), Expires: 9}, viewers(200)))
 	must.Get(s.Keep(id, func(tuple.Time) tuple.Time { return 20 }))
 	s = openStore(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	for now, want := range []ident.SlotSet{slotsBelow(7), {}} {

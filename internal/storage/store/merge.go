@@ -25,31 +25,34 @@ import (
 const rowsPerPace = 64
 
 // mergeBase gives whole slots a new base. No other merge of their shards may be in progress.
-func (s *Store) mergeBase(ctx context.Context, slots ident.SlotSet, pace func()) error {
-	at, err := s.mergeRevision(slots)
+func (m *merger) mergeBase(ctx context.Context, slots ident.SlotSet, pace func()) error {
+	at, err := m.mergeRevision(slots)
 	if err != nil {
 		return err
 	}
-	c, err := s.open(selection{at: at, slots: &slots, delta: true, layers: func(v *Layers) []*layer { return v.all }})
+	c, err := m.store.open(selection{at: at, slots: &slots, delta: true, layers: func(v *Layers) []*layer { return v.all }})
 	if err != nil {
 		return err
 	}
-	oldestTime, err := s.oldestTime()
+	oldest := m.store.Oldest()
+	oldestTime, err := m.store.oldestTime()
 	if err != nil {
 		return errors.Join(err, c.close())
 	}
-	merged, err := s.mergeRows(ctx, c, slots, archiver{oldestTime: oldestTime}, true, pace)
+	merged, err := m.mergeRows(ctx, c, slots, archiver{oldestTime: oldestTime}, true, pace)
 	if err != nil {
 		return err
 	}
-	merged.Last = at
-	return s.installBase(ctx, merged, pace)
+	if merged.Last = at; oldestTime != 0 {
+		merged.Swept = oldest
+	}
+	return m.store.installBase(ctx, merged, pace)
 }
 
 // mergeRevision returns a durable revision to merge the slots at. Each Sync cuts a piece for every slot, so it spares
 // one if the last has all their layers, and nearly all their delta.
-func (s *Store) mergeRevision(slots ident.SlotSet) (tuple.Revision, error) {
-	durable, applied, v := s.Durable(), s.Applied(), s.layers.Load()
+func (m *merger) mergeRevision(slots ident.SlotSet) (tuple.Revision, error) {
+	durable, applied, v := m.store.Durable(), m.store.Applied(), m.store.layers.Load()
 	newest := v.schemaRevision
 	for slot := range slots.All() {
 		newest = max(newest, v.deltas[shardOf(slot)].since)
@@ -57,10 +60,10 @@ func (s *Store) mergeRevision(slots ident.SlotSet) (tuple.Revision, error) {
 			newest = max(newest, l.Last)
 		}
 	}
-	if newest < durable && (durable-newest)/8 >= max(applied-durable, tuple.Revision(s.mergeRowsAtLeast)) {
+	if newest < durable && (durable-newest)/8 >= max(applied-durable, tuple.Revision(m.store.mergeRowsAtLeast)) {
 		return durable, nil
 	}
-	return s.Sync()
+	return m.store.Sync()
 }
 
 // installBase replaces all that a new base makes needless. It takes over the files, even if it fails.
@@ -69,34 +72,37 @@ func (s *Store) installBase(ctx context.Context, base written, pace func()) erro
 	if err := s.preload(ctx, base.layer, replaced, pace); err != nil {
 		return errors.Join(err, s.discard(base.files()...))
 	}
-	return s.installTrimmed(base.Slots, base.Last, func(v *Layers) []*layer { return v.replace(base.layer, replaced, base.history...) })
+	return s.installTrimmed(base.Slots, base.Last, pace, func(v *Layers) []*layer {
+		return v.replace(base.layer, replaced, base.history...)
+	})
 }
 
 // installTrimmed is install, for a change that makes the slots' delta needless up to a revision.
-func (s *Store) installTrimmed(slots ident.SlotSet, through tuple.Revision, edit func(*Layers) (spent []*layer)) error {
-	trim := s.trimDeltas(slots, through)
+func (s *Store) installTrimmed(slots ident.SlotSet, through tuple.Revision, pace func(), edit func(*Layers) (spent []*layer)) error {
+	trim := s.trimDeltas(slots, through, pace)
+	pace()
 	s.syncMu.Lock()
 	defer s.syncMu.Unlock()
 	return s.install(func(v *Layers) []*layer {
 		trim(v)
 		for slot := range slots.All() {
-			s.deadRead[shardOf(slot)].Store(0)
+			s.merger.deadRead[shardOf(slot)].Store(0)
 		}
 		return edit(v)
 	})
 }
 
 // mergeImports makes one layer of some that follow each other above the bases, and have been applied.
-func (s *Store) mergeImports(ctx context.Context, layers []*layer, pace func()) error {
+func (m *merger) mergeImports(ctx context.Context, layers []*layer, pace func()) error {
 	var slots ident.SlotSet
 	for _, l := range layers {
 		slots = slots.Union(l.Slots)
 	}
-	c, err := s.open(selection{at: s.Applied(), slots: &slots, layers: func(*Layers) []*layer { return layers }})
+	c, err := m.store.open(selection{at: m.store.Applied(), slots: &slots, layers: func(*Layers) []*layer { return layers }})
 	if err != nil {
 		return err
 	}
-	merged, err := s.mergeRows(ctx, c, slots, archiver{}, false, pace)
+	merged, err := m.mergeRows(ctx, c, slots, archiver{}, false, pace)
 	if err != nil {
 		return err
 	}
@@ -105,27 +111,28 @@ func (s *Store) mergeImports(ctx context.Context, layers []*layer, pace func()) 
 		merged.Last = max(merged.Last, l.Last)
 	}
 	replaced := func(l *layer) bool { return l.isAmong(layers) }
-	if err := s.preload(ctx, merged.layer, replaced, pace); err != nil {
-		return errors.Join(err, s.discard(merged.files()...))
+	if err := m.store.preload(ctx, merged.layer, replaced, pace); err != nil {
+		return errors.Join(err, m.store.discard(merged.files()...))
 	}
-	return s.install(func(v *Layers) []*layer { return v.replace(merged.layer, replaced, merged.history...) })
+	return m.store.install(func(v *Layers) []*layer { return v.replace(merged.layer, replaced, merged.history...) })
 }
 
 // mergeRows writes all that a cursor reads to a segment and the history, and closes it.
-func (s *Store) mergeRows(ctx context.Context, c *cursor, slots ident.SlotSet, a archiver, base bool, pace func()) (written, error) {
-	merged, err := s.writeWithHistory(forUpkeep, func(history versionSink) (*layer, error) {
-		a.history, a.oldest = history, s.Oldest()
-		return s.writeSegment(slots, base, forUpkeep, func(w *segment.Writer) error { return c.divide(ctx, w, a, pace) })
+func (m *merger) mergeRows(ctx context.Context, c *cursor, slots ident.SlotSet, a archiver, base bool, pace func()) (written, error) {
+	merged, err := m.store.writeWithHistory(forUpkeep, func(history versionSink) (*layer, error) {
+		a.history, a.oldest = history, m.store.Oldest()
+		return m.store.writeSegment(slots, base, forUpkeep, func(w *segment.Writer) error { return c.divide(ctx, w, a, pace) })
 	})
 	if closeErr := c.close(); err == nil && closeErr != nil {
-		return written{}, errors.Join(closeErr, s.discard(merged.files()...))
+		return written{}, errors.Join(closeErr, m.store.discard(merged.files()...))
 	}
 	return merged, err
 }
 
 // divide gives all the cursor's rows to an archiver, which writes the present to w.
 func (c *cursor) divide(ctx context.Context, w *segment.Writer, a archiver, pace func()) (err error) {
-	a.out, w.Like, w.Pace = w, c.markCopyable(a.oldestTime), pace
+	a.out, w.Like, w.Base = w, c.markCopyable(a.oldestTime), c.baseOf
+	c.pace, w.Pace = pace, pace
 	c.preloadDelta(pace)
 	c.seek(rowsStart)
 	c.position = c.position[:0]
@@ -190,6 +197,16 @@ func (c *cursor) markCopyable(oldestTime tuple.Time) (largest *segment.Segment) 
 		}
 	}
 	return largest
+}
+
+// baseOf returns the segment of a slot's base, if the cursor copies the slot's rows from that.
+func (c *cursor) baseOf(slot ident.Slot) *segment.Segment {
+	for _, s := range c.all {
+		if s.copyable && s.layer.isBase() && s.slots.Has(slot) {
+			return s.layer.segment
+		}
+	}
+	return nil
 }
 
 // hasExpired reports whether the layer may have a row that has expired by the time, unless that is zero.

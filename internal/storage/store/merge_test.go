@@ -16,6 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
+	"quillhouse.example/pemba/internal/storage/row"
 )
 
 func relationship(text string, expires tuple.Time) tuple.Tuple {
@@ -32,7 +33,9 @@ func filler(n int) (tuples []tuple.Tuple) {
 	return tuples
 }
 
-func (w *world) mergeAll() { must.Do(w.store.mergeBase(w.Context(), mergeable(w.store), func() {})) }
+func (w *world) mergeAll() {
+	must.Do(w.store.merger.mergeBase(w.Context(), mergeable(w.store), func() {}))
+}
 
 func (w *world) restart() {
 	must.Do(w.store.Close())
@@ -72,9 +75,11 @@ func eachFault(t *testing.T, sound *vfs.MemFS, operate func(d *faultyDisk, write
 func TestAFaultAtAnyWriteOfAMergeLosesNothing(t *testing.T) {
 	t.Parallel()
 	for name, merge := range map[string]func(w *world, s *Store, pace func()) error{
-		"bases": func(w *world, s *Store, pace func()) error { return s.mergeBase(w.Context(), ident.AllSlots(), pace) },
+		"bases": func(w *world, s *Store, pace func()) error {
+			return s.merger.mergeBase(w.Context(), ident.AllSlots(), pace)
+		},
 		"imports": func(w *world, s *Store, pace func()) error {
-			return s.mergeImports(w.Context(), s.Layers().all[1:], pace)
+			return s.merger.mergeImports(w.Context(), s.Layers().all[1:], pace)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -201,8 +206,8 @@ func TestAChangeOfLayersThatCloseCutsShortRemovesNoFile(t *testing.T) {
 	w.compareAll()
 }
 
-// A share is staged again if a reply was lost, and the first attempt may still be in progress.
-func TestStagingsOfOneShareLeaveOneDurableFile(t *testing.T) {
+// A partition is staged again if a reply was lost, and the first attempt may still be in progress.
+func TestStagingsOfOnePartitionLeaveOneDurableFile(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	s := newStore(t, fs)
 	for n := range 30 {
@@ -211,7 +216,7 @@ func TestStagingsOfOneShareLeaveOneDurableFile(t *testing.T) {
 		s.applyMu.Lock() // So that both get as far as they can.
 		for range 2 {
 			stagings.Go(func() {
-				must.Do(stage(t, s, Share{ID: ImportID{byte(n)}, Slots: ident.AllSlots(), Expires: 9}, viewers(3)))
+				must.Do(stage(t, s, Partition{ID: ImportID{byte(n)}, Slots: ident.AllSlots(), Expires: 9}, viewers(3)))
 				first.CompareAndSwap(nil, afterCrash(fs, 0))
 			})
 		}
@@ -251,5 +256,22 @@ func TestACursorThatAMergeOvertakesWhileItOpensSeesEveryRow(t *testing.T) {
 	c.seek(rowsStart)
 	if found := c.next(); c.close() != nil || !found {
 		t.Fatal("the row was in neither the layers nor the delta")
+	}
+}
+
+func TestAMergeHandsOverTheListsThatItHasEdited(t *testing.T) {
+	s := withSubgroups(t, 1000)
+	must.Do(s.balance(t.Context(), overdue))
+	writeRange(s, subgroup, 0, 100, true)
+	writeRange(s, subgroup, 1000, 1010, false)
+	c := must.Get(s.open(selection{at: s.Applied(), slots: &allSlots, delta: true, layers: func(v *Layers) []*layer { return v.all }}))
+	merged := must.Get(s.merger.mergeRows(t.Context(), c, allSlots, archiver{}, true, func() {}))
+	defer func() { must.Do(s.discard(merged.files()...)) }()
+	lists := merged.segment.Table(row.AppendTable(nil, row.ByResource, "group")).Resident()
+	if lists == nil {
+		t.Fatal("the lists would have to be made from the rows")
+	}
+	if got := lists.Get(testCluster.Of(tuple.MustParse(subgroup).Resource), new([]byte)).Count(); got != 910 {
+		t.Errorf("the list has %d subgroups, want 910", got)
 	}
 }

@@ -33,6 +33,8 @@ var (
 	slottedClusterKey = []byte("Aslotted")
 	// unimportedKey is there from the log's first record until its first Import.
 	unimportedKey = []byte("Aunimported")
+	// mergedLoadsKey is there from MergeLoads until a Reset.
+	mergedLoadsKey = []byte("Amergedloads")
 
 	timelineStart = []byte{byte(placements)}
 	// unknownLoadsKey holds a revision up to which the store may lack loads. It is absent if the store has them all.
@@ -43,9 +45,9 @@ var (
 type series byte
 
 const (
-	// stagedShares continues with a share's id instead.
-	stagedShares series = 'H'
-	// importTags maps a share's tag to its revision, in format 1.
+	// stagedPartitions continues with a partition's id instead.
+	stagedPartitions series = 'H'
+	// importTags maps a partition's tag to its revision, in format 1.
 	importTags series = 'I'
 	// placements and schemas map a record's revision to its content.
 	placements series = 'P'
@@ -83,28 +85,13 @@ func (s *Store) SetState(state []byte) error {
 	return s.write(pebble.Sync, func(b *batch) { b.set(stateKey, state) })
 }
 
-// get returns a copy of a key's value, or nil.
-func (s *Store) get(key []byte) (value []byte, _ error) {
-	err := s.iterate(nil, func(it *pebble.Iterator) {
-		if it.SeekGE(key) && bytes.Equal(it.Key(), key) {
-			value = bytes.Clone(it.Value())
-		}
-	})
-	return value, err
-}
-
-func (s *Store) getNumber(key []byte) (uint64, error) {
-	value, err := s.get(key)
-	n, _ := binary.Uvarint(value)
-	return n, err
-}
-
 // load fills in a store that has just been opened.
 func (s *Store) load() error {
 	s.head.Store(&change.Checkpoint{})
+	old := &migration{s}
 	for _, step := range []func() error{
-		s.raiseFormat, s.loadOldest, s.loadHead, s.clearScratch, s.loadLayers, s.loadShares, s.tidySegments,
-		s.finishMigration, s.moveHistory, s.openDelta, s.moveDelta, s.loadDeltas, s.forgetUnsavedTimes, s.markUnknownLoads,
+		s.raiseFormat, s.loadOldest, s.loadHead, s.clearScratch, s.loadLayers, s.loadPartitions, s.tidySegments,
+		old.finish, old.moveHistory, s.openDelta, old.moveDelta, s.loadDeltas, s.forgetUnsavedTimes, s.markUnknownLoads,
 	} {
 		if err := step(); err != nil {
 			return err
@@ -114,46 +101,38 @@ func (s *Store) load() error {
 	return err
 }
 
-func (s *Store) raiseFormat() error {
-	found, err := s.getNumber(formatKey)
+func (d *database) raiseFormat() error {
+	found, err := d.getNumber(formatKey)
 	switch {
 	case err != nil || found == format:
 		return err
 	case found > format:
 		return errFormat(found, format)
 	}
-	return s.write(pebble.Sync, func(b *batch) {
+	return d.write(pebble.Sync, func(b *batch) {
 		if b.set(formatKey, uvarint(format)); found == 1 {
 			b.set(migratingKey, uvarint(found))
 		}
 	})
 }
 
-func (s *Store) finishMigration() error {
-	from, err := s.getNumber(migratingKey)
-	if err != nil || from == 0 {
-		return err
-	}
-	return s.migrate()
-}
-
-func (s *Store) loadOldest() error {
-	oldest, err := s.getNumber(oldestKey)
-	s.oldest.Store(oldest)
+func (t *timeline) loadOldest() error {
+	oldest, err := t.getNumber(oldestKey)
+	t.oldest.Store(oldest)
 	return err
 }
 
-func (s *Store) loadHead() error {
-	applied, err := s.get(appliedKey)
+func (t *timeline) loadHead() error {
+	applied, err := t.get(appliedKey)
 	if applied == nil {
 		return err
 	}
 	var head change.Checkpoint
 	d := tuple.NewDecoder(string(applied))
 	head.Revision, head.Time = tuple.Revision(d.Uvarint()), tuple.Time(d.Uvarint())
-	cluster, err := s.get(slottedClusterKey)
+	cluster, err := t.get(slottedClusterKey)
 	if cluster == nil && err == nil {
-		cluster, err = s.get(clusterKey)
+		cluster, err = t.get(clusterKey)
 	}
 	if err != nil || head.Revision == 0 {
 		return err
@@ -161,14 +140,14 @@ func (s *Store) loadHead() error {
 	head.Cluster, err = ident.ClusterFrom(cluster)
 	var text []byte
 	var schemaErr, placementErr error
-	head.SchemaRevision, text, schemaErr = s.latest(schemas, head.Revision)
-	head.PlacementRevision, head.Placement, placementErr = s.latest(placements, head.Revision)
+	head.SchemaRevision, text, schemaErr = t.latest(schemas, head.Revision)
+	head.PlacementRevision, head.Placement, placementErr = t.latest(placements, head.Revision)
 	head.SchemaText = string(text)
-	terms, termsErr := s.get(termsKey)
+	terms, termsErr := t.get(termsKey)
 	if terms != nil {
 		termsErr = cbor.Unmarshal(terms, &head.Terms)
 	}
-	s.head.Store(&head)
+	t.head.Store(&head)
 	return errors.Join(d.Finish(), err, schemaErr, placementErr, termsErr)
 }
 
@@ -225,6 +204,7 @@ func (b *batch) startAt(start *change.Checkpoint) {
 	b.setCBOR(termsKey, start.Terms)
 	b.set(unknownLoadsKey, uvarint(uint64(start.Revision)))
 	b.delete(unimportedKey)
+	b.delete(mergedLoadsKey)
 	if start.SchemaRevision != 0 {
 		b.set(schemas.key(uint64(start.SchemaRevision)), []byte(start.SchemaText))
 	}

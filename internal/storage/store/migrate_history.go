@@ -17,46 +17,46 @@ import (
 var oldHistoryStart, oldHistoryEnd = []byte{historyMark}, []byte{historyMark + 1}
 
 // moveHistory moves the history from Pebble to files, a sector at a time.
-func (s *Store) moveHistory() error {
-	ranges, err := s.rangesOf(allSlots, oldHistoryStart, oldHistoryEnd)
+func (m *migration) moveHistory() error {
+	ranges, err := m.store.rangesOf(allSlots, oldHistoryStart, oldHistoryEnd)
 	if err != nil || len(ranges) == 0 {
 		return err
 	}
 	// There may have to be room for the files, and for a compaction that Pebble begins by itself.
-	neededBytes := 2 * int(s.db.Metrics().DiskSpaceUsage())
-	move := s.moveSectorsAtOnce
-	if s.checkRoom(forUpkeep, neededBytes) != nil {
-		move = s.moveSectorsInTurn
+	neededBytes := 2 * int(m.store.db.Metrics().DiskSpaceUsage())
+	move := m.moveSectorsAtOnce
+	if m.store.checkRoom(forUpkeep, neededBytes) != nil {
+		move = m.moveSectorsInTurn
 	}
 	if err := move(); err != nil {
 		return fmt.Errorf("move the history to files (if the disk is full, free up to %d MiB and start again): %w", neededBytes>>20+1, err)
 	}
-	return s.deleteRanges([]keyRange{{oldHistoryStart, oldHistoryEnd}}) // Pebble drops the tables that one range covers, unread.
+	return m.store.deleteRanges([]keyRange{{oldHistoryStart, oldHistoryEnd}}) // Pebble drops the tables that one range covers, unread.
 }
 
-func (s *Store) moveSectorsAtOnce() error {
+func (m *migration) moveSectorsAtOnce() error {
 	var moving errgroup.Group
 	moving.SetLimit(runtime.GOMAXPROCS(0))
 	for sector := range sectors {
-		moving.Go(func() error { return s.moveHistoryOf(slotsOfSector(sector), forMigration) })
+		moving.Go(func() error { return m.moveHistoryOf(slotsOfSector(sector), forMigration) })
 	}
 	return moving.Wait()
 }
 
 // moveSectorsInTurn takes back the space of each sector before it moves the next.
-func (s *Store) moveSectorsInTurn() error {
+func (m *migration) moveSectorsInTurn() error {
 	for sector := range sectors {
 		slots := slotsOfSector(sector)
-		ranges, err := s.rangesOf(slots, oldHistoryStart, oldHistoryEnd)
+		ranges, err := m.store.rangesOf(slots, oldHistoryStart, oldHistoryEnd)
 		if err == nil {
-			err = s.moveHistoryOf(slots, forFreeing)
+			err = m.moveHistoryOf(slots, forFreeing)
 		}
 		if errors.Is(err, disk.ErrNoRoom) { // A compaction may have taken the room, until it ends or is cancelled.
-			s.awaitCompactions()
-			err = s.moveHistoryOf(slots, forMigration)
+			m.awaitCompactions()
+			err = m.moveHistoryOf(slots, forMigration)
 		}
 		if err == nil {
-			err = s.freeRanges(ranges)
+			err = m.freeRanges(ranges)
 		}
 		if err != nil {
 			return err
@@ -66,37 +66,37 @@ func (s *Store) moveSectorsInTurn() error {
 }
 
 // awaitCompactions waits until Pebble has no file that is unfinished or yet to be removed, but not for ever.
-func (s *Store) awaitCompactions() {
-	for began := time.Now(); time.Since(began) < disk.CompactTimeout && s.Err() == nil; time.Sleep(10 * time.Millisecond) {
-		if m := s.db.Metrics(); m.Compact.InProgressBytes == 0 && m.Table.ObsoleteSize+m.Table.ZombieSize == 0 {
+func (m *migration) awaitCompactions() {
+	for began := time.Now(); time.Since(began) < disk.CompactTimeout && m.store.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if now := m.store.db.Metrics(); now.Compact.InProgressBytes == 0 && now.Table.ObsoleteSize+now.Table.ZombieSize == 0 {
 			return
 		}
 	}
 }
 
 // freeRanges compacts ranges that have been deleted. It gives up if the compactions have no room.
-func (s *Store) freeRanges(ranges []keyRange) error {
+func (m *migration) freeRanges(ranges []keyRange) error {
 	ctx, cancel := context.WithTimeout(context.Background(), disk.CompactTimeout)
 	defer cancel()
 	for _, r := range ranges {
-		if ctx.Err() != nil || s.checkRoom(forUpkeep, disk.LookBytes) != nil {
+		if ctx.Err() != nil || m.store.checkRoom(forUpkeep, disk.LookBytes) != nil {
 			break
 		}
-		if err := s.compact(ctx, r[0], r[1]); err != nil {
+		if err := m.store.compact(ctx, r[0], r[1]); err != nil {
 			return err
 		}
 	}
-	return s.Err()
+	return m.store.Err()
 }
 
 // moveHistoryOf may be cut short with the versions in both places. They then come to be in two files, which does no harm.
-func (s *Store) moveHistoryOf(slots ident.SlotSet, purpose use) error {
-	ranges, err := s.rangesOf(slots, oldHistoryStart, oldHistoryEnd)
+func (m *migration) moveHistoryOf(slots ident.SlotSet, purpose use) error {
+	ranges, err := m.store.rangesOf(slots, oldHistoryStart, oldHistoryEnd)
 	if err != nil || len(ranges) == 0 {
 		return err
 	}
-	moved, err := s.writeHistory(purpose, func(add versionSink) error {
-		return s.eachIn(ranges, func(key, value []byte) error {
+	moved, err := m.store.writeHistory(purpose, func(add versionSink) error {
+		return m.store.eachIn(ranges, func(key, value []byte) error {
 			position, v, ok := decodeVersion(key, value, &slots)
 			if !ok {
 				return fmt.Errorf("%w: a row of the history is malformed", disk.ErrCorrupt)
@@ -107,12 +107,12 @@ func (s *Store) moveHistoryOf(slots ident.SlotSet, purpose use) error {
 	if err != nil {
 		return err
 	}
-	err = s.install(func(v *Layers) []*layer {
+	err = m.store.install(func(v *Layers) []*layer {
 		v.history = append(v.history, moved...)
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return s.deleteRanges(ranges)
+	return m.store.deleteRanges(ranges)
 }

@@ -39,7 +39,7 @@ func storeWithOldHistory(t *testing.T) (*vfs.MemFS, map[tuple.Revision]any) {
 		applyOne(s, change.Body{Kind: change.Write, Updates: updates})
 		snapshots[s.Applied()] = must.Get(scanAll(t, s, allSlots, s.Applied()))
 	}
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	var frames pipe
 	must.Get(s.Export(t.Context(), allSlots, frames.send))
 	must.Get(receive(t.Context(), frames.recv, io.Discard, func(key, value []byte) error { return s.db.Set(key, value, pebble.NoSync) }))

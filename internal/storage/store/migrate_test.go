@@ -117,7 +117,7 @@ func TestAFaultAtAnyWriteOfTheMigrationLosesNothing(t *testing.T) {
 	t.Parallel()
 	r, paths := loadReleased("format1"), newTally(t)
 	_, keys := isFormat(1, r.disk)
-	shares := func(mem vfs.FS) []string {
+	partitions := func(mem vfs.FS) []string {
 		names, _ := mem.List("data/shares") // There are none if it is missing.
 		return slices.Sorted(slices.Values(names))
 	}
@@ -134,13 +134,13 @@ func TestAFaultAtAnyWriteOfTheMigrationLosesNothing(t *testing.T) {
 		return err
 	}, func(t *testing.T, mem *vfs.MemFS) {
 		is, left := isFormat(1, mem)
-		if is && (!slices.Equal(left, keys) || !slices.Equal(shares(mem), shares(r.disk))) {
+		if is && (!slices.Equal(left, keys) || !slices.Equal(partitions(mem), partitions(r.disk))) {
 			t.Error("the release would open a store that the migration has changed")
 		}
 		segments, _ := mem.List("data/segments") // Likewise.
 		paths.note("the migration had not begun", is)
-		paths.note("it was half done", len(segments) > 0 && len(shares(mem)) > 0)
-		paths.note("it was done", len(shares(mem)) == 0)
+		paths.note("it was half done", len(segments) > 0 && len(partitions(mem)) > 0)
+		paths.note("it was done", len(partitions(mem)) == 0)
 		r.verify(t, mem)
 	})
 }

@@ -34,9 +34,9 @@ func (g *Gap) span() (first, last tuple.Revision) {
 }
 
 // Postpone lets Apply pass an import whose rows the slots lack. They must be filling.
-func (s *Store) Postpone(missing *MissingShareError) {
+func (s *Store) Postpone(missing *MissingPartitionError) {
 	// A merge that chose the slots earlier would give them a base that claims to have the import.
-	defer s.interruptMerges()()
+	defer s.merger.interrupt()()
 	s.headMu.Lock()
 	defer s.headMu.Unlock()
 	result := s.linked[missing.Revision]

@@ -19,7 +19,7 @@ func TestMendedSlotsStayUnreadIfTheHeadHasMetAnotherMissedImport(t *testing.T) {
 		{Revision: first, Body: change.Body{Kind: change.Import, Data: ImportID{1}.RecordData()}},
 		{Revision: first + 1, Body: change.Body{Kind: change.Import, Data: ImportID{2}.RecordData()}},
 	}
-	missing, _ := errors.AsType[*MissingShareError](s.Apply(records[:1]))
+	missing, _ := errors.AsType[*MissingPartitionError](s.Apply(records[:1]))
 	s.Hold(ident.SlotSet{}, allSlots)
 	s.Postpone(missing)
 	must.Do(s.Apply(records[:1]))
@@ -51,7 +51,7 @@ func TestAMissedPartReplacesAHeldOnesRowThoughItCameExpiredAndThePeerHasMerged(t
 	w.mergeAll()
 
 	w.stageParts(s, must.Get(LoadOf(&w.log[w.head()-1])), parts[:1])
-	missing, _ := errors.AsType[*MissingShareError](s.Apply(w.log))
+	missing, _ := errors.AsType[*MissingPartitionError](s.Apply(w.log))
 	s.Hold(ident.SlotSet{}, allSlots)
 	s.Postpone(missing)
 	must.Do(s.Apply(w.log))

@@ -177,7 +177,7 @@ func (w *world) load(parts [][]tuple.Tuple, stores ...*Store) {
 
 func (w *world) stageParts(s *Store, load Load, parts [][]tuple.Tuple) {
 	for _, i := range w.random.Perm(len(parts)) {
-		must.Do(stage(w, s, Share{ID: load.Parts[i], Slots: ident.AllSlots(), Expires: 1 << 40}, parts[i]))
+		must.Do(stage(w, s, Partition{ID: load.Parts[i], Slots: ident.AllSlots(), Expires: 1 << 40}, parts[i]))
 	}
 }
 
@@ -197,7 +197,7 @@ func (w *world) bulkImport() {
 			clashes[t.Key], tuples, updates = clash, append(tuples, t), append(updates, tuple.Update{Tuple: t})
 		}
 	}
-	must.Do(stage(w, w.store, Share{ID: id, Slots: ident.AllSlots(), Expires: 1 << 40}, tuples))
+	must.Do(stage(w, w.store, Partition{ID: id, Slots: ident.AllSlots(), Expires: 1 << 40}, tuples))
 	existing := must.Get(w.store.FindExisting(w.Context(), []ImportID{id}, ident.AllSlots(), w.head(), now))
 	switch {
 	case existing == nil && slices.Contains(slices.Collect(maps.Values(clashes)), true):
@@ -283,7 +283,7 @@ func (w *world) anyRevision() tuple.Revision {
 
 // mergeable returns the slots that the schedule could merge.
 func mergeable(s *Store) (slots ident.SlotSet) {
-	for _, b := range s.backlogs(s.Layers(), s.Applied(), 0) {
+	for _, b := range s.merger.backlogs(s.Layers(), s.Applied(), 0) {
 		slots = slots.Union(b.slots)
 	}
 	return slots
@@ -296,14 +296,14 @@ func (w *world) merge() {
 	must.Do(s.balance(w.Context(), overdue))
 	if s.governor.SetBusy(true); w.random.IntN(2) == 0 {
 		defer s.governor.SetBusy(false)
-		must.Get(s.mergeOnce(w.Context(), true))
+		must.Get(s.merger.mergeOnce(w.Context(), true))
 		return
 	}
 	s.governor.SetBusy(false)
 	w.paths.note("a merge has a later plan than the disk", s.Layers().SchemaRevision() > s.Applied())
 	oldestTime := must.Get(s.oldestTime())
 	w.paths.note("a merge removes expired rows", slices.ContainsFunc(s.Layers().all, func(l *layer) bool { return l.hasExpired(oldestTime) }))
-	must.Do(s.mergeBase(w.Context(), mergeable(s).Intersect(pick(w.random, w.slots(), ident.AllSlots())), sync.OnceFunc(func() {
+	must.Do(s.merger.mergeBase(w.Context(), mergeable(s).Intersect(pick(w.random, w.slots(), ident.AllSlots())), sync.OnceFunc(func() {
 		pick(w.random, w.write, w.write, func() { w.load(w.randomParts(), s) })()
 		w.catchUp(s)
 	})))
@@ -313,13 +313,13 @@ func (w *world) mergeImports() {
 	layers := w.store.Layers().importsToMerge(w.store.Applied(), true)
 	if layers != nil {
 		w.paths.note("the layers of several imports are merged", layers[0].First != layers[len(layers)-1].Last)
-		must.Do(w.store.mergeImports(w.Context(), layers, func() {}))
+		must.Do(w.store.merger.mergeImports(w.Context(), layers, func() {}))
 	}
 }
 
 func (w *world) joinAll() {
 	before := w.store.Layers().history
-	must.Do(w.store.joinAll(w.Context(), func() {}))
+	must.Do(w.store.merger.joinAll(w.Context(), func() {}))
 	after := w.store.Layers().history
 	w.paths.note("files of the history are joined", len(after) < len(before))
 	w.paths.note("a join leaves a file some of its slots", slices.ContainsFunc(after, func(l *layer) bool { return l.Slots.Len() < l.SlotCount }))

@@ -10,40 +10,40 @@ import (
 const nameIndexShare = 16
 
 // keepNamesIndexed indexes the tables that reads by prefix keep passing over, as far as the indexes fit. An index ends with its segment.
-func (s *Store) keepNamesIndexed(ctx context.Context) error {
+func (r *residency) keepNamesIndexed(ctx context.Context) error {
 	for {
 		select {
-		case <-s.prefixSought:
+		case <-r.prefixSought:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if err := s.indexNames(ctx, (*segment.Table).WantsNameIndex); err != nil {
+		if err := r.indexNames(ctx, (*segment.Table).WantsNameIndex); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Store) indexNames(ctx context.Context, wanted func(*segment.Table) bool) error {
-	layers, sizeBytes, maxBytes := s.layers.Load().all, 0, s.listBytes/nameIndexShare
+func (r *residency) indexNames(ctx context.Context, wanted func(*segment.Table) bool) error {
+	layers, sizeBytes, maxBytes := r.store.layers.Load().all, 0, r.listBytes/nameIndexShare
 	for _, l := range layers {
 		for _, t := range l.segment.Tables {
 			sizeBytes += t.NameIndexBytes()
 		}
 	}
-	s.nameIndexBytes.Store(int64(sizeBytes))
+	r.nameIndexBytes.Store(int64(sizeBytes))
 	for _, l := range layers {
 		for _, t := range l.segment.Tables {
-			if int(s.nameIndexBytes.Load()) >= maxBytes || !wanted(t) || !l.segment.Acquire() {
+			if int(r.nameIndexBytes.Load()) >= maxBytes || !wanted(t) || !l.segment.Acquire() {
 				continue
 			}
-			err := t.IndexNames(ctx, maxBytes, s.pacer(needed))
+			err := t.IndexNames(ctx, maxBytes, r.store.pacer(needed))
 			if l.segment.Release(); ctx.Err() != nil {
 				return ctx.Err()
 			}
 			if err != nil {
-				return s.failure.Check(err)
+				return r.store.failure.Check(err)
 			}
-			s.nameIndexBytes.Add(int64(t.NameIndexBytes()))
+			r.nameIndexBytes.Add(int64(t.NameIndexBytes()))
 		}
 	}
 	return nil

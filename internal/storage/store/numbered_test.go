@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/model/change"
 	formats "quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
@@ -23,7 +24,7 @@ func TestNumbersMakeRoomForListsAndChangeNone(t *testing.T) {
 		writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", doc), doc, doc+10, false)
 	}
 	for shard := range shards {
-		must.Do(s.mergeBase(t.Context(), slotsOfShard(shard), func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), slotsOfShard(shard), func() {}))
 	}
 	must.Do(s.balance(t.Context(), overdue))
 	var want [docs]list.List
@@ -68,7 +69,7 @@ func TestNumbersMakeRoomForListsAndChangeNone(t *testing.T) {
 func TestListsThatRetainTheirSubjectsStayInMemoryUnderANewArrow(t *testing.T) {
 	s := groupsStore(t)
 	writeRange(s, viewer, 0, 10, false)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	writeRange(s, viewer, 0, 2, true)
 	text := groupsSchema + "\ndefinition file { relation doc: doc\n permission view = doc->viewer }"
 	applyOne(s, change.Body{Kind: change.Schema, Text: change.MarkSchema(change.WithRetained(text, []string{"doc#viewer@user"}), formats.Newest)})
@@ -84,7 +85,7 @@ func TestListsThatRetainTheirSubjectsStayInMemoryUnderANewArrow(t *testing.T) {
 				t.Errorf("the list of user:%s is in memory: %v, with %d entries", user, ok, l.Count())
 			}
 		}
-		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	}
 }
 
@@ -95,7 +96,7 @@ func TestNumberedListsBorrowFromTheDeltaWhichIsThenMergedSooner(t *testing.T) {
 		writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", doc), doc, doc+10, false)
 	}
 	for shard := range shards {
-		must.Do(s.mergeBase(t.Context(), slotsOfShard(shard), func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), slotsOfShard(shard), func() {}))
 	}
 	balance := func() Memory {
 		must.Do(s.balance(t.Context(), overdue))
@@ -108,7 +109,7 @@ func TestNumberedListsBorrowFromTheDeltaWhichIsThenMergedSooner(t *testing.T) {
 		writeRange(s, fmt.Sprintf("doc:new%d#viewer@user:0", n), 0, 10, false)
 	}
 	isCrowded := func() bool {
-		return slices.ContainsFunc(s.backlogs(s.Layers(), s.Applied(), 0), func(b backlog) bool { return b.crowded })
+		return slices.ContainsFunc(s.merger.backlogs(s.Layers(), s.Applied(), 0), func(b backlog) bool { return b.crowded })
 	}
 	for _, c := range []struct {
 		percent       int
@@ -128,7 +129,7 @@ func TestSparedListsDoNotPushOthersOutAtAChangeOfSchema(t *testing.T) {
 	s := groupsStore(t)
 	writeRange(s, viewer, 0, 50, false)
 	writeRange(s, "group:staff#member@user:0", 0, 10, false)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	v := s.Layers()
 	spared := Spared{Tables: slices.Repeat([]bool{true}, 2*len(v.plan.Types)), SchemaRevision: v.schemaRevision, Plan: v.plan}
 	spared.Tables[refOf(s, "doc", "plan").Table] = false
@@ -140,5 +141,35 @@ func TestSparedListsDoNotPushOthersOutAtAChangeOfSchema(t *testing.T) {
 		if _, ok := s.Layers().InPlace(refOf(s, "doc", "plan"), s.Applied()); !ok {
 			t.Errorf("the document's list has left memory, under the schema %s", text)
 		}
+	}
+}
+
+func TestSparedListsWaitIdlyWhileSlotsAreFilled(t *testing.T) {
+	s := groupsStore(t)
+	writeRange(s, "doc:plan#viewer@user:0", 0, 10, false)
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
+	v, ref := s.Layers(), refOf(s, "doc", "plan")
+	for _, l := range v.all {
+		for _, table := range l.segment.Tables {
+			table.Unload()
+		}
+	}
+	s.Spare(Spared{Tables: slices.Repeat([]bool{true}, 2*len(v.plan.Types)), SchemaRevision: v.schemaRevision})
+	filling := slotsOfShard((shardOf(ref.ID.Slot()) + 1) % shards)
+	isLoadedAtRest := func() bool {
+		for rounds := 0; len(s.layersChanged) > 0; rounds++ {
+			if <-s.layersChanged; rounds == 10 {
+				t.Fatal("each choice of lists asks for another")
+			}
+			must.Do(s.balance(t.Context(), needed))
+		}
+		_, ok := s.Layers().InPlace(ref, s.Applied())
+		return ok
+	}
+	if s.Hold(allSlots.Minus(filling), filling); isLoadedAtRest() {
+		t.Error("a spared list was loaded while slots were being filled")
+	}
+	if s.Hold(allSlots, ident.SlotSet{}); !isLoadedAtRest() {
+		t.Error("a spared list was never loaded")
 	}
 }

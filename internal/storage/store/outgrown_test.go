@@ -35,7 +35,7 @@ func TestListsStopLoadingOnceTheirRoomHasBeenReserved(t *testing.T) {
 	files := min(16*runtime.GOMAXPROCS(0), ident.Slots)
 	importTuples(t, s, numbered("doc:%d#viewer@user:ana", 0, 8*files))
 	for i := range files {
-		must.Do(s.mergeBase(t.Context(), slotRange(i*(ident.Slots/files), ident.Slots/files), func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), slotRange(i*(ident.Slots/files), ident.Slots/files), func() {}))
 	}
 	s.Reserve(2 * s.ListBytes())
 	must.Do(s.balance(t.Context(), overdue))

@@ -26,12 +26,12 @@ func (l *layer) needsMergingWith(other *layer) bool {
 }
 
 // promote makes bases of the promotable layers. The caller has the turn to merge.
-func (s *Store) promote() error {
-	durable, err := s.Sync()
+func (m *merger) promote() error {
+	durable, err := m.store.Sync()
 	if err != nil {
 		return err
 	}
-	return s.install(func(v *Layers) (spent []*layer) {
+	return m.store.install(func(v *Layers) (spent []*layer) {
 		for next := v.promotable(durable); next != nil; next = v.promotable(durable) {
 			base := *next
 			base.First, v.all = 0, slices.DeleteFunc(v.all, func(l *layer) bool { return l == next })

@@ -16,8 +16,8 @@ import (
 type keyRange [2][]byte
 
 // rangesOf returns ranges that cover the keys of some slots, between two bounds, and no other slot's.
-func (s *Store) rangesOf(slots ident.SlotSet, lower, upper []byte) (ranges []keyRange, _ error) {
-	err := s.iterate(within(lower, upper), func(it *pebble.Iterator) {
+func (d *database) rangesOf(slots ident.SlotSet, lower, upper []byte) (ranges []keyRange, _ error) {
+	err := d.iterate(within(lower, upper), func(it *pebble.Iterator) {
 		for valid := it.First(); valid; {
 			key := it.Key()
 			end := row.AnchorOf(key).Slot()
@@ -36,9 +36,9 @@ func (s *Store) rangesOf(slots ident.SlotSet, lower, upper []byte) (ranges []key
 }
 
 // eachIn visits the keys in the ranges, until visit returns an error.
-func (s *Store) eachIn(ranges []keyRange, visit func(key, value []byte) error) (visitErr error) {
+func (d *database) eachIn(ranges []keyRange, visit func(key, value []byte) error) (visitErr error) {
 	for _, r := range ranges {
-		err := s.iterate(within(r[0], r[1]), func(it *pebble.Iterator) {
+		err := d.iterate(within(r[0], r[1]), func(it *pebble.Iterator) {
 			for valid := it.First(); valid && visitErr == nil; valid = it.Next() {
 				visitErr = visit(it.Key(), it.Value())
 			}
@@ -50,21 +50,21 @@ func (s *Store) eachIn(ranges []keyRange, visit func(key, value []byte) error) (
 	return nil
 }
 
-func (s *Store) deleteRanges(ranges []keyRange) error {
-	err := s.write(pebble.NoSync, func(b *batch) {
+func (d *database) deleteRanges(ranges []keyRange) error {
+	err := d.write(pebble.NoSync, func(b *batch) {
 		for _, r := range ranges {
 			b.deleteRange(r[0], r[1])
 		}
 	})
-	return cmp.Or(err, s.flush())
+	return cmp.Or(err, d.flush())
 }
 
 // flush moves range deletions out of the write buffer, so that Pebble drops the tables that they cover.
-func (s *Store) flush() error {
-	if err := s.enter(); err != nil {
+func (d *database) flush() error {
+	if err := d.enter(); err != nil {
 		return err
 	}
-	defer s.gate.leave()
-	_, err := s.db.AsyncFlush()
-	return s.failure.Check(err)
+	defer d.gate.leave()
+	_, err := d.db.AsyncFlush()
+	return d.failure.Check(err)
 }

@@ -57,7 +57,7 @@ func (d *hastyDisk) afterCrash() *vfs.MemFS {
 	return left
 }
 
-// takeover is an import that is committed while a node takes over slots. The node has been sent its share of them all.
+// takeover is an import that is committed while a node takes over slots. The node has been sent its partition of them all.
 type takeover struct {
 	*testing.T
 	// The node has the own slots, finishes copying the copied ones, gives up on the dropped ones, and has not begun the rest.
@@ -75,7 +75,7 @@ func newTakeover(t *testing.T) *takeover {
 	o := &takeover{T: t, own: slotRange(0, quarter), copied: slotRange(quarter, quarter), dropped: slotRange(2*quarter, quarter), staged: vfs.NewCrashableMem()}
 	node, source := newStore(t, o.staged), newStore(t, vfs.NewMem())
 	for _, s := range []*Store{node, source} {
-		o.order, o.abandoned = pileUp(t, s, ImportID{1}, viewers(12)), pileUp(t, s, ImportID{2}, viewers(2))
+		o.order, o.abandoned = spillParts(t, s, ImportID{1}, viewers(12)), spillParts(t, s, ImportID{2}, viewers(2))
 		for first := 0; first < ident.Slots; first += quarter {
 			must.Do(s.Sort(t.Context(), o.order, slotRange(first, quarter), 0))
 			must.Do(s.Sort(t.Context(), o.abandoned, slotRange(first, quarter), 0))
@@ -109,11 +109,11 @@ func (o *takeover) run(before func(*hastyDisk, errorfs.Op) error) (_ *vfs.MemFS,
 		func() error { s.Hold(o.own, o.copied); return s.Drop(o.dropped) },
 		func() error { _, err := s.Ingest(o.Context(), o.copied, frames.recv); return err },
 		func() error { s.Hold(whole, ident.SlotSet{}); return s.Apply(o.log) },
-		func() error { return s.Abandon(o.abandoned.Pile, 0) },
-		func() error { return s.Abandon(o.order.Pile, 0) },
-		s.promote,
-		func() error { return s.mergeBase(o.Context(), whole, func() {}) },
-		func() error { return s.joinAll(o.Context(), func() {}) },
+		func() error { return s.Abandon(o.abandoned.Spill, 0) },
+		func() error { return s.Abandon(o.order.Spill, 0) },
+		s.merger.promote,
+		func() error { return s.merger.mergeBase(o.Context(), whole, func() {}) },
+		func() error { return s.merger.joinAll(o.Context(), func() {}) },
 		func() error { return s.CollectGarbage(o.Context(), 3) },
 		func() error { _, err := s.Sync(); return err },
 	} {
@@ -131,17 +131,17 @@ func (o *takeover) run(before func(*hastyDisk, errorfs.Op) error) (_ *vfs.MemFS,
 	return left, err
 }
 
-// verify requires each share to be whole or gone, and the import to survive.
+// verify requires each partition to be whole or gone, and the import to survive.
 func (o *takeover) verify(when string, disk *vfs.MemFS) {
 	s, err := tryOpen(disk)
 	if err != nil {
 		o.Fatalf("%s: %v", when, err)
 	}
 	defer s.Close()
-	if left := s.slotsOfShare(o.abandoned.Share()); !left.Empty() && left != allSlots {
+	if left := s.slotsOfPartition(o.abandoned.Partition()); !left.Empty() && left != allSlots {
 		o.Fatalf("%s: a share that was being removed is left with %d slots", when, left.Len())
 	}
-	if left := s.slotsOfShare(o.order.Share()); s.Applied() < 2 && left != allSlots {
+	if left := s.slotsOfPartition(o.order.Partition()); s.Applied() < 2 && left != allSlots {
 		o.Fatalf("%s: the import's share is left with %d slots", when, left.Len())
 	}
 	o.replay(when, s)
@@ -172,7 +172,7 @@ func TestNoFileGoesWhileACrashWouldLeaveItNamed(t *testing.T) {
 	}
 }
 
-func TestASyncThatFailsOnceStopsTheStoreAndCostsNoShare(t *testing.T) {
+func TestASyncThatFailsOnceStopsTheStoreAndCostsNoPartition(t *testing.T) {
 	o := newTakeover(t)
 	for failing := int64(1); ; failing++ {
 		var syncs atomic.Int64
@@ -192,22 +192,22 @@ func TestASyncThatFailsOnceStopsTheStoreAndCostsNoShare(t *testing.T) {
 	}
 }
 
-func TestAShareThatHasLostAFileKeepsItsOtherSlots(t *testing.T) {
+func TestAPartitionThatHasLostAFileKeepsItsOtherSlots(t *testing.T) {
 	o := newTakeover(t)
 	s := openStore(t, o.staged)
-	layers := s.shares.byID[o.order.Share()].layers()
+	layers := s.partitions.byID[o.order.Partition()].layers()
 	lost := layers[len(layers)-1]
 	must.Do(s.Close())
 	must.Do(o.staged.Remove(s.pathOf(lost)))
 	must.Do(openStore(t, o.staged).Close())
 	s = openStore(t, o.staged)
-	if missing, ok := errors.AsType[*MissingShareError](s.Apply(o.log)); !ok || missing.Slots != lost.Slots {
+	if missing, ok := errors.AsType[*MissingPartitionError](s.Apply(o.log)); !ok || missing.Slots != lost.Slots {
 		t.Fatalf("without the file of %d slots: %v", lost.Slots.Len(), missing)
 	}
 	o.replay("without another file", s)
 }
 
-func TestAStrayFileAmongThePilesIsLeftAlone(t *testing.T) {
+func TestAStrayFileAmongTheSpillsIsLeftAlone(t *testing.T) {
 	o := newTakeover(t)
 	must.Do(must.Get(o.staged.Create("data/piles/notes", vfs.WriteCategoryUnspecified)).Close())
 	o.verify("with a stray file", o.staged)

@@ -51,7 +51,7 @@ func TestScansOfRewrittenRowsDoNotGrowDearer(t *testing.T) {
 			}
 			dearest = max(dearest, work.dead)
 			// On a node that is short of time, merges never seem rested.
-			if must.Get(s.mergeOnce(t.Context(), false)) != unneeded {
+			if must.Get(s.merger.mergeOnce(t.Context(), false)) != unneeded {
 				merges++
 			}
 		}
@@ -86,7 +86,7 @@ func TestAScanTakesShortStepsOverRowsThatAreGone(t *testing.T) {
 	s := groupsStore(t)
 	before := s.Applied()
 	writeRange(s, viewer, 0, versions, false)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	if work := scanDocs(s, before); work.found != 0 || work.steps < versions/256 {
 		t.Errorf("not yet written: %+v", work)
 	}

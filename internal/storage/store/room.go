@@ -29,9 +29,11 @@ const (
 
 // room is the state of the store's checks on space.
 type room struct {
-	// arrivingBytes is the size of the shares that are being written.
+	// arrivingBytes is the size of the partitions that are being written.
 	arrivingBytes atomic.Int64
 	gauge         disk.Gauge
+	// looking is set during a look in the background.
+	looking atomic.Bool
 }
 
 // checkRoom returns disk.ErrNoRoom if the disk is too full for a use, or would be after so many bytes more.
@@ -70,7 +72,7 @@ func (s *Store) mergeBytes() int64 {
 			largest = max(largest, l.segment.SizeBytes)
 		}
 	}
-	return max(2*all/shards, largest) + int64(v.rows.Size(allSlots).FileBytes+2*v.rows.UnwrittenBytes())
+	return max(2*all/shards, largest) + int64(v.rows.FileBytes()+2*v.rows.UnwrittenBytes())
 }
 
 // importedBytes measures the segments of imports, staged or committed, that are freed only once every shard has been merged.
@@ -86,13 +88,25 @@ func (s *Store) importedBytes() (size int64) {
 // gauge returns the store's, with a recent look at the disk.
 func (s *Store) gauge() *disk.Gauge {
 	if s.room.gauge.Due() {
-		s.room.gauge.Note(disk.Measure(s.fs, s.dir), s.mergeBytes())
+		s.lookAtDisk()
 	}
 	return &s.room.gauge
 }
 
-// KnowsRoom reports whether the last look at the disk still serves Admit.
-func (s *Store) KnowsRoom() bool { return !s.room.gauge.Due() }
+func (s *Store) lookAtDisk() { s.room.gauge.Note(disk.Measure(s.fs, s.dir), s.mergeBytes()) }
+
+// KnowsRoom reports whether the last look at the disk still serves Admit. If it soon will not, the next begins in
+// the background, so that no write of a steady flow needs a goroutine to wait for one.
+func (s *Store) KnowsRoom() bool {
+	age := s.room.gauge.Age()
+	if disk.LookLife*3/4 <= age && age < disk.LookLife && s.room.looking.CompareAndSwap(false, true) {
+		go func() {
+			defer s.room.looking.Store(false)
+			s.lookAtDisk()
+		}()
+	}
+	return age < disk.LookLife
+}
 
 // Admit returns disk.ErrNoRoom if the node should not make a proposal. It is cheap.
 func (s *Store) Admit(p *change.Proposal) error {
@@ -105,9 +119,9 @@ func (s *Store) Cramped() bool { return s.gauge().Least() > change.Adding }
 // wasCramped is Cramped as of the last look. A look taken just before the log is replayed would admit too much after it.
 func (s *Store) wasCramped() bool { return s.room.gauge.Least() > change.Adding }
 
-// checkRoomForShare bounds the open files of shares, which last for a day if their client goes away.
-func (s *Store) checkRoomForShare() error {
-	if limit := config.MaxOpenFiles() / 4; s.Staged() >= limit {
+// checkRoomForPartition bounds the open files of partitions, which last for a day if their client goes away.
+func (st *staging) checkRoomForPartition() error {
+	if limit := config.MaxOpenFiles() / 4; st.Staged() >= limit {
 		return fmt.Errorf("%w: %d parts of imports are staged, which is a quarter of the limit on open files", disk.ErrNoRoom, limit)
 	}
 	return nil

@@ -19,7 +19,7 @@ func TestDeletedRowsAreFreedOnADiskThatAnotherProgramHasFilled(t *testing.T) {
 		writeRange(s, viewer, 1, 1000, true)
 		cramped.freeBytes.Store(50 << 20)
 		must.Do(s.CollectGarbage(t.Context(), s.Applied()))
-		if err := s.mergeBase(t.Context(), allSlots, func() {}); err != nil {
+		if err := s.merger.mergeBase(t.Context(), allSlots, func() {}); err != nil {
 			t.Errorf("the deleted rows cannot be merged away: %v", err)
 		}
 	})

@@ -51,7 +51,7 @@ func pebbleWritten(s *Store) int64 {
 func joinUntilDone(t *testing.T, s *Store) {
 	for before := (*Layers)(nil); before != s.Layers(); {
 		before = s.Layers()
-		must.Do(s.joinAll(t.Context(), func() {}))
+		must.Do(s.merger.joinAll(t.Context(), func() {}))
 	}
 }
 
@@ -68,7 +68,7 @@ func freeHistory(t *testing.T, freeBytes uint64) {
 	writeRange(s, viewer, 100, manyViewers, true)
 	oldest := s.Applied()
 	writeRange(s, viewer, 0, 100, true)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	cramped.freeBytes.Store(freeBytes)
 	had, before := historyOnDisk(s), cramped.writtenBytes.Load()+pebbleWritten(s)
 	must.Do(s.CollectGarbage(t.Context(), oldest))
@@ -82,7 +82,7 @@ func freeHistory(t *testing.T, freeBytes uint64) {
 	}
 }
 
-func TestAnAbandonedShareGoesAtOnceUnlessACommitMayCountOnIt(t *testing.T) {
+func TestAnAbandonedPartitionGoesAtOnceUnlessACommitMayCountOnIt(t *testing.T) {
 	s := groupsStore(t)
 	ids := stageViewers(t, s, 10, 1, 2)
 	unchanged := func(expires tuple.Time) tuple.Time { return expires }
@@ -110,13 +110,13 @@ func TestAMergeStopsAtTheFloorThoughAllThatItWritesIsHistory(t *testing.T) {
 	s.fs = shrinkingFS{s.fs, func() int64 { return 64<<20 + spareBytes - (written() - before) }}
 	for range 3 {
 		before = written()
-		err := s.mergeBase(t.Context(), allSlots, func() {})
+		err := s.merger.mergeBase(t.Context(), allSlots, func() {})
 		if !errors.Is(err, disk.ErrNoRoom) || written()-before > spareBytes || historyOnDisk(s) > 0 {
 			t.Fatalf("with %d bytes to spare, a merge wrote %d and ended with %v", spareBytes, written()-before, err)
 		}
 	}
 	s.fs = s.fs.(shrinkingFS).FS
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	for back, want := range []int{0, 1000, 0, 1000} {
 		if got := listViewers(t, s, s.Applied()-tuple.Revision(back)); got != want {
 			t.Errorf("%d revisions back there are %d viewers", back, got)
@@ -144,7 +144,7 @@ func TestACrampedStoreFreesItsDeltaThoughRevocationsGoOn(t *testing.T) {
 	_, _, full := s.files.Span()
 	for round := range 4 * shards {
 		writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", round), 0, 1, true)
-		must.Get(s.mergeOnce(t.Context(), true))
+		must.Get(s.merger.mergeOnce(t.Context(), true))
 		writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", round), 1, 2, true)
 		must.Get(s.Sync())
 	}
@@ -157,7 +157,7 @@ func TestACrampedStoreGetsBackTheSpaceOfDroppedSlots(t *testing.T) {
 	s := groupsStore(t)
 	writeRange(s, viewer, 0, manyViewers, false)
 	writeRange(s, viewer, 0, manyViewers, true)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	had := historyOnDisk(s)
 	s.fs = shrinkingFS{s.fs, func() int64 { return 65 << 20 }}
 	s.room.gauge.Note(disk.Measure(s.fs, s.dir), 0)
@@ -177,7 +177,7 @@ func TestAJoinWaitsForRoomThatWritesDoNotNeed(t *testing.T) {
 	s := groupsStore(t)
 	for range 3 {
 		writeRange(s, viewer, 0, 20_000, false)
-		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	}
 	counted := s.fs.(*countingFS)
 	before := counted.writtenBytes.Load()
@@ -208,14 +208,14 @@ func TestJoinsThatHaveNoRoomStopAtTheirFloorAndGoOnLater(t *testing.T) {
 		writeRange(s, viewer, 0, 1, true)
 		oldest := s.Applied()
 		writeRange(s, viewer, 0, 1000, true)
-		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 		must.Do(s.CollectGarbage(t.Context(), oldest))
 		cramped := &crampedFS{countingFS: s.fs.(*countingFS)}
 		cramped.freeBytes.Store(32 << 20)
 		s.fs = cramped
 		before := cramped.writtenBytes.Load()
 		go func() {
-			if err := s.keepJoining(t.Context()); !errors.Is(err, context.Canceled) {
+			if err := s.merger.keepJoining(t.Context()); !errors.Is(err, context.Canceled) {
 				t.Error(err)
 			}
 		}()
@@ -237,7 +237,7 @@ func TestGarbageWaitsForRoomThatWritesDoNotNeedUntilTheyAreRefusedAnyway(t *test
 	for range 10 {
 		writeRange(s, viewer, 0, 2000, false)
 	}
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	oldest := s.Layers().history[0].First
 	must.Do(s.CollectGarbage(t.Context(), oldest))
 	counted, crowded := s.fs, slotRange(int(refOf(s, "doc", "plan").ID.Slot()), 1)
@@ -249,7 +249,7 @@ func TestGarbageWaitsForRoomThatWritesDoNotNeedUntilTheyAreRefusedAnyway(t *test
 		}
 		s.fs = smallFS{counted, space}
 		s.room.gauge.Note(space, s.mergeBytes())
-		err := s.joinAll(t.Context(), func() {})
+		err := s.merger.joinAll(t.Context(), func() {})
 		freed := s.Layers().oldestWithGarbage(crowded, oldest) == nil
 		if freed != cramped || s.Cramped() != cramped || errors.Is(err, disk.ErrNoRoom) == cramped {
 			t.Errorf("writes are refused: %v, the file was written again: %v, and the joins gave %v", s.Cramped(), freed, err)
@@ -262,7 +262,7 @@ func TestAnImportNeedsNoRoomForTheHistory(t *testing.T) {
 	for range 2 {
 		writeRange(s, viewer, 0, 1000, false)
 	}
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	space := disk.Space{TotalBytes: 1 << 30}
 	space.FreeBytes = space.ReserveBytes() + s.mergeBytes() + historyOnDisk(s)
 	s.fs = smallFS{s.fs, space}

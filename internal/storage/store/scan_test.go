@@ -44,7 +44,7 @@ func TestAFilterReadsLittleMoreThanItReturns(t *testing.T) {
 	touchAll(s, slices.Concat(
 		numbered("doc:d%d#viewer@user:ana", 0, 30_000), numbered("team:all#member@user:u%d", 0, 60_000),
 		numbered("doc:d%d#banned@user:bo", 7, 9), numbered("doc:d%d#viewer@team:all#member", 9, 10)))
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	read := func(f tuple.Filter) (rows int, sizeBytes int64) {
 		before := s.fs.(*countingFS).readBytes.Load()
 		must.Do(s.Scan(t.Context(), f, allSlots, s.Applied(), nil, func(row.Position, tuple.Tuple) bool { rows++; return true }))
@@ -176,7 +176,7 @@ func TestAFilterThatPassesOverBlocksMissesNothing(t *testing.T) {
 		}
 		for round, count := range []int{8000, 3000, 20, 500} {
 			if w.write(count); round < 3 {
-				must.Do(w.store.mergeBase(t.Context(), allSlots, func() {}))
+				must.Do(w.store.merger.mergeBase(t.Context(), allSlots, func() {}))
 			}
 			if round > 0 {
 				must.Do(w.store.indexNames(t.Context(), func(*segment.Table) bool { return true }))

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -43,6 +45,29 @@ const (
 	scheduleEvery = time.Second
 )
 
+// merger decides which layers to merge and which files of the history to join, and does that.
+type merger struct {
+	store *Store
+	// largeListBytes is the constant, unless a test has lowered it.
+	largeListBytes int
+	// turn is held by the merges in progress, or by whoever adds or removes slots.
+	turn         *semaphore.Weighted
+	cancel       atomic.Pointer[context.CancelFunc]
+	interrupters atomic.Int32
+	// deadShards has a bit for each shard in which a read met many deletions, or many rows of the delta.
+	deadShards atomic.Uint64
+	// deadRead counts the deletions and replaced versions that reads have met in each shard, since it was merged.
+	deadRead                [shards]atomic.Int64
+	mergeWanted, joinWanted chan struct{}
+}
+
+func newMerger(s *Store) *merger {
+	return &merger{
+		store: s, largeListBytes: largeListBytes, turn: semaphore.NewWeighted(1),
+		mergeWanted: make(chan struct{}, 1), joinWanted: make(chan struct{}, 1),
+	}
+}
+
 // urgency says why a shard should be merged.
 type urgency int
 
@@ -75,26 +100,16 @@ func (b *backlog) isPaidFor(deadRead int64) bool {
 	return b.written > 0 && deadRead >= mergeCostFactor*int64(DefaultMergeRows+b.base+b.imported+b.written)
 }
 
-// Run merges, joins, and keeps lists in memory, until the context ends or the disk fails.
-func (s *Store) Run(ctx context.Context) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.keepLoaded(ctx) })
-	group.Go(func() error { return s.keepNamesIndexed(ctx) })
-	group.Go(func() error { return s.keepMerging(ctx) })
-	group.Go(func() error { return s.keepJoining(ctx) })
-	return group.Wait()
-}
-
-func (s *Store) keepMerging(ctx context.Context) error {
+func (m *merger) keepMerging(ctx context.Context) error {
 	var rested time.Time
 	for {
-		if err := s.removePiles(func(p *pile) bool { return p.committed }); err != nil {
+		if err := m.store.removeSpills(func(p *spill) bool { return p.committed }); err != nil {
 			return err
 		}
 		began := time.Now()
-		merged, err := s.mergeOnce(ctx, !began.Before(rested))
+		merged, err := m.mergeOnce(ctx, !began.Before(rested))
 		if errors.Is(err, disk.ErrNoRoom) {
-			s.logger.Warn("merges have stopped; free some of the disk, or give the node a larger one", "cause", err)
+			m.store.logger.Warn("merges have stopped; free some of the disk, or give the node a larger one", "cause", err)
 			pause.For(ctx, disk.NoRoomPause)
 			err = ctx.Err()
 		}
@@ -105,7 +120,7 @@ func (s *Store) keepMerging(ctx context.Context) error {
 			rested = time.Now().Add(24 * time.Since(began))
 		} else {
 			select {
-			case <-s.mergeWanted:
+			case <-m.mergeWanted:
 			case <-time.After(scheduleEvery):
 			case <-ctx.Done():
 				return ctx.Err()
@@ -115,69 +130,71 @@ func (s *Store) keepMerging(ctx context.Context) error {
 }
 
 // mergeOnce does the most urgent merges, and returns how urgent they were.
-func (s *Store) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
-	merging, end, err := s.takeMergeTurn(ctx)
+func (m *merger) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
+	merging, end, err := m.takeTurn(ctx)
 	if err != nil {
 		return unneeded, err
 	}
 	defer end()
-	oldestTime, err := s.oldestTime()
+	oldestTime, err := m.store.oldestTime()
 	if err != nil {
 		return unneeded, err
 	}
-	v, applied := s.layers.Load(), s.Applied()
+	v, applied := m.store.layers.Load(), m.store.Applied()
 	if v.promotable(applied) != nil {
-		return needed, s.promote()
+		return needed, m.promote()
 	}
-	backlogs := s.backlogs(v, applied, oldestTime)
-	most, imports := backlogs[0].urgency, v.importsToMerge(applied, s.governor.Busy())
+	backlogs := m.backlogs(v, applied, oldestTime)
+	most, imports := backlogs[0].urgency, v.importsToMerge(applied, m.store.governor.Busy())
 	switch {
 	case imports != nil && (most < needed || (most == needed && (!backlogs[0].crowded || v.mergeableDepth() > importDepth/2))):
-		most, err = needed, s.mergeImports(merging, imports, s.pacer(needed))
+		most, err = needed, m.mergeImports(merging, imports, m.store.pacer(needed))
 	case most == unneeded || (most == worthwhile && !rested):
 		return unneeded, nil
 	default:
-		err = s.mergeBases(merging, backlogs, most)
+		err = m.mergeBases(merging, backlogs, most)
 	}
-	if err != nil && merging.Err() != nil && s.Err() == nil {
+	if err != nil && merging.Err() != nil && m.store.Err() == nil {
 		return unneeded, ctx.Err() // It gave up its turn.
 	}
 	return most, err
 }
 
 // mergeBases merges the first few of the shards that are so urgent.
-func (s *Store) mergeBases(ctx context.Context, backlogs []backlog, level urgency) error {
+func (m *merger) mergeBases(ctx context.Context, backlogs []backlog, level urgency) error {
 	workers := 1
 	if level > worthwhile {
 		workers = max(1, runtime.GOMAXPROCS(0)/2)
 	}
 	fileRows := smallFileRows
-	if s.Cramped() {
+	if m.store.Cramped() {
 		fileRows = 1
 	}
 	var merges errgroup.Group
 	for ; workers > 0 && len(backlogs) > 0 && backlogs[0].urgency == level; workers-- {
 		var slots ident.SlotSet
-		rows, listBytes := 0, 0
+		rows, listBytes, isRoutine := 0, 0, level < overdue
 		for ; rows < fileRows && len(backlogs) > 0 && backlogs[0].urgency == level; backlogs = backlogs[1:] {
 			b := &backlogs[0]
 			slots, rows, listBytes = slots.Union(b.slots), rows+b.base+b.imported+b.written, listBytes+b.listBytes
-			s.deadShards.And(^(uint64(1) << shardOf(nextSlot(&b.slots, 0))))
+			shard := shardOf(nextSlot(&b.slots, 0))
+			slowsReads := m.deadShards.And(^(uint64(1)<<shard))>>shard&1 != 0 || b.isPaidFor(m.deadRead[shard].Load())
+			isRoutine = isRoutine && !slowsReads && (b.crowded || level == worthwhile)
 		}
-		parts := max(rows/largeFileRows, listBytes/s.largeListBytes) + 1
-		merges.Go(func() error { return s.mergeInParts(ctx, slots, parts, s.pacer(level)) })
+		parts := max(rows/largeFileRows, listBytes/m.largeListBytes) + 1
+		merges.Go(func() error { return m.mergeInParts(ctx, slots, parts, m.pacer(level, isRoutine)) })
 	}
 	return merges.Wait()
 }
 
 // mergeInParts gives each of about so many parts of the slots a base of its own.
-func (s *Store) mergeInParts(ctx context.Context, slots ident.SlotSet, parts int, pace func()) error {
+func (m *merger) mergeInParts(ctx context.Context, slots ident.SlotSet, parts int, pace func()) error {
 	for some := range slices.Chunk(slices.Collect(slots.All()), max(slots.Len()/parts, 1)) {
 		var part ident.SlotSet
 		for _, slot := range some {
 			part.Add(slot)
 		}
-		if err := s.mergeBase(ctx, part, pace); err != nil {
+		if err := m.mergeBase(ctx, part, pace); err != nil {
 			return err
 		}
 	}
@@ -185,22 +202,25 @@ func (s *Store) mergeInParts(ctx context.Context, slots ident.SlotSet, parts int
 }
 
 // backlogs returns one for each shard, the most urgent first.
-func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Time) []backlog {
-	debt, mergeable, busy := s.debt(v), v.mergeable(), s.governor.Busy()
+func (m *merger) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Time) []backlog {
+	debt, mergeable, busy := m.store.debt(v), v.mergeable(), m.store.governor.Busy()
+	step := m.store.pacer(needed) // All this takes about a millisecond.
 	var deltaBytes [shards]int
 	var written [shards]delta.Size
 	for shard := range written {
+		step()
 		if written[shard] = v.rows.Size(mergeable.Intersect(slotsOfShard(shard))); written[shard].Rows > 0 {
 			deltaBytes[shard] = written[shard].MemoryBytes + v.deltas[shard].SizeBytes()
 		}
 	}
 	largest := slices.Max(deltaBytes[:])
-	afterLoad := !busy && !s.Loading()
-	start, firstEnd, end := s.files.Span()
-	mostlyMerged := end-start > int64(2*s.deltaFileBytes()+3*v.rows.Size(allSlots).FileBytes)
-	sprawling := mostlyMerged || (end-start > crampedDeltaBytes && s.Cramped())
+	afterLoad := !busy && !m.store.Loading()
+	start, firstEnd, end := m.store.files.Span()
+	mostlyMerged := end-start > int64(2*m.store.deltaFileBytes()+3*v.rows.FileBytes())
+	sprawling := mostlyMerged || m.store.deltaHasOldRows() || (end-start > crampedDeltaBytes && m.store.Cramped())
 	backlogs := make([]backlog, shards)
 	for shard := range backlogs {
+		step()
 		b := &backlogs[shard]
 		var behind, stale, deep, hindering, expired, wasteful bool
 		for slot := range mergeable.Intersect(slotsOfShard(shard)).All() {
@@ -215,7 +235,7 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 			}
 		}
 		for _, l := range v.all {
-			if l.Last > applied || l.Slots.Intersect(b.slots).Empty() {
+			if l.Last > applied || l.Slots[shard]&b.slots[shard] == 0 {
 				continue
 			}
 			b.listBytes += l.listBytesIn(b.slots)
@@ -225,24 +245,24 @@ func (s *Store) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Tim
 				b.imported += l.rowsIn(b.slots)
 			}
 			stale = stale || slices.ContainsFunc(l.tables, func(t boundTable) bool { return t.stale })
-			expired = expired || (l.Last <= s.Oldest() && l.hasExpired(oldestTime))
-			wasteful = wasteful || 2*l.Slots.Len() < l.SlotCount || !l.segment.IsCurrent()
+			expired = expired || (l.Last <= m.store.Oldest() && l.hasExpired(oldestTime))
+			wasteful = wasteful || 2*l.Slots.Len() < l.SlotCount || (l.hasLostSlots() && l.Last < m.store.Oldest()) || !l.segment.IsCurrent()
 		}
 		if behind { // Otherwise all the delta's rows are ahead of the disk, and no merge could take them.
 			b.written = written[shard].Rows
 			pinsFirstFile := written[shard].Offset < firstEnd
 			wasteful = wasteful || (pinsFirstFile && sprawling)
 			b.listBytes += written[shard].FileBytes
-			b.crowded = debt > s.crowdingDebt() && 2*deltaBytes[shard] > largest
+			b.crowded = debt > m.store.crowdingDebt() && 2*deltaBytes[shard] > largest
 		}
-		switch worth := max(s.mergeRowsAtLeast, b.base/worthwhileShare); {
+		switch worth := max(m.store.mergeRowsAtLeast, b.base/worthwhileShare); {
 		case b.slots.Empty():
 		case stale || deep || (b.crowded && debt > overdueDebt):
 			b.urgency = overdue
-		case b.crowded, hindering, b.isPaidFor(s.deadRead[shard].Load()),
+		case b.crowded, hindering, b.isPaidFor(m.deadRead[shard].Load()),
 			b.imported+b.written >= max(b.base, worth, maxLayerRows/shards), afterLoad && b.imported >= worth:
 			b.urgency = needed
-		case b.imported+b.written >= worth && (busy || afterLoad), expired, wasteful, s.deadShards.Load()>>shard&1 != 0:
+		case b.imported+b.written >= worth && (busy || afterLoad), expired, wasteful, m.deadShards.Load()>>shard&1 != 0:
 			b.urgency = worthwhile
 		}
 	}
@@ -304,33 +324,33 @@ func (v *Layers) editBytes() (size int) {
 }
 
 // reportDead notes that a read of the slot has had to pass over many deletions.
-func (s *Store) reportDead(slot ident.Slot) {
-	s.deadShards.Or(1 << shardOf(slot))
-	pause.Wake(s.mergeWanted)
+func (m *merger) reportDead(slot ident.Slot) {
+	m.deadShards.Or(1 << shardOf(slot))
+	pause.Wake(m.mergeWanted)
 }
 
-// takeMergeTurn returns a context that ends when somebody else wants the turn.
-func (s *Store) takeMergeTurn(ctx context.Context) (_ context.Context, end func(), _ error) {
-	if err := s.mergeTurn.Acquire(ctx, 1); err != nil {
+// takeTurn returns a context that ends when somebody else wants the turn.
+func (m *merger) takeTurn(ctx context.Context) (_ context.Context, end func(), _ error) {
+	if err := m.turn.Acquire(ctx, 1); err != nil {
 		return nil, nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	if s.cancelMerge.Store(&cancel); s.interrupters.Load() > 0 {
+	if m.cancel.Store(&cancel); m.interrupters.Load() > 0 {
 		cancel()
 	}
 	return ctx, func() {
 		cancel()
-		s.mergeTurn.Release(1)
+		m.turn.Release(1)
 	}, nil
 }
 
-// interruptMerges ends the merges in progress, and starts no other until resume is called.
-func (s *Store) interruptMerges() (resume func()) {
-	s.interrupters.Add(1)
-	defer s.interrupters.Add(-1)
-	if cancel := s.cancelMerge.Load(); cancel != nil {
+// interrupt ends the merges in progress, and starts no other until resume is called.
+func (m *merger) interrupt() (resume func()) {
+	m.interrupters.Add(1)
+	defer m.interrupters.Add(-1)
+	if cancel := m.cancel.Load(); cancel != nil {
 		(*cancel)()
 	}
-	_ = s.mergeTurn.Acquire(context.Background(), 1) // It fails only if the context ends.
-	return func() { s.mergeTurn.Release(1) }
+	_ = m.turn.Acquire(context.Background(), 1) // It fails only if the context ends.
+	return func() { m.turn.Release(1) }
 }

@@ -19,7 +19,7 @@ func (s *Store) ObjectBytes(object tuple.Object) int {
 	id := v.cluster.Of(object)
 	size, merged := v.resourceBytes(object.Type, id)
 	if !merged && size > s.limits.MaxObjectBytes()/4*3 {
-		s.reportDead(id.Slot())
+		s.merger.reportDead(id.Slot())
 	}
 	return size
 }
@@ -33,7 +33,7 @@ func (s *Store) ResourceBytes(typeName string, id ident.ID) int {
 // MergeSoon asks for the merge of a resource's list, if that has parts above its base. It may then be shorter.
 func (s *Store) MergeSoon(typeName string, id ident.ID) {
 	if _, merged := s.layers.Load().resourceBytes(typeName, id); !merged {
-		s.reportDead(id.Slot())
+		s.merger.reportDead(id.Slot())
 	}
 }
 

@@ -20,166 +20,166 @@ type RepeatError struct{ Key tuple.Key }
 
 func (e *RepeatError) Error() string { return "the import holds " + e.Key.String() + " twice" }
 
-// Stage durably makes a share of a part that is sorted alone, from the frames of Spool.Send, cut to its slots by
-// SlotRuns. It is Pile and Sort in one, and a small part never leaves memory in between. It fails with a *RepeatError
+// Stage durably makes a partition of a part that is sorted alone, from the frames of Spool.Send, cut to its slots by
+// SlotRuns. It is Spill and Sort in one, and a small part never leaves memory in between. It fails with a *RepeatError
 // if the part has a relationship twice.
-func (s *Store) Stage(ctx context.Context, share Share, recv func() ([]byte, error)) (err error) {
-	if err := s.enterForShare(); err != nil {
+func (st *staging) Stage(ctx context.Context, partition Partition, recv func() ([]byte, error)) (err error) {
+	if err := st.enterForPartition(); err != nil {
 		return err
 	}
-	defer s.gate.leave()
-	p := newPile(s.scratchPath())
-	defer func() { err = errors.Join(err, s.failure.Check(s.fs.RemoveAll(p.dir))) }()
-	part, err := s.receivePart(ctx, p, share, recv)
+	defer st.store.gate.leave()
+	p := newSpill(st.scratchPath())
+	defer func() { err = errors.Join(err, st.store.failure.Check(st.store.fs.RemoveAll(p.dir))) }()
+	part, err := st.receivePart(ctx, p, partition, recv)
 	if err != nil {
 		return err
 	}
 	var layers []*layer
-	job := sorting{store: s, pile: p, parts: []*piledPart{part}, memory: s.partSorting, workers: 1, leastRows: maxLayerRows}
-	err = job.run(ctx, share.Slots, func(group sorted) error {
+	job := sorting{store: st.store, spill: p, parts: []*spilledPart{part}, memory: st.partSorting, workers: 1, leastRows: maxLayerRows}
+	err = job.run(ctx, partition.Slots, func(group sorted) error {
 		if layers = append(layers, group.layers...); group.repeated != nil {
 			return &RepeatError{Key: *group.repeated}
 		}
 		return nil
 	})
 	if err != nil || len(layers) == 0 {
-		return errors.Join(err, s.discard(layers...))
+		return errors.Join(err, st.store.discard(layers...))
 	}
-	return s.addShare(share, layers)
+	return st.addPartition(partition, layers)
 }
 
-// Sorting asks for some parts of a pile to be made one share.
+// Sorting asks for some parts of a spill to be made one partition.
 type Sorting struct {
-	Pile ImportID
+	Spill ImportID `cbor:"Pile"`
 	// Where Parts repeat a relationship, the last one's row counts.
 	Parts []ImportID
 }
 
-// Share returns the ID of the share, which is the same wherever the rows are.
-func (o *Sorting) Share() ImportID {
+// Partition returns the ID of the partition, which is the same wherever the rows are.
+func (o *Sorting) Partition() ImportID {
 	hash := sha256.New()
-	hash.Write(o.Pile[:])
+	hash.Write(o.Spill[:])
 	for _, id := range o.Parts {
 		hash.Write(id[:])
 	}
 	return ImportID(hash.Sum(nil))
 }
 
-// Sort durably makes the share, for those of the slots that all its parts are here for. The share grows by a few slots
-// at a time, so a second call goes on where the first was stopped. The pile's other shares are given up, as by Abandon.
+// Sort durably makes the partition, for those of the slots that all its parts are here for. The partition grows by a few slots
+// at a time, so a second call goes on where the first was stopped. The spill's other partitions are given up, as by Abandon.
 //
-// The pile is kept, so that a load can be sorted again with one part mended. But if the disk has no room for both,
+// The spill is kept, so that a load can be sorted again with one part mended. But if the disk has no room for both,
 // each of its files goes as soon as it is sorted.
-func (s *Store) Sort(ctx context.Context, order Sorting, slots ident.SlotSet, othersExpire tuple.Time) (err error) {
-	if err := s.enter(); err != nil {
+func (st *staging) Sort(ctx context.Context, order Sorting, slots ident.SlotSet, othersExpire tuple.Time) (err error) {
+	if err := st.store.enter(); err != nil {
 		return err
 	}
-	defer s.gate.leave()
-	if err := s.pileTurn.Acquire(ctx, 1); err != nil {
+	defer st.store.gate.leave()
+	if err := st.spillTurn.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer s.pileTurn.Release(1)
-	id := order.Share()
-	p, parts, err := s.usePile(order)
+	defer st.spillTurn.Release(1)
+	id := order.Partition()
+	p, parts, err := st.useSpill(order)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.leavePile(p)) }()
-	if err := s.abandonShares(func(share *stagedShare) bool { return share.Pile == p.name && share.ID != id }, othersExpire); err != nil {
+	defer func() { err = errors.Join(err, st.leaveSpill(p)) }()
+	if err := st.abandonPartitions(func(partition *stagedPartition) bool { return partition.Spill == p.name && partition.ID != id }, othersExpire); err != nil {
 		return err
 	}
 	for _, part := range parts {
 		slots = slots.Intersect(part.Slots)
 	}
-	left := slots.Minus(s.slotsOfShare(id))
-	memory := newSortMemory(s.sortBytes + s.spareBytes()/2)
-	job := sorting{store: s, pile: p, parts: parts, memory: memory, workers: runtime.GOMAXPROCS(0), leastRows: s.leastFileRows(), final: true}
-	spending := s.checkRoom(forImports, 2*job.sizeOf(left).Bytes) != nil
+	left := slots.Minus(st.slotsOfPartition(id))
+	memory := newSortMemory(st.sortBytes + st.spareBytes()/2)
+	job := sorting{store: st.store, spill: p, parts: parts, memory: memory, workers: runtime.GOMAXPROCS(0), leastRows: st.leastFileRows(), final: true}
+	spending := st.store.checkRoom(forImports, 2*job.sizeOf(left).Bytes) != nil
 	var mu sync.Mutex // guards left
 	err = job.run(ctx, left, func(group sorted) error {
-		if err := s.extendShare(id, p, group); err != nil || !spending {
+		if err := st.extendPartition(id, p, group); err != nil || !spending {
 			return err
 		}
 		mu.Lock()
 		left = left.Minus(group.slots)
 		needed := left
 		mu.Unlock()
-		return s.spend(p, group.slots, needed)
+		return st.spend(p, group.slots, needed)
 	})
 	if errors.Is(err, errExtentLost) {
-		return errors.Join(err, s.dropDamaged(ctx, p, parts, left))
+		return errors.Join(err, st.dropDamaged(ctx, p, parts, left))
 	}
 	return err
 }
 
 // spareBytes is what the lists leave of their memory, which in a new cluster is nearly all. The caches of checks may
 // have grown into that, so it is no more than the heap has left below its limit.
-func (s *Store) spareBytes() int {
+func (st *staging) spareBytes() int {
 	samples := []metrics.Sample{{Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
-	return max(min(s.listBytes-s.ResidentBytes(), int(samples[0].Value.Uint64())-int(samples[1].Value.Uint64())), 0)
+	return max(min(st.store.listBytes-st.store.ResidentBytes(), int(samples[0].Value.Uint64())-int(samples[1].Value.Uint64())), 0)
 }
 
 // leastFileRows is smallFileRows, or less where a test has lowered the rows of a merge.
-func (s *Store) leastFileRows() int {
-	return min(s.mergeRowsAtLeast, DefaultMergeRows) * (smallFileRows / DefaultMergeRows)
+func (st *staging) leastFileRows() int {
+	return min(st.store.mergeRowsAtLeast, DefaultMergeRows) * (smallFileRows / DefaultMergeRows)
 }
 
-// usePile returns the pile and the parts of an order. The caller must leave the pile.
-func (s *Store) usePile(order Sorting) (*pile, []*piledPart, error) {
-	s.shares.mu.Lock()
-	defer s.shares.mu.Unlock()
-	p, parts := s.shares.piles[order.Pile], make([]*piledPart, len(order.Parts))
+// useSpill returns the spill and the parts of an order. The caller must leave the spill.
+func (st *staging) useSpill(order Sorting) (*spill, []*spilledPart, error) {
+	st.partitions.mu.Lock()
+	defer st.partitions.mu.Unlock()
+	p, parts := st.partitions.spills[order.Spill], make([]*spilledPart, len(order.Parts))
 	for i, id := range order.Parts {
-		parts[i] = s.shares.piled[id]
+		parts[i] = st.partitions.spilled[id]
 	}
-	if p == nil || slices.ContainsFunc(parts, func(part *piledPart) bool { return part == nil || part.pile != p }) {
+	if p == nil || slices.ContainsFunc(parts, func(part *spilledPart) bool { return part == nil || part.spill != p }) {
 		return nil, nil, errNotStaged
 	}
 	p.users++
 	return p, parts, nil
 }
 
-// extendShare durably adds some slots to a pile's share. It takes over their files, even if it fails.
-func (s *Store) extendShare(id ImportID, p *pile, group sorted) error {
+// extendPartition durably adds some slots to a spill's partition. It takes over their files, even if it fails.
+func (st *staging) extendPartition(id ImportID, p *spill, group sorted) error {
 	tooLate := false
-	err := s.saveShare(id, func(share *stagedShare) *stagedShare {
+	err := st.savePartition(id, func(partition *stagedPartition) *stagedPartition {
 		if tooLate = p.removed || p.committed; tooLate {
 			return nil
 		}
-		if share == nil {
-			share = newShare(Share{ID: id, Expires: p.expires}, group.layers)
+		if partition == nil {
+			partition = newPartition(Partition{ID: id, Expires: p.expires}, group.layers)
 		} else {
-			share.More = append(slices.Clip(share.More), group.layers...)
+			partition.More = append(slices.Clip(partition.More), group.layers...)
 		}
-		share.Pile, share.Slots, share.Repeated = p.name, share.Slots.Union(group.slots), cmp.Or(share.Repeated, group.repeated)
-		return share
+		partition.Spill, partition.Slots, partition.Repeated = p.name, partition.Slots.Union(group.slots), cmp.Or(partition.Repeated, group.repeated)
+		return partition
 	})
 	if tooLate {
-		return errors.Join(errNotStaged, s.discard(group.layers...))
+		return errors.Join(errNotStaged, st.store.discard(group.layers...))
 	}
 	return err
 }
 
-// spend removes a pile's files that have some of the sorted slots, and none that is still needed.
-func (s *Store) spend(p *pile, sorted, needed ident.SlotSet) (err error) {
+// spend removes a spill's files that have some of the sorted slots, and none that is still needed.
+func (st *staging) spend(p *spill, sorted, needed ident.SlotSet) (err error) {
 	for shard := range shardsOf(sorted) {
 		if needed.Intersect(slotsOfShard(shard)).Empty() {
-			err = errors.Join(err, s.fs.RemoveAll(s.pilePath(p, shard)))
+			err = errors.Join(err, st.store.fs.RemoveAll(st.spillPath(p, shard)))
 		}
 	}
-	return s.failure.Check(err)
+	return st.store.failure.Check(err)
 }
 
 // dropDamaged drops the parts whose rows cannot be read for all the slots, so that the next survey finds them lost.
-func (s *Store) dropDamaged(ctx context.Context, p *pile, parts []*piledPart, slots ident.SlotSet) (err error) {
+func (st *staging) dropDamaged(ctx context.Context, p *spill, parts []*spilledPart, slots ident.SlotSet) (err error) {
 	for shard := range shardsOf(slots) {
-		r := shardReader{store: s, pile: p, shard: shard}
+		r := shardReader{store: st.store, spill: p, shard: shard}
 		for i := 0; i < len(parts) && err == nil; i++ {
 			if err = r.eachBundle(parts[i], func(unsorted.Bundle) error { return nil }); errors.Is(err, errExtentLost) {
-				_, err = s.unpile(parts[i].ID)
+				_, err = st.unspill(parts[i].ID)
 			}
-			s.sortSteps.Add(1)
+			st.sortSteps.Add(1)
 			err = cmp.Or(err, ctx.Err())
 		}
 		r.close()
@@ -188,4 +188,4 @@ func (s *Store) dropDamaged(ctx context.Context, p *pile, parts []*piledPart, sl
 }
 
 // SortSteps grows for as long as any sort makes progress.
-func (s *Store) SortSteps() uint64 { return s.sortSteps.Load() }
+func (st *staging) SortSteps() uint64 { return st.sortSteps.Load() }

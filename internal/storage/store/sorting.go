@@ -16,12 +16,12 @@ import (
 	"quillhouse.example/pemba/internal/storage/unsorted"
 )
 
-// sorting turns the parts of a pile into segments. It divides the slots into groups that fit in memory, and
+// sorting turns the parts of a spill into segments. It divides the slots into groups that fit in memory, and
 // sorts and writes each group once. A slot that does not fit by itself gets several segments, one above the other.
 type sorting struct {
 	store   *Store
-	pile    *pile
-	parts   []*piledPart
+	spill   *spill
+	parts   []*spilledPart
 	memory  sortMemory
 	workers int
 	// leastRows are worth a file of their own.
@@ -166,7 +166,7 @@ func (j *sorting) measureSlots(ctx context.Context, slots ident.SlotSet) (groups
 func (j *sorting) eachBundle(ctx context.Context, slots ident.SlotSet, visit func(part int, b unsorted.Bundle) error) (err error) {
 	pace := j.pacer()
 	for shard := range shardsOf(slots) {
-		r := shardReader{store: j.store, pile: j.pile, shard: shard}
+		r := shardReader{store: j.store, spill: j.spill, shard: shard}
 		for i := 0; i < len(j.parts) && err == nil; i++ {
 			err = r.eachBundle(j.parts[i], func(b unsorted.Bundle) error {
 				if !slots.Has(b.Slot) {
@@ -184,7 +184,7 @@ func (j *sorting) eachBundle(ctx context.Context, slots ident.SlotSet, visit fun
 
 // pacer is an import's, and counts the store's SortSteps too.
 func (j *sorting) pacer() func() {
-	pace := j.store.importPacer()
+	pace := j.store.ImportPacer()
 	return func() {
 		j.store.sortSteps.Add(1)
 		pace()

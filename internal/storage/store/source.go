@@ -70,12 +70,21 @@ func (s *source) seek(key []byte) {
 	switch {
 	case s.err != nil:
 	case s.layer != nil:
-		if !slices.ContainsFunc(s.layer.segment.Tables, func(t *segment.Table) bool { return s.standBefore(t.Prefix, key) }) {
+		if !standInFirst(s, s.layer.segment.Tables, func(t *segment.Table) []byte { return t.Prefix }, key) {
 			s.end(nil)
 		}
-	case !slices.ContainsFunc(s.cursor.layers.rows.Tables(), func(table []byte) bool { return s.standBefore(table, key) }):
+	case !standInFirst(s, s.cursor.layers.rows.Tables(), func(table []byte) []byte { return table }, key):
 		s.end(nil)
 	}
+}
+
+// standInFirst is standBefore for the first of some sorted tables that will do. A schema may have tens of thousands.
+func standInFirst[T any](s *source, tables []T, prefixOf func(T) []byte, key []byte) bool {
+	first, _ := slices.BinarySearchFunc(tables, key, func(table T, key []byte) int {
+		prefix := prefixOf(table)
+		return bytes.Compare(prefix, key[:min(len(prefix), len(key))])
+	})
+	return slices.ContainsFunc(tables[first:], func(table T) bool { return s.standBefore(prefixOf(table), key) })
 }
 
 // standBefore makes the source lazy, before the first row that it may have in a table at or after a key, if there is one.
@@ -135,7 +144,7 @@ func (s *source) load() {
 			c.passDead(s.slot, replaced)
 		}
 		if s.written.Sort(); s.oneAnchor && s.written.Len()+s.written.Postponed() > manyWritten {
-			c.store.reportDead(s.slot)
+			c.store.merger.reportDead(s.slot)
 		}
 	}
 	s.at = s.written.Search(s.key)

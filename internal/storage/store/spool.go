@@ -41,8 +41,8 @@ type Spool struct {
 }
 
 // NewSpool returns an empty spool.
-func (s *Store) NewSpool(cluster *ident.Cluster) *Spool {
-	return &Spool{store: s, packer: unsorted.NewPacker(cluster), limit: spoolBytes, pace: s.importPacer()}
+func (st *staging) NewSpool(cluster *ident.Cluster) *Spool {
+	return &Spool{store: st.store, packer: unsorted.NewPacker(cluster), limit: spoolBytes, pace: st.store.ImportPacer()}
 }
 
 // Add adds a relationship.
@@ -86,7 +86,7 @@ func (p *Spool) endBatch() (err error) {
 	return p.store.failure.Check(err)
 }
 
-// Send sends everything added, as frames for IndexFrame, Stage and Pile. It may be called again, and send must
+// Send sends everything added, as frames for IndexFrame, Stage and Spill. It may be called again, and send must
 // neither keep nor change a frame.
 func (p *Spool) Send(ctx context.Context, send func(frame []byte) error) error {
 	if err := p.endBatch(); err != nil {

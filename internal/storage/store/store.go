@@ -22,12 +22,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/change"
@@ -58,7 +56,7 @@ type Config struct {
 	ListBytes, DeltaBytes int
 	// SlackBytes is what the process may take beyond the least that a node needs.
 	SlackBytes int
-	// SortBytes is what the parts that are sorted alone may take together, and the least that a pile may. Zero means 64 MiB.
+	// SortBytes is what the parts that are sorted alone may take together, and the least that a spill may. Zero means 64 MiB.
 	SortBytes int
 	// CacheBytes is the budget for Pebble's block cache and write buffers. Zero means MaxCacheBytes.
 	CacheBytes int
@@ -76,86 +74,45 @@ type Config struct {
 	Governor *pace.Governor
 }
 
-// Store is one node's disk.
+// Store is one node's disk. It keeps the layers and the delta itself, and has a part for each other job.
 type Store struct {
-	db          *pebble.DB
-	options     *pebble.Options
-	tableFormat sstable.TableFormat
-	files       *delta.Files
-	fs          vfs.FS
-	dir         string
-	failure     *disk.Guard
-	gate        closeGate
-	room        room
-	governor    *pace.Governor
+	timeline
+	*residency
+	*staging
+	merger *merger
+	room   room
+	purge  purge
 
-	logger *slog.Logger
+	files    *delta.Files
+	fs       vfs.FS
+	dir      string
+	governor *pace.Governor
+	logger   *slog.Logger
 
-	compile                                             func(tuple.Revision, string) (*plan.Plan, error)
-	limits                                              list.Limits
-	listBytes, deltaBytes, slackBytes, mergeRowsAtLeast int
-	// These are the constants, unless a test has lowered them.
-	largeListBytes, firstGatherBytes int
-	gatherRoom                       *semaphore.Weighted
+	compile                      func(tuple.Revision, string) (*plan.Plan, error)
+	limits                       list.Limits
+	deltaBytes, mergeRowsAtLeast int
+	// firstGatherBytes is the constant, unless a test has lowered it.
+	firstGatherBytes      int
+	gatherRoom, importing *semaphore.Weighted
 
-	// durable <= head.Revision <= advanced. Rows can be read from oldest to head.Revision.
-	head    atomic.Pointer[change.Checkpoint]
-	durable atomic.Uint64
-	oldest  atomic.Uint64
-	layers  atomic.Pointer[Layers]
-	// timelineIsWhole is set once that has been seen, until a Reset. oldestMu guards changes to it.
-	timelineIsWhole atomic.Bool
+	// durable <= head.Revision <= advanced.
+	durable  atomic.Uint64
+	layers   atomic.Pointer[Layers]
+	lastFile atomic.Uint64
 
-	// The locks are taken in this order, after mergeTurn.
-	// oldestMu guards changes to oldest.
-	oldestMu sync.Mutex
+	// The locks are taken in this order, after the merger's turn and oldestMu.
 	// syncMu guards the delta's files, and the removal of rows from it. It keeps a Sync from raising durable across a Reset.
 	syncMu sync.Mutex
-	// applyMu orders the batches that commit imports with the others that store the manifest or a share.
+	// applyMu orders the batches that commit imports with the others that store the manifest or a partition.
 	applyMu sync.Mutex
 	// headMu guards changes to layers, additions to their deltas, and the five fields below. It is never held during I/O.
 	headMu    sync.Mutex
 	advanced  tuple.Revision
 	linked    map[tuple.Revision]linked
-	noted     delta.Row
-	edits     []delta.Edit
+	noted     noted
 	written   lastWrites
 	resolving list.Room
-	shares    shares
-
-	// mergeTurn is held by the merges in progress, or by whoever adds or removes slots.
-	mergeTurn    *semaphore.Weighted
-	cancelMerge  atomic.Pointer[context.CancelFunc]
-	interrupters atomic.Int32
-	// deadShards has a bit for each shard in which a read met many deletions, or many rows of the delta.
-	deadShards atomic.Uint64
-	// deadRead counts the deletions and replaced versions that reads have met in each shard, since it was merged.
-	deadRead [shards]atomic.Int64
-
-	lastImport atomic.Pointer[time.Time]
-	importing  *semaphore.Weighted
-
-	extentEncoder *zstd.Encoder
-	sortBytes     int
-	// partSorting is for the parts that are sorted alone. Piles are sorted one at a time, by the holder of pileTurn.
-	partSorting sortMemory
-	pileTurn    *semaphore.Weighted
-	sortSteps   atomic.Uint64
-
-	// residentBytes is what the lists that belong in memory take, once they are there.
-	residentBytes atomic.Int64
-	// reservedBytes is what the skeleton takes of listBytes.
-	reservedBytes atomic.Int64
-	// nameIndexBytes is what the tables' indexes of names took when a prefix was last sought.
-	nameIndexBytes atomic.Int64
-	spared         atomic.Pointer[Spared]
-	// balanced is how the lists in memory were last chosen. It is nil while there may be room for more.
-	balanced atomic.Pointer[balanced]
-
-	mergeWanted, joinWanted, layersChanged, prefixSought, loaded chan struct{}
-	// hasBeenRead is set by the first call of Read.
-	hasBeenRead            atomic.Bool
-	lastFile, scratchFiles atomic.Uint64
 }
 
 // Open opens the store in the directory, or creates an empty one. It holds no slot until Hold, and neither
@@ -163,17 +120,13 @@ type Store struct {
 func Open(config Config) (*Store, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &Store{
-		dir: config.Dir, fs: config.FS, failure: disk.NewGuard(), logger: config.Logger, compile: config.Compile,
+		dir: config.Dir, fs: config.FS, logger: config.Logger, compile: config.Compile, governor: cmp.Or(config.Governor, pace.New(nil)),
 		limits: cmp.Or(config.Limits, list.DefaultLimits), mergeRowsAtLeast: cmp.Or(config.MergeRows, DefaultMergeRows),
-		largeListBytes: largeListBytes, firstGatherBytes: firstGatherBytes, gatherRoom: semaphore.NewWeighted(sharedGatherBytes),
-		listBytes: cmp.Or(config.ListBytes, defaultBytes), deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes), slackBytes: config.SlackBytes,
-		linked: map[tuple.Revision]linked{}, mergeTurn: semaphore.NewWeighted(1), importing: semaphore.NewWeighted(importsAtOnce),
-		mergeWanted: make(chan struct{}, 1), joinWanted: make(chan struct{}, 1), layersChanged: make(chan struct{}, 1), loaded: make(chan struct{}),
-		prefixSought: make(chan struct{}, 1),
-		governor:     cmp.Or(config.Governor, pace.New(nil)),
+		firstGatherBytes: firstGatherBytes, gatherRoom: semaphore.NewWeighted(sharedGatherBytes),
+		deltaBytes: cmp.Or(config.DeltaBytes, defaultBytes), linked: map[tuple.Revision]linked{}, importing: semaphore.NewWeighted(importsAtOnce),
 	}
-	s.sortBytes, s.pileTurn = cmp.Or(config.SortBytes, defaultBytes), semaphore.NewWeighted(1)
-	s.partSorting, s.extentEncoder = newSortMemory(s.sortBytes), newExtentEncoder()
+	s.failure, s.merger = disk.NewGuard(), newMerger(s)
+	s.residency, s.staging = newResidency(s, config), newStaging(s, cmp.Or(config.SortBytes, defaultBytes))
 	if s.compile == nil {
 		s.compile = Compile
 	}
@@ -190,7 +143,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", s.dir, cmp.Or(s.Err(), err))
 	}
-	s.db, s.tableFormat = db, db.TableFormat()
+	s.db = db
 	if err := s.load(); err != nil {
 		s.closeFiles()
 		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", s.dir, err), db.Close())
@@ -235,12 +188,12 @@ func (s *Store) closeFiles() {
 func (s *Store) openLayers() []*layer {
 	s.headMu.Lock()
 	defer s.headMu.Unlock()
-	s.shares.mu.Lock()
-	defer s.shares.mu.Unlock()
+	s.partitions.mu.Lock()
+	defer s.partitions.mu.Unlock()
 	v := s.layers.Load()
 	layers := slices.Concat(v.all, v.history)
-	for _, share := range s.shares.byID {
-		layers = append(layers, share.layers()...)
+	for _, partition := range s.partitions.byID {
+		layers = append(layers, partition.layers()...)
 	}
 	for _, result := range s.linked {
 		layers = append(layers, result.unused...)
@@ -248,26 +201,11 @@ func (s *Store) openLayers() []*layer {
 	return layers
 }
 
-// Failed is closed once the disk has failed or is found corrupt. Every call then returns Err.
-func (s *Store) Failed() <-chan struct{} { return s.failure.Failed() }
-
 // IsCorrupt reports whether an error of the store means that its data is damaged.
 func IsCorrupt(err error) bool { return disk.IsCorrupt(err) }
 
-// Err returns the failure that stopped the store, if any.
-func (s *Store) Err() error { return s.failure.Err() }
-
-// Checkpoint returns the log's state at the applied revision, which is zero in an empty store.
-func (s *Store) Checkpoint() change.Checkpoint { return *s.head.Load() }
-
-// Applied returns the revision of the last record applied.
-func (s *Store) Applied() tuple.Revision { return s.head.Load().Revision }
-
 // Durable returns the applied revision as of the last Sync.
 func (s *Store) Durable() tuple.Revision { return tuple.Revision(s.durable.Load()) }
-
-// Oldest returns the revision below which history may have been removed.
-func (s *Store) Oldest() tuple.Revision { return tuple.Revision(s.oldest.Load()) }
 
 // Usage is the space that a store takes, and the space on its disk.
 type Usage struct {
@@ -294,75 +232,12 @@ func (s *Store) Usage() (Usage, error) {
 	return usage, nil
 }
 
-// enter admits one call, which must leave the gate when it ends.
-func (s *Store) enter() error {
-	if err := s.Err(); err != nil {
-		return err
-	}
-	if !s.gate.enter() {
-		return ErrClosed
-	}
-	return nil
-}
-
-// write commits the batch that fill builds.
-func (s *Store) write(durability *pebble.WriteOptions, fill func(*batch)) error {
-	if err := s.enter(); err != nil {
-		return err
-	}
-	defer s.gate.leave()
-	return s.commit(durability, fill)
-}
-
-// commit is write, for a caller that has entered the gate.
-func (s *Store) commit(durability *pebble.WriteOptions, fill func(*batch)) error {
-	b := batch{pebble: s.db.NewBatch()}
-	fill(&b)
-	if b.err == nil {
-		b.err = b.pebble.Commit(durability)
-	}
-	return s.failure.Check(errors.Join(b.err, b.pebble.Close()))
-}
-
-// iterate reads Pebble alone. If it returns an error, what read found or did not find is in doubt.
-func (s *Store) iterate(options *pebble.IterOptions, read func(*pebble.Iterator)) error {
-	if err := s.enter(); err != nil {
-		return err
-	}
-	defer s.gate.leave()
-	it, err := s.db.NewIter(options)
-	if err == nil {
-		read(it)
-		err = it.Close()
-	}
-	return s.failure.Check(err)
-}
-
-// within limits an iterator to the keys from lower to before upper.
-func within(lower, upper []byte) *pebble.IterOptions {
-	return &pebble.IterOptions{LowerBound: lower, UpperBound: upper}
-}
-
-// batch is a Pebble batch that remembers its first error.
-type batch struct {
-	pebble *pebble.Batch
-	err    error
-}
-
-func (b *batch) set(key, value []byte) {
-	if b.err == nil {
-		b.err = b.pebble.Set(key, value, nil)
-	}
-}
-
-func (b *batch) delete(key []byte) {
-	if b.err == nil {
-		b.err = b.pebble.Delete(key, nil)
-	}
-}
-
-func (b *batch) deleteRange(start, end []byte) {
-	if b.err == nil {
-		b.err = b.pebble.DeleteRange(start, end, nil)
-	}
+// Run merges, joins, and keeps lists in memory, until the context ends or the disk fails.
+func (s *Store) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.keepLoaded(ctx) })
+	group.Go(func() error { return s.keepNamesIndexed(ctx) })
+	group.Go(func() error { return s.merger.keepMerging(ctx) })
+	group.Go(func() error { return s.merger.keepJoining(ctx) })
+	return group.Wait()
 }

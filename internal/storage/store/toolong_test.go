@@ -23,7 +23,7 @@ func TestAnObjectCanBeReadAfterAnArrowIsAddedOverItsRelation(t *testing.T) {
 		applyOne(s, change.Body{Kind: change.Schema, Text: start + "}"})
 		writeRange(s, "doc:plan#parent@group:0", 0, 100, false)
 		applyOne(s, change.Body{Kind: change.Schema, Text: start + "permission view = parent->member }"})
-		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 		if _, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader)); err != nil {
 			t.Fatal(err)
 		}
@@ -33,7 +33,7 @@ func TestAnObjectCanBeReadAfterAnArrowIsAddedOverItsRelation(t *testing.T) {
 func TestAnObjectsSizeCountsItsOwnRowsMergedOrNot(t *testing.T) {
 	s := groupsStore(t)
 	writeRange(s, subgroup, 0, 1000, false)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	writeRange(s, subgroup, 1000, 1500, false)
 	if size := s.ObjectBytes(tuple.Object{Type: "group", ID: "top"}); size < 1500*16 || size > 1510*16 {
 		t.Errorf("1,500 subgroups take %d bytes", size)
@@ -42,7 +42,7 @@ func TestAnObjectsSizeCountsItsOwnRowsMergedOrNot(t *testing.T) {
 		t.Errorf("an object beside it takes %d bytes", size)
 	}
 	s.limits.ObjectBytes = 1500 * 16
-	if s.ObjectBytes(tuple.Object{Type: "group", ID: "top"}); s.deadShards.Load() == 0 {
+	if s.ObjectBytes(tuple.Object{Type: "group", ID: "top"}); s.merger.deadShards.Load() == 0 {
 		t.Error("a full object with unmerged rows has not asked for a merge")
 	}
 }
@@ -54,7 +54,7 @@ func TestDirectSubjectsNeverMakeAListTooLong(t *testing.T) {
 		"definition doc { relation editor: user\n relation viewer: group#member }"})
 	writeRange(s, "doc:plan#editor@user:0", 0, 60, false)
 	writeRange(s, "doc:plan#viewer@group:0#member", 0, 40, false)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	if l, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader)); err != nil || l.Count() != 40 {
 		t.Errorf("the list has %d entries: %v", l.Count(), err)
 	}
@@ -68,7 +68,7 @@ func TestAnObjectsSizeIsKnownInACopyOfEitherFormatWithoutARead(t *testing.T) {
 			writeRange(source, fmt.Sprintf("group:%d#member@group:0#member", group), 0, 100*group, false)
 		}
 		for range 2 { // The second merge carries the lists over.
-			must.Do(source.mergeBase(t.Context(), allSlots, func() {}))
+			must.Do(source.merger.mergeBase(t.Context(), allSlots, func() {}))
 		}
 		var frames pipe
 		must.Get(source.Export(t.Context(), allSlots, frames.send))
@@ -98,7 +98,7 @@ func paddedStore(t *testing.T, listBytes int) *Store {
 	applyOne(s, change.Body{Kind: change.Schema, Text: "caveat padded(pad string) { pad != '' }\ndefinition user {}\n" +
 		"definition group { relation member: user }\ndefinition doc { relation viewer: group#member with padded }"})
 	writeRange(s, paddedViewer, 0, 1, false)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	must.Do(s.balance(t.Context(), overdue))
 	writeRange(s, paddedViewer, 1, 1000, false)
 	return s
@@ -116,7 +116,7 @@ func copiesMadeBy(work func()) float64 {
 // copiesOfALongList returns that for a read, after so many edits.
 func copiesOfALongList(t *testing.T, edits int) float64 {
 	s := paddedStore(t, 0)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	writeRange(s, paddedViewer, 1000, 1000+edits, false)
 	return copiesMadeBy(func() {
 		if l, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader)); err != nil || l.Count() != 1000+edits {
@@ -135,14 +135,14 @@ func TestALongListIsNotGrownBySteps(t *testing.T) {
 
 func TestASmallNodeLeavesALongListOnDisk(t *testing.T) {
 	s := paddedStore(t, 3*paddedListBytes)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	merged := s.Layers().Memory()
 	must.Do(s.balance(t.Context(), overdue))
 	if balanced := s.Layers().Memory(); max(merged.ResidentBytes, balanced.ResidentBytes) > paddedListBytes/2 {
 		t.Errorf("the list is in memory: %+v, and then %+v", merged, balanced)
 	}
 	writeRange(s, paddedViewer, 1000, 1001, false)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	l, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader))
 	if size := s.ObjectBytes(tuple.Object{Type: "doc", ID: "plan"}); err != nil || l.Count() != 1001 || size < len(l) || size > len(l)+32 {
 		t.Errorf("the list has %d entries in %d bytes, and its index says %d: %v", l.Count(), len(l), size, err)

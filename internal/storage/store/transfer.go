@@ -40,7 +40,6 @@ func (s *Store) Export(ctx context.Context, slots ident.SlotSet, send func(frame
 		return w.err
 	}}
 	err = finish(s.newWriter(w), func(out *segment.Writer) error {
-		out.KeepTo(s.head.Load().Format())
 		return c.divide(ctx, out, a, pace.Pacer(ctx))
 	})
 	if err := cmp.Or(c.close(), err); err != nil {

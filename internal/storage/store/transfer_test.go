@@ -31,7 +31,7 @@ func TestTheLongHistoryOfOneRowTravelsInSmallFrames(t *testing.T) {
 			u.Caveat, u.Context = "note", fmt.Sprintf(`{"text":"%d%s"}`, i, strings.Repeat("x", random.IntN(8<<10)))
 		}
 		if applyOne(source, change.Body{Kind: change.Write, Updates: []tuple.Update{u}}); i%190 == 189 {
-			must.Do(source.mergeBase(t.Context(), allSlots, func() {}))
+			must.Do(source.merger.mergeBase(t.Context(), allSlots, func() {}))
 		}
 	}
 	var frames pipe

@@ -32,9 +32,9 @@ func TestTheSearchForExistingMembersReadsTheGroupOnce(t *testing.T) {
 	for _, members := range []int{2000, 20_000} {
 		s := groupsStore(t)
 		importTuples(t, s, numbered("group:all#member@user:u%d_old", 0, members))
-		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 		id := ImportID{0xff}
-		must.Do(stage(t, s, Share{ID: id, Slots: allSlots, Expires: 1 << 40}, numbered("group:all#member@user:u%d_new", 0, members)))
+		must.Do(stage(t, s, Partition{ID: id, Slots: allSlots, Expires: 1 << 40}, numbered("group:all#member@user:u%d_new", 0, members)))
 		fs, sizeBytes := s.fs.(*countingFS), int64(0)
 		for _, l := range s.openLayers() {
 			sizeBytes += l.segment.SizeBytes
@@ -55,9 +55,9 @@ func TestMovingAKindThatHasNoRowsAsksForNoMerge(t *testing.T) {
 		writeRange(s, "doc:other#viewer@user:0", 0, 10, false)
 		for _, remove := range map[string][]bool{"emptied": {false, true}}[history] {
 			writeRange(s, "doc:plan#parent@folder:0", 0, 10, remove)
-			must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+			must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 		}
-		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 		if writeRange(s, viewer, 0, 10, false); history == "in use" {
 			writeRange(s, "doc:plan#parent@folder:0", 0, 1, false)
 		}
@@ -65,7 +65,7 @@ func TestMovingAKindThatHasNoRowsAsksForNoMerge(t *testing.T) {
 		must.Do(s.balance(t.Context(), overdue))
 		l, _, ok := s.Layers().Get(refOf(s, "doc", "plan"), s.Applied(), new(Scratch))
 		merging := 0
-		for _, b := range s.backlogs(s.Layers(), s.Applied(), 0) {
+		for _, b := range s.merger.backlogs(s.Layers(), s.Applied(), 0) {
 			if b.urgency == overdue {
 				merging++
 			}
@@ -80,7 +80,7 @@ func TestMovingAKindThatHasNoRowsAsksForNoMerge(t *testing.T) {
 func TestListsStayInPlaceUnderAnyNumberOfLayers(t *testing.T) {
 	s := groupsStore(t)
 	writeRange(s, viewer, 0, 10, false)
-	must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 	for i := range 100 {
 		importTuples(t, s, numbered("doc:%d#viewer@user:ana", i, i+1))
 	}
@@ -97,7 +97,7 @@ func TestWhoeverKeepsOldLayersDoesNotKeepTheirListsInMemory(t *testing.T) {
 	s := groupsStore(t)
 	merge := func(viewers int) {
 		writeRange(s, viewer, 0, viewers, false)
-		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 		must.Do(s.balance(t.Context(), overdue))
 	}
 	merge(10)
@@ -125,7 +125,7 @@ func TestManyPartsShareOneReadAhead(t *testing.T) {
 	ids := make([]ImportID, 128)
 	for i := range ids {
 		ids[i] = ImportID{1, byte(i)}
-		must.Do(stage(t, s, Share{ID: ids[i], Slots: allSlots, Expires: 1 << 40}, part))
+		must.Do(stage(t, s, Partition{ID: ids[i], Slots: allSlots, Expires: 1 << 40}, part))
 	}
 	fs := s.fs.(*countingFS)
 	fs.longestRead.Store(0)
@@ -142,7 +142,7 @@ func TestAListPastTheLimitIsAnErrorUntilItShrinksAndStopsNothingElse(t *testing.
 	writeRange(s, "group:small#member@group:0#member", 0, 5, false)
 	writeRange(s, viewer, 0, 100, false)
 	read := func(objectType, id string) (list.List, error) {
-		must.Do(s.mergeBase(t.Context(), allSlots, func() {}))
+		must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
 		v, ref := s.Layers(), refOf(s, objectType, id)
 		l, _, _, err := s.Read(v, ref, s.Applied(), new(segment.ListReader))
 		_, buildErr := s.BuildList(v.plan, &list.Name{Type: v.plan.Type(objectType), ID: ref.ID}, s.Applied(), nil)

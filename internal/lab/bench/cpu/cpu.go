@@ -28,37 +28,51 @@ func (t Time) Since(earlier Time) Time {
 	return Time{max(0, t.User-earlier.User), max(0, t.System-earlier.System)}
 }
 
-// Self returns this process's CPU time.
-func Self() Time {
+// Process is what a process has used.
+type Process struct {
+	Time
+	// ResidentBytes is its own memory, without its descendants'.
+	ResidentBytes int64
+}
+
+// Self returns what this process has used.
+func Self() Process {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
-	return Time{time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())}
+	self, _, _ := read("/proc/self/stat")
+	self.Time = Time{time.Duration(usage.Utime.Nano()), time.Duration(usage.Stime.Nano())}
+	return self
+}
+
+// read reports false if the process has ended.
+func read(statPath string) (p Process, parent int, ok bool) {
+	text, err := os.ReadFile(statPath)
+	// The fields after the command's name: state, parent, ..., user and system time, those of ended children, ..., resident pages.
+	fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+	if err != nil || len(fields) < 22 {
+		return Process{}, 0, false
+	}
+	used := Time{ticks(fields[11], fields[13]), ticks(fields[12], fields[14])}
+	return Process{used, int64(number(fields[21])) * int64(os.Getpagesize())}, number(fields[1]), true
 }
 
 // Trees returns the CPU time of each process together with its descendants, as a database needs.
 // A descendant that is listed itself is counted only there. A process that does not exist has no time.
-func Trees(pids []int) []Time {
+func Trees(pids []int) []Process {
 	if len(pids) == 0 {
 		return nil // Reading all of /proc would make a generator late.
 	}
-	own, children := map[int]Time{}, map[int][]int{}
+	own, children := map[int]Process{}, map[int][]int{}
 	paths, _ := filepath.Glob("/proc/[0-9]*/stat") // The pattern is well formed.
 	for _, path := range paths {
-		text, err := os.ReadFile(path)
-		if err != nil {
-			continue // The process has just ended.
+		if p, parent, ok := read(path); ok {
+			pid := number(filepath.Base(filepath.Dir(path)))
+			own[pid], children[parent] = p, append(children[parent], pid)
 		}
-		// The fields after the command's name: state, parent, ..., then user and system time, and those of ended children.
-		fields := strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
-		if len(fields) < 15 {
-			continue
-		}
-		pid, parent := number(filepath.Base(filepath.Dir(path))), number(fields[1])
-		own[pid], children[parent] = Time{ticks(fields[11], fields[13]), ticks(fields[12], fields[14])}, append(children[parent], pid)
 	}
 	var tree func(pid int) Time
 	tree = func(pid int) Time {
-		total := own[pid]
+		total := own[pid].Time
 		for _, child := range children[pid] {
 			if !slices.Contains(pids, child) {
 				below := tree(child)
@@ -67,11 +81,11 @@ func Trees(pids []int) []Time {
 		}
 		return total
 	}
-	times := make([]Time, len(pids))
+	all := make([]Process, len(pids))
 	for i, pid := range pids {
-		times[i] = tree(pid)
+		all[i] = Process{tree(pid), own[pid].ResidentBytes}
 	}
-	return times
+	return all
 }
 
 // Machine returns the time that all of this machine's cores have been busy, in the kernel too.

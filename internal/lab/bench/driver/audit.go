@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 const (
@@ -23,23 +24,40 @@ const (
 	settleFor = 3 * time.Second
 )
 
+// Audit completes a record whose journal has been added to it, as Run does without Config.Journal.
+func Audit(ctx context.Context, w *workload.World, t *target.Target, c Config, record *history.Record) error {
+	r, err := newRun(w, t, c)
+	if err != nil {
+		return err
+	}
+	if r.record, r.doubtAfter = record, record.Start; c.Failover {
+		defer r.watchHealth(ctx, t.Nodes)()
+	}
+	return r.audit(ctx)
+}
+
 // audit completes the record: it finds which failed writes were applied, and reads written tuples back.
 func (r *run) audit(ctx context.Context) (err error) {
 	record := r.record
 	if err := ctx.Err(); err != nil || r.Sample == 0 {
 		return err
 	}
+	defer func() {
+		if err != nil {
+			record.End = history.Snapshot{}
+		}
+	}()
 	slices.SortFunc(record.Writes, func(a, b history.Write) int { return cmp.Compare(a.Sent, b.Sent) })
-	doubtful, acknowledged := map[workload.Tuple]bool{}, map[tuple.Revision]bool{}
+	doubtful := map[workload.Tuple]bool{}
 	for _, w := range record.Writes {
-		if acknowledged[w.Revision] = true; w.Revision == 0 {
+		if w.Revision == 0 {
 			for _, u := range r.traffic.Write(w.Edit).Updates {
 				doubtful[u.Tuple] = true
 			}
 		}
 	}
 	if len(doubtful) > 0 {
-		r.sleepUntil(ctx, r.now()+settleFor)
+		pause.For(ctx, settleFor)
 	}
 	if record.End, err = r.target.Head(ctx, r.askable(r.target.Nodes)...); err != nil {
 		return fmt.Errorf("read the final snapshot: %w", err)
@@ -48,8 +66,14 @@ func (r *run) audit(ctx context.Context) (err error) {
 		if r.Changes == nil {
 			r.Changes = r.nearby().Changes
 		}
-		err := r.Changes(ctx, r.traffic.World, *r.doubtAfter, record.End, func(c history.Change) {
-			if !acknowledged[c.Revision] && slices.ContainsFunc(c.Updates, func(u workload.Update) bool { return doubtful[u.Tuple] }) {
+		acknowledged := make([]tuple.Revision, len(record.Writes))
+		for i, w := range record.Writes {
+			acknowledged[i] = w.Revision
+		}
+		slices.Sort(acknowledged)
+		err := r.Changes(ctx, r.traffic.World, r.doubtAfter, record.End, func(c history.Change) {
+			_, ours := slices.BinarySearch(acknowledged, c.Revision)
+			if !ours && slices.ContainsFunc(c.Updates, func(u workload.Update) bool { return doubtful[u.Tuple] }) {
 				record.Seen = append(record.Seen, c)
 			}
 		})

@@ -23,10 +23,14 @@ type call struct {
 	retry bool
 	// from is the region whose clients make the call.
 	from int
-	// token is nil for the classes that send none.
-	token *ack
+	// token is zero for the classes that send none.
+	token ack
 	// floor is a revision that the answer's snapshot should have reached.
 	floor tuple.Revision
+}
+
+func (c *call) hasToken() bool {
+	return c.class != history.NoToken && c.class != history.FullyConsistent
 }
 
 // query returns one of the call's checks. With a fresh token, the first asks about the token's write.
@@ -111,25 +115,14 @@ func (e *endpoint) repliedAt(now time.Duration, c *call, revision tuple.Revision
 			allowed++
 		}
 		if special || (c.draw+uint64(i))*0x9e3779b97f4a7c15>>1 < e.sampled {
-			check := history.Check{Query: e.query(c, i), Class: c.class, Node: e.node.Name, Sent: c.due, Done: now, Revision: revision, Answer: o.answer}
-			if c.token != nil {
-				check.AtLeast = c.token.Revision
-			}
-			e.keep(check)
+			e.journal.addCheck(history.Check{
+				Query: e.query(c, i), Class: c.class, Node: e.node.Name, Sent: c.due, Done: now,
+				AtLeast: c.token.Revision, Revision: revision, Answer: o.answer,
+			})
 		}
 	}
 	e.health.answered()
 	for place := range e.places(c) {
 		e.meter.Answered(place, now, answered, allowed)
-	}
-}
-
-// keep records a check, unless a server that is always stale has filled the record.
-func (r *run) keep(check history.Check) {
-	const slack = 1_000_000
-	r.checksMu.Lock()
-	defer r.checksMu.Unlock()
-	if len(r.record.Checks) < 2*r.Sample+slack {
-		r.record.Checks = append(r.record.Checks, check)
 	}
 }

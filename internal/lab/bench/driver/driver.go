@@ -5,9 +5,11 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -53,13 +55,15 @@ type Config struct {
 	Measuring func(begun bool)
 	// Beside, if set, runs from the run's time zero, beside the traffic. Nothing is read back until it returns.
 	Beside func(ctx context.Context, origin time.Time)
+	// Journal, if set, gets the run's pages. The result then lacks what they hold, and is not audited.
+	Journal io.Writer
 	// Changes, if set, stands in for the target's, for a run that outlasts the log's tail.
 	Changes func(ctx context.Context, w *workload.World, after, through history.Snapshot, visit func(history.Change)) error
 }
 
 // Process is a server process on this machine.
 type Process struct {
-	Name string
+	Name, Region string
 	// Role is report.RoleNode, report.RoleOther or report.RoleLinks.
 	Role string
 	PID  int
@@ -88,6 +92,8 @@ func (c *Config) Check() error {
 		return fmt.Errorf("there is no client %q; choose from %v", c.Client, Clients())
 	case !(c.Rate >= 1 && c.Rate <= 1e9 && c.WriteRate >= 0 && c.WriteRate <= 1e7):
 		return errors.New("the rate of checks must be from 1 to a billion a second, and that of writes from 0 to 10 million")
+	case !(c.SyncRate >= 0 && c.SyncRate*float64(c.Seconds) <= 1e9):
+		return errors.New("a directory sync has from 0 to a billion updates")
 	case !(c.LookupRate >= 0 && c.LookupRate <= 1e4):
 		return errors.New("the rate of lookups must be from 0 to 10,000 a second")
 	case c.Seconds < 1 || c.Warmup < 0 || c.Seconds+c.Warmup > maxSeconds:
@@ -148,11 +154,11 @@ type run struct {
 	// plotting is set while new-enemy sequences may still hand checks to the senders.
 	plotting atomic.Bool
 
-	record   *history.Record
-	checksMu sync.Mutex // guards record.Checks
-	writesMu sync.Mutex // guards record.Writes, doubtAfter and additions to acks
-	// doubtAfter is a snapshot from before every write that failed.
-	doubtAfter *history.Snapshot
+	// record lacks what the journal has.
+	record  *history.Record
+	journal journal
+	// doubtAfter is a snapshot from before every write that failed, if any has.
+	doubtAfter history.Snapshot
 }
 
 func (r *run) now() time.Duration { return time.Since(r.origin) }
@@ -176,6 +182,7 @@ func gap(random *rand.Rand, perSecond float64) time.Duration {
 }
 
 // Run sends the traffic, and returns once every call has ended and the writes have been read back.
+// If only the reading fails, the result comes with the error, and its record has no End.
 func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*Result, error) {
 	r, err := newRun(w, t, c)
 	if err != nil {
@@ -185,6 +192,27 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	if c.Failover {
 		defer r.watchHealth(ctx, slices.Concat(r.enemyNodes(), writer.nodes))()
 	}
+	if c.Journal != nil {
+		return r.drive(ctx, writer, c.Journal)
+	}
+	spool, err := NewSpool()
+	if err != nil {
+		return nil, err
+	}
+	defer spool.Close()
+	result, err := r.drive(ctx, writer, spool)
+	if err != nil {
+		return nil, err
+	}
+	if err := spool.Complete(result); err != nil {
+		return nil, err
+	}
+	return result, r.audit(ctx)
+}
+
+// drive sends the traffic, and returns once every call has ended.
+func (r *run) drive(ctx context.Context, writer *writer, pages io.Writer) (*Result, error) {
+	c := &r.Config
 	if err := r.greet(ctx, r.serving(slices.Concat(r.checked, writer.nodes, c.Proxies))); err != nil {
 		return nil, err
 	}
@@ -204,6 +232,7 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 		return nil, err
 	}
 
+	finishJournal := r.journal.start(pages, r.meter)
 	var running sync.WaitGroup
 	if r.traffic.Has(workload.NewEnemy) {
 		r.plotting.Store(true)
@@ -228,12 +257,11 @@ func Run(ctx context.Context, w *workload.World, t *target.Target, c Config) (*R
 	}
 	observed := r.observe(ctx, nodes, proxies)
 	running.Wait()
-	if err := r.audit(ctx); err != nil {
+	if err := cmp.Or(finishJournal(), ctx.Err()); err != nil {
 		return nil, err
 	}
 	measurement := r.meter.Measurement(c.Part)
-	measurement.Usage, measurement.Nodes, measurement.Gathering = observed.Usage, observed.Nodes, observed.Gathering
-	return &Result{r.record, measurement}, nil
+	return &Result{r.record, measurement}, measurement.Add(observed)
 }
 
 // setOrigin fixes the run's time zero.
@@ -293,9 +321,8 @@ func newRun(w *workload.World, t *target.Target, c Config) (*run, error) {
 		r.contexts = append(r.contexts, encoded)
 	}
 	checks := c.Rate*float64(c.Seconds) + c.PeakRate()*float64(c.Warmup)
-	// Growing these during the run would hold up the replies that wait for their lock.
-	r.record.Checks = make([]history.Check, 0, int(1.1*min(float64(c.Sample), checks))/c.Generators)
-	r.record.Writes = make(history.Writes, 0, int(1.1*(c.WriteRate+scenarioWrites)*r.length.Seconds())/c.Generators)
+	const staleChecks = 1_000_000
+	r.journal.maxChecks = 2*c.Sample + staleChecks
 	r.sampled = uint64(min(1, float64(c.Sample)/checks) * (1 << 63))
 	return r, nil
 }

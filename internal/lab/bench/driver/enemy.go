@@ -21,9 +21,12 @@ func (w *writer) enemies(ctx context.Context) {
 		draw++
 		edits, node := w.traffic.Enemy(draw), w.pick(random)
 		running.Go(func() {
-			var last *ack
+			var last ack
 			for _, edit := range edits {
-				if last = w.write(ctx, attempt{Write: w.traffic.Write(edit), edit: edit, node: node, due: w.now()}); last == nil {
+				a := w.prepare(edit)
+				a.node, a.due = node, w.now()
+				var acknowledged bool
+				if last, acknowledged = w.write(ctx, a); !acknowledged {
 					return
 				}
 			}

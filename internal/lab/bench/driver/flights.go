@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"quillhouse.example/pemba/client"
+	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
@@ -20,6 +21,9 @@ type flight struct {
 	// done is made once, since a closure for each check would be an allocation.
 	done func(client.Result, error)
 	busy atomic.Bool
+	// ids holds the check's two ids, which would otherwise be most of a generator's garbage. Once the check has ended,
+	// the client reads them only for a copy of it whose answer it drops.
+	ids [2 * workload.MaxIDBytes]byte
 }
 
 // flights hands out places in the order of their addresses, passing over those that are busy. A pool would shuffle them, and

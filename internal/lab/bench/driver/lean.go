@@ -73,7 +73,7 @@ func (l *leanCodec) encode(dst []byte, c *call) []byte {
 	const minimizeLatency, atLeastAsFresh, fullyConsistent = 1, 2, 4
 	dst, consistency := open(dst, 1)
 	switch {
-	case c.token != nil:
+	case c.hasToken():
 		var token int
 		dst, token = open(dst, atLeastAsFresh)
 		dst = shut(appendText(dst, 1, c.token.Token), token)
@@ -96,20 +96,20 @@ func (l *leanCodec) encode(dst []byte, c *call) []byte {
 
 // appendQuery appends resource, permission, subject and context, which both kinds of request number consecutively.
 func (l *leanCodec) appendQuery(dst []byte, first protowire.Number, q workload.Query) []byte {
-	dst = l.appendObject(dst, first, q.Resource)
+	dst = appendObject(dst, first, l.traffic.World, q.Resource)
 	dst = appendText(dst, first+1, l.traffic.Permission(q))
 	dst, subject := open(dst, first+2)
-	dst = shut(l.appendObject(dst, 1, q.Subject), subject)
+	dst = shut(appendObject(dst, 1, l.traffic.World, q.Subject), subject)
 	if arguments := l.contexts[q.Context]; len(arguments) > 0 {
 		dst = appendText(dst, first+3, arguments)
 	}
 	return dst
 }
 
-func (l *leanCodec) appendObject(dst []byte, field protowire.Number, o workload.Object) []byte {
+func appendObject(dst []byte, field protowire.Number, w *workload.World, o workload.Object) []byte {
 	dst, object := open(dst, field)
-	dst, id := open(appendText(dst, 1, l.traffic.Type(o)), 2)
-	return shut(shut(l.traffic.AppendID(dst, o), id), object)
+	dst, id := open(appendText(dst, 1, w.Type(o)), 2)
+	return shut(shut(w.AppendID(dst, o), id), object)
 }
 
 func (l *leanCodec) done(c *call, reply []byte, code codes.Code) {

@@ -45,10 +45,11 @@ func (r *run) lookups(ctx context.Context) {
 func (r *run) lookup(ctx context.Context, node *target.Node, kind history.Lookup, due time.Duration, draw uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	q, last := r.traffic.Query(draw), r.acks.get(r.acks.last.Load())
+	latest := r.acks.last.Load()
+	q, last := r.traffic.Query(draw), r.acks.get(latest)
 	token := &v1.ZedToken{Token: last.Token}
 	at, answeredAt := wire.AtLeast(token), (*v1.ZedToken)(nil)
-	if draw%4 == 0 && last.Revision == last.newest {
+	if draw%4 == 0 && last.Revision == r.acks.stored(latest).newest {
 		at, answeredAt = wire.Exactly(token), token
 	}
 	varied := &q.Subject
@@ -87,7 +88,7 @@ func (r *run) lookup(ctx context.Context, node *target.Node, kind history.Lookup
 		var ours bool
 		// An object that an earlier run made has left the state.
 		if *varied, ours = r.traffic.Parse(tuple.Object{Type: varyingType, ID: l.ID}); ours && !r.traffic.Fleeting(*varied) {
-			r.keep(history.Check{
+			r.journal.addCheck(history.Check{
 				Query: q, Class: history.OldToken, Listed: true, Node: node.Name, Sent: due, Done: r.now(),
 				AtLeast: last.Revision, Revision: target.SnapshotOf(l.At).Revision, Answer: l.Answer,
 			})

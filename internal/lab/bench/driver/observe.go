@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"runtime/metrics"
 	"slices"
 	"strings"
 	"sync"
@@ -26,6 +27,11 @@ func Supervise(ctx context.Context, w *workload.World, t *target.Target, c Confi
 	r.awaitWarm(ctx)
 	if err := r.setOrigin(); err != nil {
 		return nil, err
+	}
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	if c.Beside != nil {
+		beside.Go(func() { c.Beside(ctx, r.origin) })
 	}
 	return &Result{Measurement: r.observe(ctx, r.checked, r.Proxies)}, nil
 }
@@ -50,10 +56,22 @@ func (r *run) awaitWarm(ctx context.Context) {
 
 // observation is the state of the servers at one moment.
 type observation struct {
-	// times has the generator's CPU time after the servers'.
-	times []cpu.Time
+	at time.Duration
+	// processes has the generator after the servers.
+	processes []cpu.Process
+	// heaps is in the same order. It is zero for a process that does not say.
+	heaps []heap
 	// metrics has the proxies' after the checked nodes'.
 	metrics []target.Metrics
+}
+
+// heap is what a Go program has allocated, how often it has collected, and what its delta holds if it is a node.
+type heap struct{ allocatedBytes, collections, deltaBytes float64 }
+
+func ownHeap() heap {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return heap{allocatedBytes: float64(samples[0].Value.Uint64()), collections: float64(samples[1].Value.Uint64())}
 }
 
 func (r *run) observeAt(ctx context.Context, at time.Duration, observed []*target.Node) observation {
@@ -62,16 +80,52 @@ func (r *run) observeAt(ctx context.Context, at time.Duration, observed []*targe
 		pids = append(pids, p.PID)
 	}
 	r.sleepUntil(ctx, at)
-	if r.Measuring != nil {
-		r.Measuring(at < r.length)
-	}
-	o := observation{append(cpu.Trees(pids), cpu.Self()), make([]target.Metrics, len(observed))}
+	o := observation{at: at, processes: append(cpu.Trees(pids), cpu.Self()), metrics: make([]target.Metrics, len(observed))}
+	o.heaps = append(make([]heap, len(pids)), ownHeap())
 	var reading sync.WaitGroup
 	for i, n := range observed {
-		reading.Go(func() { o.metrics[i] = r.target.Metrics(ctx, n) })
+		reading.Go(func() {
+			m := r.target.Metrics(ctx, n)
+			o.metrics[i] = m
+			if server := slices.IndexFunc(r.Servers, func(p Process) bool { return p.Name == n.Name }); server >= 0 {
+				o.heaps[server] = heap{m["go_memstats_alloc_bytes_total"], m["go_gc_duration_seconds_count"], m["pemba_delta_bytes"]}
+			}
+		})
 	}
 	reading.Wait()
 	return o
+}
+
+// usage returns what each process used between two observations, scaled to the measured seconds among them.
+func (r *run) usage(before, after observation) (all []report.Usage) {
+	measured := r.measuredShare(before, after)
+	host, _ := os.Hostname() // A generator's name is only a label.
+	self := Process{Name: host, Role: report.RoleGenerator, PID: os.Getpid()}
+	if len(r.CheckRegions) == 1 {
+		self.Region = r.CheckRegions[0]
+	}
+	for i, p := range append(slices.Clone(r.Servers), self) {
+		used := after.processes[i].Since(before.processes[i].Time)
+		u := report.Usage{
+			Name: p.Name, Role: p.Role, PID: p.PID, Region: p.Region, Seconds: measured * used.Total().Seconds(), SystemSeconds: measured * used.System.Seconds(),
+			ResidentBytes: after.processes[i].ResidentBytes, DeltaBytes: after.heaps[i].deltaBytes,
+		}
+		if was, is := before.heaps[i], after.heaps[i]; was.allocatedBytes > 0 && is.allocatedBytes > was.allocatedBytes {
+			u.AllocatedBytes, u.Collections = measured*(is.allocatedBytes-was.allocatedBytes), is.collections-was.collections
+		}
+		all = append(all, u)
+	}
+	return all
+}
+
+func (r *run) measuredShare(before, after observation) float64 {
+	return float64(after.at-max(before.at, time.Duration(r.Warmup)*time.Second)) / float64(after.at-before.at)
+}
+
+func (r *run) announce(ctx context.Context, at time.Duration) {
+	if r.sleepUntil(ctx, at); r.Measuring != nil {
+		r.Measuring(at < r.length)
+	}
 }
 
 // firstObservation is a little before the measured seconds, if the warm-up has their load. Observing takes the generator's cores for tens of milliseconds.
@@ -83,18 +137,22 @@ func (r *run) firstObservation() time.Duration {
 	return warmup - time.Second/2
 }
 
-// observe returns what the servers did in the measured seconds, at their end.
+// observe returns what the servers did in the measured seconds and in each of their minutes, at their end.
 func (r *run) observe(ctx context.Context, nodes, proxies []*target.Node) *report.Measurement {
-	out := &report.Measurement{Nodes: map[string]report.Node{}}
+	out := &report.Measurement{Origin: r.origin, Nodes: map[string]report.Node{}}
 	observed := slices.Concat(nodes, proxies)
-	from := r.firstObservation()
-	before, after := r.observeAt(ctx, from, observed), r.observeAt(ctx, r.length, observed)
-	measured := float64(r.Seconds) / (r.length - from).Seconds()
-	host, _ := os.Hostname() // A generator's name is only a label.
-	for i, p := range append(slices.Clone(r.Servers), Process{Name: host, Role: report.RoleGenerator}) {
-		used := after.times[i].Since(before.times[i])
-		out.Usage = append(out.Usage, report.Usage{Name: p.Name, Role: p.Role, Seconds: measured * used.Total().Seconds(), SystemSeconds: measured * used.System.Seconds()})
+	r.announce(ctx, r.firstObservation())
+	before := r.observeAt(ctx, r.firstObservation(), observed)
+	after := before
+	for end := time.Duration(r.Warmup)*time.Second + time.Minute; after.at < r.length; end += time.Minute {
+		last := after
+		after = r.observeAt(ctx, min(end, r.length), observed)
+		out.MinuteUsage = append(out.MinuteUsage, r.usage(last, after))
 	}
+	r.announce(ctx, r.length)
+	out.Usage = r.usage(before, after)
+	measured := r.measuredShare(before, after)
+	host, _ := os.Hostname()
 	for i, p := range proxies {
 		grown := func(name string) float64 {
 			return max(0, after.metrics[len(nodes)+i][name]-before.metrics[len(nodes)+i][name])

@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -76,7 +77,8 @@ func (s *sender) send(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	sleep := nap.InKernel
-	if s.Client == Stream { // The Go client's own goroutines send the checks, and can have this thread meanwhile.
+	// The Go client's own goroutines send the checks, and can have this thread meanwhile. So must those that read replies, if it is the only one.
+	if s.Client == Stream || runtime.GOMAXPROCS(0) == 1 {
 		timer := nap.NewTimer()
 		defer timer.Close()
 		sleep = timer.Sleep
@@ -142,11 +144,13 @@ func (s *sender) shed(due, now time.Duration) time.Duration {
 // drawn is a call, and the line that it is to start on.
 type drawn struct {
 	call
+	// ack numbers the call's token, which it does not have yet.
+	ack  uint64
 	line *line
 }
 
 // startDue starts the calls from the one that is due at the given time, and returns when the next is.
-// A call's token is one of many thousands, and three cache misses away. Each pass lets one of those overlap.
+// A call's token is one of many thousands, and two cache misses away. Each pass lets one of those overlap.
 func (s *sender) startDue(due, now time.Duration) time.Duration {
 	s.window.advance(now)
 	var l *line
@@ -155,13 +159,18 @@ func (s *sender) startDue(due, now time.Duration) time.Duration {
 		if len(s.burst) == 0 || s.Gather == 0 {
 			l, from = s.pick(now)
 		}
-		s.burst = append(s.burst, drawn{s.draw(due, from), l})
+		c := s.draw(due, from)
+		if c.line = l; c.hasToken() {
+			prefetch.One(s.acks.stored(c.ack))
+		}
+		s.burst = append(s.burst, c)
 	}
 	floor := s.window.floor()
 	for i := range s.burst {
 		c := &s.burst[i]
 		c.floor = floor
-		if c.token != nil {
+		if c.hasToken() {
+			c.token = s.acks.get(c.ack)
 			c.floor = max(floor, c.token.Revision)
 			prefetch.One(unsafe.StringData(c.token.Token))
 		}
@@ -186,15 +195,15 @@ func (s *sender) dueAfter(last time.Duration) time.Duration {
 	return last + gap(s.random, s.rateAt(last))
 }
 
-// draw returns a new call from one region's clients, without its floor.
-func (s *sender) draw(due time.Duration, from int) call {
-	c := call{due: due, draw: s.random.Uint64(), from: from}
+// draw returns a new call from one region's clients, without its token, floor and line.
+func (s *sender) draw(due time.Duration, from int) drawn {
+	c := drawn{call: call{due: due, draw: s.random.Uint64(), from: from}}
 	if u := s.random.Float64(); s.Consistent > 0 && s.random.Float64() < s.Consistent {
 		c.class = history.FullyConsistent
 	} else if u < 0.5 {
-		c.class, c.token = history.OldToken, s.window.oldToken(s.random)
+		c.class, c.ack = history.OldToken, s.window.oldToken(s.random)
 	} else if u < 0.6 {
-		if c.token = s.window.fresh(s.random); c.token != nil {
+		if c.ack = s.window.fresh(s.random); c.ack != 0 {
 			c.class = history.FreshToken
 		}
 	}

@@ -34,7 +34,10 @@ func dialStandard(ctx context.Context, e endpoint, capacity int) (channel, error
 	}
 	for state := conn.GetState(); state != connectivity.Ready; state = conn.GetState() {
 		conn.Connect() // It is idle again if the server has ended the connection already.
-		if state == connectivity.TransientFailure || !conn.WaitForStateChange(ctx, state) {
+		// The state may also change and come back before the wait begins, so the wait is short.
+		brief, cancel := context.WithTimeout(ctx, 100*time.Millisecond)
+		conn.WaitForStateChange(brief, state)
+		if cancel(); state == connectivity.TransientFailure || ctx.Err() != nil {
 			conn.Close()
 			return nil, fmt.Errorf("%s cannot be reached", e.node.Addr)
 		}
@@ -76,7 +79,7 @@ func (s *standardChannel) Start(c call, deadline time.Duration) {
 
 func consistencyOf(c *call) *v1.Consistency {
 	switch {
-	case c.token != nil:
+	case c.hasToken():
 		return wire.AtLeast(&v1.ZedToken{Token: c.token.Token})
 	case c.class == history.FullyConsistent:
 		return wire.Latest()

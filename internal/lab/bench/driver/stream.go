@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/cpu"
 	"google.golang.org/grpc/codes"
@@ -23,7 +24,6 @@ type streamChannel struct {
 	contexts []map[string]any
 	// The sender writes the rest, and should not take the fields above out of other cores' caches.
 	_       cpu.CacheLinePad
-	ids     texts
 	flights flights
 }
 
@@ -44,7 +44,7 @@ func dialStream(ctx context.Context, e endpoint, _ int) (channel, error) {
 	for _, arguments := range e.contexts {
 		s.contexts = append(s.contexts, arguments.AsMap())
 	}
-	_, err = c.Check(ctx, s.check(&call{}))
+	_, err = c.Check(ctx, s.check(new(flight)))
 	if err := cmp.Or(err, c.RoutingKeyRefusal()); err != nil {
 		c.Close()
 		return nil, err
@@ -57,26 +57,27 @@ func (s *streamChannel) Usable() bool { return true }
 func (s *streamChannel) Idle() bool   { return s.flights.idle() }
 func (s *streamChannel) Close()       { s.client.Close() }
 
-func (s *streamChannel) check(c *call) client.Check {
-	q := s.query(c, 0)
-	check := client.Check{
-		Resource: s.name(q.Resource), Permission: s.traffic.Permission(q),
-		Subject: s.name(q.Subject), Context: s.contexts[q.Context],
-		FullyConsistent: c.class == history.FullyConsistent,
+// check returns a flight's check, whose ids are in the flight.
+func (s *streamChannel) check(k *flight) client.Check {
+	q := s.query(&k.call, 0)
+	resource, room := s.name(k.ids[:0], q.Resource)
+	subject, _ := s.name(room, q.Subject)
+	return client.Check{
+		Resource: resource, Permission: s.traffic.Permission(q), Subject: subject, Context: s.contexts[q.Context],
+		Token: client.Token(k.token.Token), FullyConsistent: k.class == history.FullyConsistent,
 	}
-	if c.token != nil {
-		check.Token = client.Token(c.token.Token)
-	}
-	return check
 }
 
-func (s *streamChannel) name(o workload.Object) client.Object {
-	return client.Object{Type: s.traffic.Type(o), ID: s.ids.add(s.traffic.AppendID(make([]byte, 0, 64), o))}
+// name writes an object's id to some room, and returns what is left of that.
+func (s *streamChannel) name(room []byte, o workload.Object) (_ client.Object, rest []byte) {
+	id := s.traffic.AppendID(room, o)
+	return client.Object{Type: s.traffic.Type(o), ID: unsafe.String(unsafe.SliceData(id), len(id))}, id[len(id):]
 }
 
 // Start leaves a late check to the client's own time limit, which spares a timer for each, and counts it as overdue.
 func (s *streamChannel) Start(c call, _ time.Duration) {
-	s.client.Start(context.Background(), s.check(&c), s.flights.begin(&c).done)
+	k := s.flights.begin(&c)
+	s.client.Start(context.Background(), s.check(k), k.done)
 }
 
 func (s *streamChannel) count(c *call, result client.Result, err error) {

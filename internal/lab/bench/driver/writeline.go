@@ -8,9 +8,9 @@ import (
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
-	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/lean"
 	"quillhouse.example/pemba/internal/lab/bench/nap"
 	"quillhouse.example/pemba/internal/lab/bench/target"
@@ -35,13 +35,7 @@ type writeLines struct {
 type writeLine struct {
 	node *target.Node
 	// conn is nil while the node is being dialed.
-	conn atomic.Pointer[lean.Conn[leanWrite]]
-}
-
-type leanWrite struct {
-	attempt
-	request *v1.WriteRelationshipsRequest
-	stream  *stream
+	conn atomic.Pointer[lean.Conn[attempt]]
 }
 
 // dialWriteLines connects to those of the writer's nodes that are up, if the run has LeanWrites.
@@ -69,9 +63,9 @@ func (w *writer) dialWriteLines(ctx context.Context) *writeLines {
 func (w *writeLines) dial(l *writeLine) bool {
 	ctx, cancel := context.WithTimeout(w.life, dialTimeout)
 	defer cancel()
-	conn, err := lean.Dial(ctx, lean.Config[leanWrite]{
+	conn, err := lean.Dial(ctx, lean.Config[attempt]{
 		Addr: l.node.Addr, Method: v1.PermissionsService_WriteRelationships_FullMethodName, Key: w.target.Key, Capacity: 4 * maxWriting,
-		MaxSilence: w.maxSilence(), Now: w.now, Encode: encodeWrite, Done: w.done,
+		Idempotent: !w.Unkeyed, MaxSilence: w.maxSilence(), Now: w.now, Encode: w.encode, Done: w.done,
 	})
 	l.conn.Store(conn)
 	return err == nil
@@ -88,19 +82,41 @@ func (w *writeLines) redial(l *writeLine) {
 	})
 }
 
-func encodeWrite(dst []byte, write *leanWrite) []byte {
-	dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, write.request) // It fails only on text that is not UTF-8.
+// encode appends a write's request. It builds no message, unless the workload has caveats.
+func (w *writeLines) encode(dst []byte, a *attempt) []byte {
+	world := w.traffic.World
+	if world.HasPayloads() {
+		// Both fail only on a workload's own mistake, and the server then refuses the write.
+		request, _ := target.WriteRequest(world, a.updates())
+		dst, _ = proto.MarshalOptions{}.MarshalAppend(dst, request)
+		return dst
+	}
+	for _, u := range a.updates() {
+		operation := v1.RelationshipUpdate_OPERATION_TOUCH
+		if u.Delete {
+			operation = v1.RelationshipUpdate_OPERATION_DELETE
+		}
+		var update, relationship, subject int
+		relation, subjectRelation := world.Relations(u.Tuple)
+		dst, update = open(dst, 1)
+		dst = protowire.AppendVarint(protowire.AppendTag(dst, 1, protowire.VarintType), uint64(operation))
+		dst, relationship = open(dst, 2)
+		dst = appendText(appendObject(dst, 1, world, u.Resource), 2, relation)
+		dst, subject = open(dst, 3)
+		if dst = appendObject(dst, 1, world, u.Subject); subjectRelation != "" {
+			dst = appendText(dst, 2, subjectRelation)
+		}
+		dst = shut(shut(shut(dst, subject), relationship), update)
+	}
 	return dst
 }
 
-func (w *writeLines) done(write *leanWrite, reply []byte, code codes.Code) {
-	token := find(find(reply, 1).bytes, 1).bytes
-	write.request = nil
-	write.stream.stand(write.edit, w.end(&write.attempt, history.Snapshot{Token: string(token), Revision: target.RevisionOf(token)}, code))
+func (w *writeLines) done(a *attempt, reply []byte, code codes.Code) {
+	w.end(a, find(find(reply, 1).bytes, 1).bytes, code)
 }
 
 // start queues a write for the next flush. It reports false if the write must go another way, as when its node has no connection.
-func (w *writeLines) start(a attempt, s *stream) bool {
+func (w *writeLines) start(a attempt) bool {
 	l := w.lines[a.node]
 	if l == nil {
 		return false
@@ -109,12 +125,8 @@ func (w *writeLines) start(a attempt, s *stream) bool {
 	if conn == nil || !conn.Usable() {
 		return false
 	}
-	request, err := target.WriteRequest(w.traffic.World, a.Updates)
-	if err != nil {
-		return false
-	}
 	if w.begin(&a) {
-		conn.Start(leanWrite{a, request, s}, a.sent+writeTimeout)
+		conn.Start(a, a.sent+writeTimeout)
 	}
 	return true
 }

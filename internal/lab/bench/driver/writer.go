@@ -3,6 +3,7 @@ package driver
 import (
 	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/bench/history"
@@ -17,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/bench/target"
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (
@@ -38,6 +41,8 @@ type writer struct {
 	nodes []*target.Node
 	// slots holds a value for each write outstanding.
 	slots chan struct{}
+	// mu guards the run's doubtAfter, and additions to its acks.
+	mu sync.Mutex
 	// edited remembers when objects were last edited, forgetting on a collision.
 	edited [1 << 16]struct {
 		object workload.Object
@@ -51,8 +56,14 @@ type stream struct {
 	due  time.Duration
 	draw uint64
 	// standing holds the acknowledged edits that are yet to be undone, oldest first.
-	standing chan history.Write
-	oldest   *history.Write
+	standing chan standingEdit
+	// oldest has left standing, unless it is zero.
+	oldest standingEdit
+}
+
+type standingEdit struct {
+	workload.Edit
+	since time.Duration
 }
 
 func newWriter(r *run) *writer {
@@ -84,85 +95,101 @@ func (w *writer) send(ctx context.Context, lines *writeLines) {
 	var streams []*stream
 	for _, s := range w.traffic.Streams(w.WriteRate) {
 		s.PerSecond /= float64(w.Generators)
-		standing := make(chan history.Write, 1024+int(10*s.PerSecond))
+		standing := make(chan standingEdit, 1024+int(10*s.PerSecond))
 		streams = append(streams, &stream{Stream: s, due: gap(random, s.PerSecond), draw: random.Uint64(), standing: standing})
 	}
 	var writing sync.WaitGroup
 	defer writing.Wait()
 	for len(streams) > 0 {
 		s := slices.MinFunc(streams, func(a, b *stream) int { return cmp.Compare(a.due, b.due) })
-		a := attempt{due: s.due}
-		if a.due >= w.length || !lines.await(ctx, a.due) {
+		if s.due >= w.length || !lines.await(ctx, s.due) {
 			break
 		}
+		a := w.next(s, random)
+		a.stream, a.due, a.node = s, s.due, w.pick(random)
 		s.due += gap(random, s.PerSecond)
-		a.edit, a.Write = w.next(s, random, a.due)
-		a.node = w.pick(random)
-		if !lines.start(a, s) {
-			writing.Go(func() { s.stand(a.edit, w.write(ctx, a)) })
+		if !lines.start(a) {
+			alone := a // Only this copy is allocated.
+			writing.Go(func() { w.write(ctx, alone) })
 		}
 	}
 	lines.drain(ctx)
 }
 
-// stand keeps an edit to be undone later, if it was acknowledged and is of a kind that is undone.
-func (s *stream) stand(edit workload.Edit, done *ack) {
-	if done == nil || !s.Undone || edit.Undo {
+// stand keeps an acknowledged edit to be undone later, if it is of a kind that is undone.
+func (s *stream) stand(edit workload.Edit, now time.Duration) {
+	if s == nil || !s.Undone || edit.Undo {
 		return
 	}
 	select {
-	case s.standing <- history.Write{Edit: edit, Done: done.at}:
+	case s.standing <- standingEdit{edit, now}:
 	default: // The edit stands for good.
 	}
 }
 
 // next chooses a stream's next write: about as often as not, the undoing of an earlier one.
-func (w *writer) next(s *stream, random *rand.Rand, now time.Duration) (edit workload.Edit, write workload.Write) {
-	if s.oldest == nil && len(s.standing) > 0 {
-		s.oldest = new(<-s.standing)
+func (w *writer) next(s *stream, random *rand.Rand) (a attempt) {
+	if s.oldest.since == 0 && len(s.standing) > 0 {
+		s.oldest = <-s.standing
 	}
-	if s.oldest != nil && now-s.oldest.Done > undoAfter && random.Float64() < 0.6 {
-		edit, s.oldest = s.oldest.Edit, nil
-		edit.Undo = true
-		return edit, w.traffic.Write(edit)
+	if edit := s.oldest; edit.since != 0 && s.due-edit.since > undoAfter && random.Float64() < 0.6 {
+		edit.Undo, s.oldest = true, standingEdit{}
+		return w.prepare(edit.Edit)
 	}
 	for range 100 {
 		s.draw++
-		edit = workload.Edit{Draw: s.draw, Action: s.Action}
-		write = w.traffic.Write(edit)
-		object := write.Updates[0].Resource
+		a = w.prepare(workload.Edit{Draw: s.draw, Action: s.Action})
+		object := a.room[0].Resource
 		last := &w.edited[uint64(object)*0x9e3779b97f4a7c15>>48]
-		if !s.Ordinary || last.object != object || now-last.at >= editEvery*time.Duration(w.Generators) {
-			last.object, last.at = object, now
+		if !s.Ordinary || last.object != object || s.due-last.at >= editEvery*time.Duration(w.Generators) {
+			last.object, last.at = object, s.due
 			break
 		}
 	}
-	return edit, write
+	return a
 }
 
 // attempt is one write, from when it is due until it has ended.
 type attempt struct {
-	workload.Write
-	edit      workload.Edit
+	edit workload.Edit
+	// The edit's updates are the first count in room.
+	room  [workload.MaxUpdates]workload.Update
+	count int
+	probe workload.Query
+	// stream is nil for a write of a new-enemy sequence.
+	stream    *stream
 	node      *target.Node
 	due, sent time.Duration
 	// before is the last write that was acknowledged before this one was sent.
-	before *ack
+	before history.Snapshot
 }
+
+// prepare returns an attempt that knows what its edit does.
+func (w *writer) prepare(edit workload.Edit) (a attempt) {
+	var room [workload.MaxUpdates]workload.Update
+	write := w.traffic.WriteIn(room[:], edit)
+	a.edit, a.count, a.probe = edit, copy(a.room[:], write.Updates), write.Probe
+	return a
+}
+
+func (a *attempt) updates() []workload.Update { return a.room[:a.count] }
 
 func (w *writer) place(a *attempt) report.Call {
 	return report.Call{Due: a.due, Region: w.regions[a.node], Series: report.Writes}
 }
 
-// write sends one write and records it. It returns nil if the write was not acknowledged.
-func (w *writer) write(ctx context.Context, a attempt) *ack {
+// write sends one write through grpc-go, and records it.
+func (w *writer) write(ctx context.Context, a attempt) (_ ack, acknowledged bool) {
 	if !w.begin(&a) {
-		return nil
+		return ack{}, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	snapshot, err := a.node.Write(ctx, w.traffic.World, a.Updates)
-	return w.end(&a, snapshot, status.Code(err))
+	if !w.Unkeyed {
+		ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, cryptorand.Text())
+	}
+	snapshot, err := a.node.Write(ctx, w.traffic.World, a.updates())
+	return w.end(&a, []byte(snapshot.Token), status.Code(err)), err == nil
 }
 
 // begin reports whether the write may be sent. If too many are outstanding, it counts the write as failed.
@@ -173,30 +200,33 @@ func (w *writer) begin(a *attempt) bool {
 		w.meter.Failed(w.place(a), a.node.Name, codes.DeadlineExceeded, 1)
 		return false
 	}
-	a.before = w.acks.get(w.acks.last.Load())
+	a.before = w.acks.get(w.acks.last.Load()).Snapshot
 	a.sent = w.now()
 	return true
 }
 
-// end records what became of a write that was begun. It returns nil if the write was not acknowledged.
-func (w *writer) end(a *attempt, snapshot history.Snapshot, code codes.Code) *ack {
+// end records what became of a write that was begun. It returns the zero ack unless the code is OK.
+func (w *writer) end(a *attempt, token []byte, code codes.Code) (done ack) {
 	<-w.slots
-	w.writesMu.Lock()
-	defer w.writesMu.Unlock()
-	entry := history.Write{Edit: a.edit, Sent: a.sent, Done: w.now()}
-	if code != codes.OK {
-		if w.doubtAfter == nil || a.before.Revision < w.doubtAfter.Revision {
-			w.doubtAfter = &a.before.Snapshot
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := w.now()
+	if code == codes.OK {
+		revision := target.RevisionOf(token)
+		if w.record.Opaque {
+			revision = tuple.Revision(w.acks.last.Load() + 1)
 		}
-		w.record.Writes = append(w.record.Writes, entry)
+		done = w.acks.add(token, revision, now, a.probe)
+		w.meter.Acknowledged(w.place(a), now)
+		a.stream.stand(a.edit, now)
+	} else {
+		if w.doubtAfter.Token == "" || a.before.Revision < w.doubtAfter.Revision {
+			w.doubtAfter = a.before
+		}
 		w.meter.Failed(w.place(a), a.node.Name, code, 1)
-		return nil
 	}
-	if w.record.Opaque {
-		snapshot.Revision = tuple.Revision(len(w.record.Writes) + 1)
+	if w.Sample > 0 {
+		w.journal.addWrite(history.Write{Edit: a.edit, Sent: a.sent, Done: now, Revision: done.Revision}, done.Snapshot)
 	}
-	entry.Revision = snapshot.Revision
-	w.record.Writes = append(w.record.Writes, entry)
-	w.meter.Acknowledged(w.place(a), entry.Done)
-	return w.acks.add(snapshot, entry.Done, a.Probe)
+	return done
 }

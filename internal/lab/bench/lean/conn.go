@@ -38,6 +38,8 @@ const (
 // Config describes a connection whose calls are values of type T.
 type Config[T any] struct {
 	Addr, Method, Key string
+	// Idempotent gives each call a random idempotency key, as the Go client gives each write.
+	Idempotent bool
 	// Capacity is the most calls outstanding. One more makes the oldest fail as timed out.
 	Capacity int
 	// MaxSilence, if set, is how long the server's machine may leave data unacknowledged before the
@@ -97,7 +99,7 @@ func Dial[T any](ctx context.Context, config Config[T]) (*Conn[T], error) {
 	tcp := socket.(*net.TCPConn)
 	c := &Conn[T]{
 		Config: config, socket: rawconn.Wrap(tcp), ended: make(chan struct{}),
-		headers: newHeaderWriter(config.Addr, config.Method, config.Key),
+		headers: newHeaderWriter(config.Addr, config.Method, config.Key, config.Idempotent),
 		calls:   newRing[pending[T]](config.Capacity),
 		maxOpen: math.MaxInt, window: defaultWindow,
 	}

@@ -1,11 +1,16 @@
 package lean
 
 import (
+	cryptorand "crypto/rand"
+	"encoding/base32"
+	"math/rand/v2"
 	"strconv"
 	"time"
 
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc"
+
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // tableBytes is the size of HPACK's dynamic table, by default.
@@ -18,6 +23,9 @@ type headerWriter struct {
 	// fields is in the order sent, which has the timeout before the last.
 	fields  [6]field
 	timeout field
+	// keys is nil unless each call has an idempotency key.
+	keys *rand.ChaCha8
+	key  field
 	// entries and bytes count all that was ever added to the table.
 	entries, bytes uint64
 }
@@ -30,8 +38,8 @@ type field struct {
 	entry, offset uint64
 }
 
-func newHeaderWriter(authority, method, key string) headerWriter {
-	return headerWriter{
+func newHeaderWriter(authority, method, key string, idempotent bool) headerWriter {
+	h := headerWriter{
 		fields: [...]field{
 			{name: ":path", value: method, static: 5},
 			{name: ":authority", value: authority, static: 1},
@@ -41,7 +49,14 @@ func newHeaderWriter(authority, method, key string) headerWriter {
 			{name: "authorization", value: "Bearer " + key, static: 23},
 		},
 		timeout: field{name: "grpc-timeout"},
+		key:     field{name: wire.IdempotencyKey},
 	}
+	if idempotent {
+		var seed [32]byte
+		cryptorand.Read(seed[:])
+		h.keys = rand.NewChaCha8(seed)
+	}
+	return h
 }
 
 func (h *headerWriter) append(dst []byte, timeout time.Duration) []byte {
@@ -60,7 +75,20 @@ func (h *headerWriter) append(dst []byte, timeout time.Duration) []byte {
 			dst = h.add(dst, f, f.static, f.value)
 		}
 	}
+	if h.keys != nil {
+		dst = h.appendKey(dst)
+	}
 	return dst
+}
+
+// appendKey appends a key like those of crypto/rand.Text, which would allocate.
+func (h *headerWriter) appendKey(dst []byte) []byte {
+	const keyChars = 26
+	var bits [20]byte
+	var text [32]byte
+	_, _ = h.keys.Read(bits[:]) // It never fails.
+	base32.StdEncoding.Encode(text[:], bits[:])
+	return h.add(dst, &h.key, h.index(&h.key), string(text[:keyChars]))
 }
 
 // index returns where the field is in the table, or zero if it is not there.

@@ -2,6 +2,7 @@ package lean
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net"
 	"strings"
@@ -15,6 +16,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // echo answers a check with its permission as the token, unless the permission says otherwise.
@@ -29,6 +32,8 @@ func (echo) CheckPermission(ctx context.Context, r *v1.CheckPermissionRequest) (
 		return nil, status.Error(codes.Unauthenticated, "a header was lost")
 	case r.GetPermission() == "refuse":
 		return nil, status.Error(codes.ResourceExhausted, "refused")
+	case r.GetPermission() == "key":
+		return &v1.CheckPermissionResponse{CheckedAt: &v1.ZedToken{Token: strings.Join(metadata.ValueFromIncomingContext(ctx, wire.IdempotencyKey), ",")}}, nil
 	case r.GetPermission() == "hang":
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -43,7 +48,7 @@ type session struct {
 	ends chan codes.Code
 }
 
-func connect(t *testing.T, capacity int) *session {
+func connect(t *testing.T, capacity int, options ...func(*Config[string])) *session {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -53,7 +58,7 @@ func connect(t *testing.T, capacity int) *session {
 	go func() { _ = s.server.Serve(listener) }()
 	t.Cleanup(s.server.Stop)
 	origin := time.Now()
-	s.Conn, err = Dial(t.Context(), Config[string]{
+	config := Config[string]{
 		Addr: listener.Addr().String(), Method: v1.PermissionsService_CheckPermission_FullMethodName, Key: "key", Capacity: capacity,
 		Now: func() time.Duration { return time.Since(origin) },
 		Encode: func(dst []byte, call *string) []byte {
@@ -67,8 +72,11 @@ func connect(t *testing.T, capacity int) *session {
 			}
 			s.ends <- code
 		},
-	})
-	if err != nil {
+	}
+	for _, set := range options {
+		set(&config)
+	}
+	if s.Conn, err = Dial(t.Context(), config); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(s.Close)
@@ -103,6 +111,28 @@ func TestEveryCallGetsItsOwnReply(t *testing.T) {
 		s.Start(call, time.Minute+time.Duration(i)*time.Microsecond)
 	}
 	s.expect(t, map[codes.Code]int{codes.OK: 1980, codes.ResourceExhausted: 20})
+}
+
+func TestEachIdempotentCallHasAKeyOfItsOwn(t *testing.T) {
+	const calls = 500
+	keys := map[string]bool{}
+	for range 2 {
+		s := connect(t, calls, func(c *Config[string]) {
+			c.Idempotent, c.Done = true, func(_ *string, reply []byte, _ codes.Code) {
+				var r v1.CheckPermissionResponse
+				if proto.Unmarshal(reply, &r) == nil && len(r.GetCheckedAt().GetToken()) == len(rand.Text()) {
+					keys[r.GetCheckedAt().GetToken()] = true
+				}
+			}
+		})
+		for range calls {
+			s.Start("key", time.Minute)
+		}
+		s.expect(t, nil)
+	}
+	if len(keys) != 2*calls {
+		t.Errorf("%d calls had %d different keys", 2*calls, len(keys))
+	}
 }
 
 func TestCallsEndWhenTheServerDoesNotAnswer(t *testing.T) {

@@ -2,11 +2,14 @@ package nap
 
 import (
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"quillhouse.example/pemba/internal/platform/pause"
 )
 
 // Timer lets one goroutine sleep in Go's poller, so that its thread runs other goroutines meanwhile.
@@ -18,6 +21,9 @@ type Timer struct {
 	unset time.Duration
 	// rang is made once, since a closure would be allocated for each sleep.
 	rang func(fd uintptr) bool
+	// If the process has one thread, limit ends a sleep while the collector's sweeper keeps that from the poller.
+	isAlone bool
+	limit   pause.Limit
 }
 
 // NewTimer takes a file descriptor, if there is one.
@@ -26,7 +32,7 @@ func NewTimer() *Timer {
 	if err != nil {
 		return &Timer{}
 	}
-	t := &Timer{file: os.NewFile(uintptr(fd), "timer")}
+	t := &Timer{file: os.NewFile(uintptr(fd), "timer"), isAlone: runtime.GOMAXPROCS(0) == 1}
 	t.raw, _ = t.file.SyscallConn() // It fails only for a nil file.
 	t.rang = t.setOnce
 	return t
@@ -46,7 +52,19 @@ func (t *Timer) setOnce(fd uintptr) bool {
 
 // Sleep may end early. Even with no time to spare it goes through the poller, or a process with one thread would read no socket.
 func (t *Timer) Sleep(d time.Duration) {
-	if t.unset = max(d, 1); t.file == nil || t.raw.Read(t.rang) != nil {
+	if t.file == nil {
+		InKernel(d)
+		return
+	}
+	t.unset = max(d, 1)
+	if t.isAlone {
+		t.limit.Begin(t.file, t.unset+2*pause.PollDelay)
+	}
+	err := t.raw.Read(t.rang)
+	if t.isAlone {
+		t.limit.End(t.file, err)
+	}
+	if err != nil && !os.IsTimeout(err) {
 		InKernel(d)
 	}
 }

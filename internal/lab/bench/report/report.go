@@ -3,10 +3,13 @@
 package report
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"quillhouse.example/pemba/internal/lab/bench/history"
 	"quillhouse.example/pemba/internal/lab/bench/verify"
@@ -15,13 +18,9 @@ import (
 // Report summarizes a run.
 type Report struct {
 	Settings Settings `json:"settings"`
-	// Held says whether p99 met the Target overall and in every class, region, and class of a region.
+	// Held says whether p99 met the Target overall and in every class, region, and class of a region, in each of the Minutes too.
 	Held bool `json:"held"`
-	// Checks covers every class but the fully consistent, which crosses regions.
-	Checks          Row     `json:"checks"`
-	Classes         []Row   `json:"classes"`
-	Regions         []Row   `json:"regions"`
-	RegionClasses   []Row   `json:"region_classes"`
+	Judged
 	FullyConsistent Row     `json:"fully_consistent"`
 	Writes          Row     `json:"writes"`
 	RegionWrites    []Row   `json:"region_writes"`
@@ -30,7 +29,7 @@ type Report struct {
 	WriteResumption []Millis `json:"write_resumption_ms"`
 	// Lookups holds the time to the last result of each kind of lookup.
 	Lookups []Row `json:"lookups,omitempty"`
-	// Minutes repeats the checks and the writes for each minute of a run that measures over one.
+	// Minutes repeats the checks, the writes and the CPU time for each minute of a run that measures over one.
 	Minutes []Minute `json:"minutes,omitempty"`
 	// Moved repeats, for each region, those of its checks that went to another.
 	Moved []Row `json:"moved"`
@@ -45,11 +44,26 @@ type Report struct {
 	Rounds    map[string]float64 `json:"share_by_rounds"`
 	Gathering Gathering          `json:"gathering,omitzero"`
 	Onboarded []Onboarded        `json:"onboarded,omitempty"`
+	Synced    *Synced            `json:"synced,omitempty"`
 	// Floor, if it was measured, has a bare echo's round trips in place of checks.
 	Floor        *Report           `json:"floor,omitempty"`
 	Nodes        map[string]Node   `json:"nodes"`
 	Failures     map[string]uint64 `json:"failures"`
 	Verification *verify.Result    `json:"verification"`
+	// Unverified says why a verification could not be finished.
+	Unverified string `json:"unverified,omitempty"`
+	// Origin is when the warm-up began. It is set with Slow, which Settings.ListSlow asks for.
+	Origin time.Time    `json:"origin,omitzero"`
+	Slow   []SlowChecks `json:"slow,omitempty"`
+}
+
+// Judged holds the rows that must meet the Target.
+type Judged struct {
+	// Checks covers every class but the fully consistent, which crosses regions.
+	Checks        Row   `json:"checks"`
+	Classes       []Row `json:"classes"`
+	Regions       []Row `json:"regions"`
+	RegionClasses []Row `json:"region_classes"`
 }
 
 // Latency summarizes some calls.
@@ -78,8 +92,10 @@ type Row struct {
 
 // Minute summarizes one minute, or what is left of the run.
 type Minute struct {
-	Checks Row `json:"checks"`
+	Held bool `json:"held"`
+	Judged
 	Writes Row `json:"writes"`
+	CPU    CPU `json:"cpu"`
 }
 
 // CPU summarizes the CPU time taken.
@@ -99,64 +115,116 @@ type CPU struct {
 // New summarizes a measurement. The verification may be nil.
 func New(m *Measurement, verification *verify.Result) *Report {
 	r := &Report{Settings: m.Settings, Failures: m.Failures, Shed: m.Shed, Verification: verification, Gathering: m.Gathering, Onboarded: m.Onboarded}
-	if m.Floor != nil {
+	if r.Synced = m.Synced; m.Floor != nil {
 		r.Floor = New(m.Floor, nil)
 	}
-	regions := map[string]bool{}
+	if m.Settings.ListSlow {
+		r.Origin, r.Slow = m.Origin, m.Slow
+	}
 	var allowed uint64
 	for _, c := range m.Cells {
-		regions[c.Region] = true
 		if c.Second >= 0 && local(c.Series) {
 			allowed += c.Allowed
 		}
 	}
-	is := func(want Series) func(Series) bool { return func(s Series) bool { return s == want } }
-	add := func(rows *[]Row, row Row) {
-		if row.Answered+row.Failed > 0 {
-			*rows = append(*rows, row)
-		}
-	}
-	r.Checks = m.row("all checks", "", local)
+	r.Judged = m.judged("")
+	r.Held = r.held()
 	r.FullyConsistent = m.row(history.FullyConsistent.String(), "", is(Series(history.FullyConsistent)))
 	r.Writes = m.row("writes", "", is(Writes))
 	r.Lateness = m.row("generator lateness", "", is(Lateness))
-	for class := range history.FullyConsistent {
-		add(&r.Classes, m.row(class.String(), "", is(Series(class))))
-	}
 	for kind := range history.Lookups {
-		add(&r.Lookups, m.row(kind.String(), "", is(FirstLookup+Series(kind))))
+		addUsed(&r.Lookups, m.row(kind.String(), "", is(FirstLookup+Series(kind))))
 	}
-	for _, region := range slices.Sorted(maps.Keys(regions)) {
-		add(&r.Regions, m.row(region, region, local))
-		add(&r.Moved, m.row("moved from "+region, region, is(Moved)))
-		add(&r.Retried, m.row("retried in "+region, region, is(Retried)))
-		add(&r.RegionWrites, m.row("writes to "+region, region, is(Writes)))
-		for class := range history.FullyConsistent {
-			add(&r.RegionClasses, m.row(region+", "+class.String(), region, is(Series(class))))
-		}
+	for _, region := range m.regions() {
+		addUsed(&r.Moved, m.row("moved from "+region, region, is(Moved)))
+		addUsed(&r.Retried, m.row("retried in "+region, region, is(Retried)))
+		addUsed(&r.RegionWrites, m.row("writes to "+region, region, is(Writes)))
 	}
-	for first := 0; m.Settings.Seconds > 60 && first < m.Settings.Seconds; first += 60 {
-		minute := m.between(first, min(first+60, m.Settings.Seconds))
-		checks, writes := minute.row(fmt.Sprint("checks, minute ", first/60+1), "", local), minute.row(fmt.Sprint("writes, minute ", first/60+1), "", is(Writes))
-		checks.Series, writes.Series = nil, nil
-		r.Minutes = append(r.Minutes, Minute{checks, writes})
+	for i := 0; m.Settings.Seconds > 60 && 60*i < m.Settings.Seconds; i++ {
+		r.Minutes = append(r.Minutes, m.minute(i))
+		r.Held = r.Held && r.Minutes[i].Held
 	}
 	r.Nodes, r.Rounds, r.WriteResumption = m.Nodes, m.rounds(), m.writeResumption()
 	r.AllowedShare = float64(allowed) / float64(max(1, r.Checks.Answered))
-	r.Held = r.Checks.Answered > 0 && r.Worst().P99 <= targetMillis
 	r.CPU = m.cpu(r.Checks.PerSecond + r.FullyConsistent.PerSecond)
 	return r
 }
 
-// Worst returns the row, of those that must meet the Target, with the highest p99.
-func (r *Report) Worst() Row {
-	worst := r.Checks
-	for _, row := range slices.Concat(r.Classes, r.Regions, r.RegionClasses) {
-		if row.P99 > worst.P99 {
-			worst = row
+func is(want Series) func(Series) bool { return func(s Series) bool { return s == want } }
+
+// addUsed adds a row, unless it has no calls.
+func addUsed(rows *[]Row, row Row) {
+	if row.Answered+row.Failed > 0 {
+		*rows = append(*rows, row)
+	}
+}
+
+func (m *Measurement) regions() []string {
+	regions := map[string]bool{}
+	for _, c := range m.Cells {
+		regions[c.Region] = true
+	}
+	return slices.Sorted(maps.Keys(regions))
+}
+
+// judged returns rows whose names end with a suffix.
+func (m *Measurement) judged(suffix string) Judged {
+	j := Judged{Checks: m.row("all checks"+suffix, "", local)}
+	for class := range history.FullyConsistent {
+		addUsed(&j.Classes, m.row(class.String()+suffix, "", is(Series(class))))
+	}
+	for _, region := range m.regions() {
+		addUsed(&j.Regions, m.row(region+suffix, region, local))
+		for class := range history.FullyConsistent {
+			addUsed(&j.RegionClasses, m.row(region+", "+class.String()+suffix, region, is(Series(class))))
 		}
 	}
-	return worst
+	return j
+}
+
+// minute summarizes one of the measured minutes, counted from zero, as if it were a run of its own.
+func (m *Measurement) minute(i int) Minute {
+	first, suffix := 60*i, fmt.Sprint(", minute ", i+1)
+	part := &Measurement{Settings: Settings{Seconds: min(60, m.Settings.Seconds-first)}, withoutSeries: true}
+	for _, c := range m.Cells {
+		if c.Second -= first; c.Second >= 0 && c.Second < part.Settings.Seconds {
+			part.Cells = append(part.Cells, c)
+		}
+	}
+	if i < len(m.MinuteUsage) {
+		part.Usage = m.MinuteUsage[i]
+	}
+	j := part.judged(suffix)
+	return Minute{j.held(), j, part.row("writes"+suffix, "", is(Writes)), part.cpu(j.Checks.PerSecond)}
+}
+
+func (j *Judged) held() bool { return j.Checks.Answered > 0 && j.Worst().P99 <= targetMillis }
+
+// Worst returns the row with the highest p99.
+func (j *Judged) Worst() Row {
+	return slices.MaxFunc(slices.Concat([]Row{j.Checks}, j.Classes, j.Regions, j.RegionClasses), byP99)
+}
+
+func byP99(a, b Row) int { return cmp.Compare(a.P99, b.P99) }
+
+// Worst returns the row with the highest p99, of those that must meet the Target over the run or in one of its minutes.
+func (r *Report) Worst() Row {
+	rows := []Row{r.Judged.Worst()}
+	for _, minute := range r.Minutes {
+		rows = append(rows, minute.Worst())
+	}
+	return slices.MaxFunc(rows, byP99)
+}
+
+// Err reports a broken promise, or a verification that could not be finished.
+func (r *Report) Err() error {
+	switch {
+	case r.Unverified != "":
+		return errors.New("the run could not be verified: " + r.Unverified)
+	case r.Verification != nil:
+		return r.Verification.Err()
+	}
+	return nil
 }
 
 // FailedAfterRetry returns how many checks got no answer from either try.
@@ -170,18 +238,6 @@ func (r *Report) FailedAfterRetry() uint64 {
 
 // local reports whether the series is of checks that stay in their region.
 func local(s Series) bool { return s < Series(history.FullyConsistent) }
-
-// between returns the latencies of some of the measured seconds, as if they were a run of their own.
-func (m *Measurement) between(first, end int) *Measurement {
-	part := &Measurement{Settings: Settings{Seconds: end - first}}
-	for _, c := range m.Cells {
-		if c.Second >= first && c.Second < end {
-			c.Second -= first
-			part.Cells = append(part.Cells, c)
-		}
-	}
-	return part
-}
 
 // row summarizes the chosen series in one region, or in all if region is empty.
 func (m *Measurement) row(name, region string, chosen func(Series) bool) Row {
@@ -205,6 +261,9 @@ func (m *Measurement) row(name, region string, chosen func(Series) bool) Row {
 				row.SlowSeconds++
 			}
 		}
+	}
+	if m.withoutSeries {
+		row.Series = nil
 	}
 	return row
 }

@@ -93,3 +93,51 @@ func TestWritesResumeWithTheFirstAcknowledgementOfALaterOne(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestOneSlowClassInOneMinuteMissesTheTarget(t *testing.T) {
+	m := NewMeter(Settings{Seconds: 600, Generators: 1}, []string{"east", "west"})
+	for second := range 600 {
+		for region := range 2 {
+			due := time.Duration(second) * time.Second
+			m.Answered(Call{Due: due, Region: region}, due+time.Millisecond, 1000, 0)
+			m.Answered(Call{Due: due, Region: region, Series: Series(history.FreshToken)}, due+time.Millisecond, 100, 0)
+		}
+		if due := 200 * time.Second; second == 200 {
+			m.Answered(Call{Due: due, Region: 1, Series: Series(history.FreshToken)}, due+time.Second/2, 100, 0)
+		}
+	}
+	measurement := m.Measurement(0)
+	measurement.MinuteUsage = [][]Usage{{{Role: RoleNode, Seconds: 30}}, {{Role: RoleNode, Seconds: 60}, {Role: RoleOther, Seconds: 15}}}
+	r := New(measurement, nil)
+	if r.Judged.Worst().P99 > targetMillis || r.Held || r.Worst().Name != "west, fresh token, minute 4" || !r.Minutes[2].Held {
+		t.Errorf("held is %t, and the worst row is %+v", r.Held, r.Worst())
+	}
+	if first, second := r.Minutes[0].CPU, r.Minutes[1].CPU; first.ServerCores != 0.5 || second.ServerCores != 1.25 || second.NodeCores != 1 {
+		t.Errorf("the first minutes took %+v and %+v", first, second)
+	}
+}
+
+func TestAMeterKeepsOnlyItsLatestSecondsAndLosesNoCall(t *testing.T) {
+	const seconds = 3600
+	m, total := NewMeter(Settings{Seconds: seconds, Generators: 1, ListSlow: true}, []string{"east"}), &Measurement{}
+	for second := range seconds {
+		due := time.Duration(second) * time.Second
+		m.Answered(Call{Due: due}, due+time.Millisecond, second+1, 0)
+		closed, _ := m.Take(nil)
+		total.Cells = append(total.Cells, closed...)
+	}
+	m.Answered(Call{Due: time.Second}, seconds*time.Second, 7, 0) // Its second was closed long ago.
+	rest := m.Measurement(0)
+	if err := total.Add(rest); err != nil || len(rest.Cells) > openSeconds {
+		t.Fatalf("the meter kept %d seconds: %v", len(rest.Cells), err)
+	}
+	r := New(total, nil)
+	for second, got := range r.Checks.Series {
+		if want := uint64(second + 1); got.Answered != want && (second != seconds-openSeconds || got.Answered != want+7) {
+			t.Fatalf("second %d has %d calls", second, got.Answered)
+		}
+	}
+	if want := []SlowChecks{{time.Second, "east", 7, (seconds - 1) * time.Second}}; r.Checks.Answered != seconds*(seconds+1)/2+7 || !slices.Equal(r.Slow, want) {
+		t.Errorf("%d calls were counted, and the slow ones are %v", r.Checks.Answered, r.Slow)
+	}
+}

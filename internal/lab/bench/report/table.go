@@ -33,15 +33,12 @@ func (r *Report) WriteTable(w io.Writer) {
 		strings.Join(append([]string{s.Workload}, s.Scenarios...), " + "), s.Tuples, s.Seed, s.Rate, s.Seconds, calls, s.Client, s.Connections)
 	const layout = "%-22s %11v %9v %8v %8v %8v %12v\n"
 	fmt.Fprintf(w, layout, "", "answered/s", "failed", "p50 ms", "p99 ms", "p99.9 ms", "worst second")
-	var checks, writes []Row
-	for _, minute := range r.Minutes {
-		checks, writes = append(checks, minute.Checks), append(writes, minute.Writes)
-	}
-	for _, row := range slices.Concat([]Row{r.Checks}, r.Classes, ifSeveral(r.Regions), r.Moved, r.Retried, []Row{r.FullyConsistent, r.Writes}, ifSeveral(r.RegionWrites), r.Lookups, checks, writes) {
+	for _, row := range slices.Concat([]Row{r.Checks}, r.Classes, ifSeveral(r.Regions), r.Moved, r.Retried, []Row{r.FullyConsistent, r.Writes}, ifSeveral(r.RegionWrites), r.Lookups) {
 		if row.Answered+row.Failed > 0 {
 			fmt.Fprintf(w, layout, row.Name, strconv.FormatFloat(row.PerSecond, 'f', decimals(row.PerSecond), 64), row.Failed, row.P50, row.P99, row.P999, row.WorstSecond)
 		}
 	}
+	r.writeMinutes(w)
 	if r.Checks.Failed > 0 {
 		share := func(n uint64) float64 { return 100 * float64(n) / float64(r.Checks.Answered+r.Checks.Failed) }
 		fmt.Fprintf(w, "failed: %.4f%% of checks", share(r.Checks.Failed))
@@ -71,6 +68,9 @@ func (r *Report) WriteTable(w io.Writer) {
 	for _, o := range r.Onboarded {
 		fmt.Fprintf(w, "onboarded: %d imports of %d tuples\n", o.Imports, o.Tuples)
 	}
+	if d := r.Synced; d != nil {
+		fmt.Fprintf(w, "directory sync: %d updates saved a second, p50 %d ms, p99 %d ms; %d writes failed\n", d.UpdatesPerSecond, d.P50Millis, d.P99Millis, d.Failed)
+	}
 	if r.Floor != nil {
 		r.Floor.writeFloor(w)
 		fmt.Fprintln(w, r.overFloor())
@@ -85,6 +85,19 @@ func (r *Report) WriteTable(w io.Writer) {
 		for _, example := range r.Verification.Examples {
 			fmt.Fprintln(w, " ", example)
 		}
+	}
+}
+
+func (r *Report) writeMinutes(w io.Writer) {
+	const layout = "%-6v %11v %9v %8v %8v %8v %10v %12v  %v\n"
+	for i, m := range r.Minutes {
+		if i == 0 {
+			fmt.Fprintf(w, layout, "minute", "answered/s", "failed", "p50 ms", "p99 ms", "p99.9 ms", "writes p99", "server cores", "worst p99")
+		}
+		c, worst := m.Checks, m.Worst()
+		name, _, _ := strings.Cut(worst.Name, ", minute")
+		fmt.Fprintf(w, layout, i+1, fmt.Sprintf("%.0f", c.PerSecond), c.Failed+m.Writes.Failed, c.P50, c.P99, c.P999, m.Writes.P99,
+			fmt.Sprintf("%.2f", m.CPU.ServerCores), fmt.Sprint(worst.P99, " (", name, ")"))
 	}
 }
 
@@ -165,6 +178,8 @@ func (r *Report) Line() string {
 	}
 	if v := r.Verification; v != nil {
 		line += fmt.Sprintf("; %d verified, %d wrong", v.Compared(), v.Broken())
+	} else if r.Unverified != "" {
+		line += "; UNVERIFIED"
 	}
 	return line
 }
@@ -201,6 +216,9 @@ func (r *Report) recovery() string {
 
 func (r *Report) verified() string {
 	v := r.Verification
+	if r.Unverified != "" {
+		return "UNVERIFIED: " + r.Unverified
+	}
 	if v == nil {
 		return "not verified"
 	}

@@ -119,7 +119,7 @@ func (p *partedLoad) stage(ctx context.Context) error {
 func (p *partedLoad) stageStream(ctx context.Context, conn *grpc.ClientConn, i int) error {
 	var staged stagedStream
 	for tuples := range cut(p.World.Part(p.Scenario, p.Part.Index+i*p.Part.Of, p.all), partTuples) {
-		part, err := loading.Client{Conn: conn, Pile: p.name}.StageRows(ctx, func(add func(*tuple.Tuple) error) error {
+		part, err := loading.Client{Conn: conn, Spill: p.name}.StageRows(ctx, func(add func(*tuple.Tuple) error) error {
 			var spelt tuple.Tuple
 			for t := range tuples {
 				spelt = p.World.Spell(t)
@@ -131,7 +131,7 @@ func (p *partedLoad) stageStream(ctx context.Context, conn *grpc.ClientConn, i i
 			return nil
 		})
 		if err != nil {
-			return err // The parts before it go with the pile.
+			return err // The parts before it go with the spill.
 		}
 		staged.parts = append(staged.parts, part)
 	}
@@ -166,7 +166,7 @@ func (p *partedLoad) commit(ctx context.Context, resending bool) (lost []loading
 	outcome, err := group.Commit(ctx, loading.Offer{Member: p.Part, Parts: p.parts(), Resending: resending}, func(offers []loading.Offer) (outcome loading.Result, _ error) {
 		err := p.call(ctx, func(c loading.Client) (err error) {
 			calls++
-			outcome.Outcome, err = c.Commit(ctx, loading.Commit{Load: p.name, Pile: p.name}.Of(offers))
+			outcome.Outcome, err = c.Commit(ctx, loading.Commit{Load: p.name, Spill: p.name}.Of(offers))
 			return err
 		})
 		outcome.Repeated = outcome.Repeated && calls == 1

@@ -38,27 +38,37 @@ func (n *Node) Write(ctx context.Context, w *workload.World, updates []workload.
 
 // Exists asks any of the nodes whether a tuple is in a snapshot.
 func (t *Target) Exists(ctx context.Context, nodes []*Node, k tuple.Key, at history.Snapshot) (present bool, err error) {
-	request := &v1.ReadRelationshipsRequest{
-		Consistency: wire.Exactly(&v1.ZedToken{Token: at.Token}),
-		RelationshipFilter: &v1.RelationshipFilter{
-			ResourceType: k.Resource.Type, OptionalResourceId: k.Resource.ID, OptionalRelation: k.Relation,
-			OptionalSubjectFilter: &v1.SubjectFilter{
-				SubjectType: k.Subject.Type, OptionalSubjectId: k.Subject.ID,
-				OptionalRelation: &v1.SubjectFilter_RelationFilter{Relation: k.Subject.Relation},
-			},
+	found, err := t.readSubjects(ctx, nodes, at, &v1.RelationshipFilter{
+		ResourceType: k.Resource.Type, OptionalResourceId: k.Resource.ID, OptionalRelation: k.Relation,
+		OptionalSubjectFilter: &v1.SubjectFilter{
+			SubjectType: k.Subject.Type, OptionalSubjectId: k.Subject.ID,
+			OptionalRelation: &v1.SubjectFilter_RelationFilter{Relation: k.Subject.Relation},
 		},
-	}
+	})
+	return len(found) > 0, err
+}
+
+// Subjects asks any node for the subjects of all an object's relationships in a snapshot.
+func (t *Target) Subjects(ctx context.Context, of tuple.Object, at history.Snapshot) ([]tuple.Subject, error) {
+	return t.readSubjects(ctx, t.Nodes, at, &v1.RelationshipFilter{ResourceType: of.Type, OptionalResourceId: of.ID})
+}
+
+func (t *Target) readSubjects(ctx context.Context, nodes []*Node, at history.Snapshot, filter *v1.RelationshipFilter) (found []tuple.Subject, err error) {
+	request := &v1.ReadRelationshipsRequest{Consistency: wire.Exactly(&v1.ZedToken{Token: at.Token}), RelationshipFilter: filter}
 	err = t.retry(ctx, nodes, callTimeout, func(ctx context.Context, conn *grpc.ClientConn) error {
 		stream, err := v1.NewPermissionsServiceClient(conn).ReadRelationships(ctx, request)
-		for present = false; err == nil; present = present || err == nil {
-			_, err = stream.Recv()
+		for found = nil; err == nil; {
+			var reply *v1.ReadRelationshipsResponse
+			if reply, err = stream.Recv(); err == nil {
+				found = append(found, wire.SubjectOf(reply.GetRelationship().GetSubject()))
+			}
 		}
 		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		return err
 	})
-	return present, err
+	return found, err
 }
 
 // Changes passes on every change to the world's tuples after one snapshot and up to another.

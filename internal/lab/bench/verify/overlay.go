@@ -184,13 +184,13 @@ func (o *overlay) histories() iter.Seq[[]version] {
 	}
 }
 
-// settle makes the state describe the moment.
-func (o *overlay) settle(state *history.State, m moment) {
+// settle makes the state describe the moment. Of the objects that writes have made, it keeps only those that are wanted.
+func (o *overlay) settle(state *history.State, m moment, wanted map[workload.Object]bool) {
 	var changed [shards][]workload.Update
 	var unsure [shards][]workload.Tuple
 	inParallel(shards, func(shard int) {
 		for resource, versions := range o.shards[shard] {
-			if o.world.Fleeting(resource) {
+			if o.world.Fleeting(resource) && !wanted[resource] {
 				continue
 			}
 			for _, f := range appendFates(nil, versions, m) {

@@ -4,6 +4,8 @@
 // Each recorded answer is compared with the reference evaluator on that data, and its snapshot with its
 // token and with the writes acknowledged before it.
 //
+// A long run is judged in windows of consecutive writes, each on the state that the last has left.
+//
 // If a server's tokens carry no revision, a snapshot is known only by when the check was made. An answer
 // is then verified unless it depends on a tuple that was written too recently to say.
 package verify
@@ -36,6 +38,8 @@ const (
 
 const (
 	maxExamples = 10
+	// windowWrites is how many writes an overlay holds. Each takes about 500 bytes there.
+	windowWrites = 1 << 21
 	// opaqueStaleness allows a server that rounds snapshots down to 5 s to keep them a little longer.
 	opaqueStaleness = history.MaxStaleness + 2*time.Second
 )
@@ -57,6 +61,28 @@ type Result struct {
 	Reads      int               `json:"reads"`
 	Violations map[Violation]int `json:"violations"`
 	Examples   []string          `json:"examples,omitempty"`
+}
+
+// Fail notes a broken promise.
+func (r *Result) Fail(kind Violation, format string, args ...any) {
+	r.Add(&Result{Violations: map[Violation]int{kind: 1}, Examples: []string{string(kind) + ": " + fmt.Sprintf(format, args...)}})
+}
+
+// Add takes in what another verifier has checked and read.
+func (r *Result) Add(other *Result) {
+	r.Checks, r.Violations = sum(r.Checks, other.Checks), sum(r.Violations, other.Violations)
+	r.Undecided, r.Reads = r.Undecided+other.Undecided, r.Reads+other.Reads
+	r.Examples = append(r.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(r.Examples))]...)
+}
+
+func sum[K comparable](to, more map[K]int) map[K]int {
+	if to == nil {
+		to = map[K]int{}
+	}
+	for key, n := range more {
+		to[key] += n
+	}
+	return to
 }
 
 // Compared returns how many answers were compared with the reference evaluator.
@@ -105,6 +131,10 @@ type verifier struct {
 
 // Run verifies the records of all of one run's generators, and advances the state to the run's end.
 func Run(w *workload.World, state *history.State, records ...*history.Record) (*Result, error) {
+	return runInWindows(w, state, records, windowWrites)
+}
+
+func runInWindows(w *workload.World, state *history.State, records []*history.Record, writesAtOnce int) (*Result, error) {
 	if err := compatible(w, state, records); err != nil {
 		return nil, err
 	}
@@ -120,19 +150,53 @@ func Run(w *workload.World, state *history.State, records ...*history.Record) (*
 		v.start = min(v.start, r.Start.Revision)
 	}
 	inParallel(len(records), func(i int) { v.acks[i] = newAcks(records[i]) })
-	v.placeWrites(state)
-	v.containment = newContainment(v.overlay, records)
-	for i, r := range records {
-		v.checkReads(r)
-		// Neighbouring users have the same groups above them, which then stay in the processor's cache.
-		slices.SortFunc(r.Checks, func(x, y history.Check) int { return cmp.Compare(x.Query.Subject, y.Query.Subject) })
-		inParallel(len(r.Checks), func(j int) { v.checkAnswer(&r.Checks[j], v.acks[i]) })
+	order := v.placeWrites()
+	if v.opaque {
+		writesAtOnce = len(order.placed)
 	}
-
 	last := slices.MaxFunc(records, func(x, y *history.Record) int { return cmp.Compare(x.End.Revision, y.End.Revision) })
-	v.overlay.settle(state, v.end(last))
+	asked := v.askedResources()
+	first := tuple.Revision(0)
+	for ; len(order.placed) > writesAtOnce; order.placed = order.placed[writesAtOnce:] {
+		through := order.placed[writesAtOnce-1].Revision
+		v.overlay = order.overlay(w, state, writesAtOnce)
+		v.judge(first, through)
+		v.overlay.settle(state, moment{revision: through}, asked)
+		first = through + 1
+	}
+	v.overlay = order.overlay(w, state, len(order.placed))
+	v.judge(first, unplaced)
+	v.overlay.settle(state, v.end(last), nil)
 	state.At, state.Behind = last.End, v.result.Unacknowledged > 0 && !v.opaque
 	return v.result, nil
+}
+
+// askedResources returns those that the records' checks and reads name.
+func (v *verifier) askedResources() map[workload.Object]bool {
+	asked := map[workload.Object]bool{}
+	for _, r := range v.records {
+		for _, c := range r.Checks {
+			asked[c.Query.Resource] = true
+		}
+		for _, read := range r.Reads {
+			asked[read.Tuple.Resource] = true
+		}
+	}
+	return asked
+}
+
+// judge verifies the answers and reads of a range of revisions, which the overlay covers.
+func (v *verifier) judge(first, last tuple.Revision) {
+	v.containment = newContainment(v.overlay, v.records)
+	for i, r := range v.records {
+		if r.End.Revision >= first && r.End.Revision <= last {
+			v.checkReads(r)
+		}
+		checks := slices.DeleteFunc(slices.Clone(r.Checks), func(c history.Check) bool { return c.Revision < first || c.Revision > last })
+		// Neighbouring users have the same groups above them, which then stay in the processor's cache.
+		slices.SortFunc(checks, func(x, y history.Check) int { return cmp.Compare(x.Query.Subject, y.Query.Subject) })
+		inParallel(len(checks), func(j int) { v.checkAnswer(&checks[j], v.acks[i]) })
+	}
 }
 
 func compatible(w *workload.World, state *history.State, records []*history.Record) error {
@@ -156,7 +220,7 @@ func Adopt(w *workload.World, state *history.State, changes []history.Change, th
 	o := newOverlay(w, state, len(changes), func(i int) ([]workload.Update, stamp) {
 		return changes[i].Updates, stamp{revision: changes[i].Revision}
 	})
-	o.settle(state, moment{revision: through.Revision})
+	o.settle(state, moment{revision: through.Revision}, nil)
 	state.At, state.Behind = through, false
 }
 
@@ -237,8 +301,5 @@ func (v *verifier) describe(c *history.Check) string {
 func (v *verifier) fail(kind Violation, format string, args ...any) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.result.Violations[kind]++
-	if len(v.result.Examples) < maxExamples {
-		v.result.Examples = append(v.result.Examples, string(kind)+": "+fmt.Sprintf(format, args...))
-	}
+	v.result.Fail(kind, format, args...)
 }

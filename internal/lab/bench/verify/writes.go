@@ -46,8 +46,34 @@ func (a *acks) before(t time.Duration) tuple.Revision {
 	return a.start
 }
 
-// placeWrites makes the overlay from the state and every record's writes, in the order applied.
-func (v *verifier) placeWrites(state *history.State) {
+// sequence is a run's writes.
+type sequence struct {
+	// placed is in the order applied, and lost holds those that may have been applied at any time.
+	placed, lost []history.Write
+	// seen holds the updates of those that were read from the log, and have no edit.
+	seen map[tuple.Revision][]workload.Update
+	// bySent is set if revisions say nothing of the order.
+	bySent bool
+}
+
+// overlay returns the state under the first n of the placed writes, and the lost ones.
+func (s *sequence) overlay(world *workload.World, state *history.State, n int) *overlay {
+	writes := slices.Concat(s.placed[:n], s.lost)
+	if s.bySent {
+		slices.SortFunc(writes, func(x, y history.Write) int { return cmp.Or(cmp.Compare(x.Sent, y.Sent), byRevision(x, y)) })
+	}
+	return newOverlay(world, state, len(writes), func(i int) ([]workload.Update, stamp) {
+		w := writes[i]
+		updates, watched := s.seen[w.Revision]
+		if !watched {
+			updates = world.Write(w.Edit).Updates
+		}
+		return updates, stamp{w.Revision, w.Sent, w.Done}
+	})
+}
+
+// placeWrites checks the order of every record's writes, and returns it.
+func (v *verifier) placeWrites() sequence {
 	var order, lost []history.Write
 	// doubtful counts the unacknowledged writes of each set of updates.
 	doubtful := map[string]int{}
@@ -78,24 +104,11 @@ func (v *verifier) placeWrites(state *history.State) {
 	seen := v.placeSeen(order, doubtful)
 	v.placeUnclaimed(order, doubtful, seen)
 
-	order = append(order, lost...)
 	for revision := range seen {
 		order = append(order, history.Write{Revision: revision})
 	}
-	slices.SortFunc(order, func(x, y history.Write) int {
-		if v.opaque && x.Sent != y.Sent {
-			return cmp.Compare(x.Sent, y.Sent)
-		}
-		return byRevision(x, y)
-	})
-	v.overlay = newOverlay(v.world, state, len(order), func(i int) ([]workload.Update, stamp) {
-		w := order[i]
-		updates, watched := seen[w.Revision]
-		if !watched {
-			updates = v.world.Write(w.Edit).Updates
-		}
-		return updates, stamp{w.Revision, w.Sent, w.Done}
-	})
+	slices.SortFunc(order, byRevision)
+	return sequence{order, lost, seen, v.opaque}
 }
 
 func byRevision(x, y history.Write) int { return cmp.Compare(x.Revision, y.Revision) }

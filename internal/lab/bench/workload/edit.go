@@ -93,20 +93,23 @@ func (w *World) Enemy(draw uint64) [3]Edit {
 // Valid reports whether the edit is one of this world's.
 func (w *World) Valid(e Edit) bool { return int(e.Action) < len(w.actions) }
 
-// maxUpdates is the most tuples in one write.
-const maxUpdates = 5
+// MaxUpdates is the most tuples in one write.
+const MaxUpdates = 5
 
 // Write returns what the edit does.
-func (w *World) Write(e Edit) Write {
+func (w *World) Write(e Edit) Write { return w.WriteIn(nil, e) }
+
+// WriteIn is Write with room for the updates. It allocates nothing if that holds MaxUpdates.
+func (w *World) WriteIn(room []Update, e Edit) Write {
 	const tries = 10_000
 	a := w.actions[e.Action]
 	r := random(mix(e.Draw ^ w.key))
 	for range tries {
 		q := w.question(&r, a.source.hot(&r, false))
 		if a.operation == create {
-			return w.create(&r, a, q)
+			return w.create(room[:0], &r, a, q)
 		}
-		write, ok := w.change(&r, a, q)
+		write, ok := w.change(room[:0], &r, a, q)
 		if !ok {
 			continue
 		}
@@ -119,7 +122,7 @@ func (w *World) Write(e Edit) Write {
 }
 
 // change walks from the query's resource to an object that the action can change, and changes it.
-func (w *World) change(r *random, a *action, q Query) (Write, bool) {
+func (w *World) change(updates []Update, r *random, a *action, q Query) (Write, bool) {
 	l := a.links[r.below(len(a.links))]
 	o, want := q.Resource, mask(1)<<q.Permission
 	for o.kind() != a.on.id || r.chance(a.pass) {
@@ -135,10 +138,9 @@ func (w *World) change(r *random, a *action, q Query) (Write, bool) {
 		return Write{}, false
 	}
 	n := 1
-	for a.share > 0 && !a.single && a.operation != move && n < maxUpdates && r.chance(0.4) {
+	for a.share > 0 && !a.single && a.operation != move && n < MaxUpdates && r.chance(0.4) {
 		n++
 	}
-	var updates []Update
 	pick := func(first, among int, remove bool) {
 		start := r.below(among)
 		for i := range min(n, among) {
@@ -155,25 +157,25 @@ func (w *World) change(r *random, a *action, q Query) (Write, bool) {
 	q.Subject, found = w.user(r, updates[r.below(len(updates))].Subject, l.next(want))
 	if a.operation == fill {
 		q.Resource = fleeting(r, a.made)
-		updates = []Update{{Tuple: Tuple{q.Resource, o, a.inside.form}}}
+		updates = append(updates[:0], Update{Tuple: Tuple{q.Resource, o, a.inside.form}})
 	}
 	return Write{updates, q}, found
 }
 
-func (w *World) create(r *random, a *action, q Query) Write {
+func (w *World) create(updates []Update, r *random, a *action, q Query) Write {
 	model := pack(a.on.id, q.Resource.division(), r.below(everyone))
 	var found bool
 	if q.Subject, found = w.user(r, model, 1<<q.Permission); !found {
 		q.Subject = a.source.stranger(r, model)
 	}
 	q.Resource = fleeting(r, a.made)
-	write := Write{Probe: q}
+	write := Write{updates, q}
 	w.yieldAll(model, func(t Tuple) bool {
 		if t.Subject.index() != everyone {
 			t.Resource = q.Resource
 			write.Updates = append(write.Updates, Update{Tuple: t})
 		}
-		return len(write.Updates) < maxUpdates
+		return len(write.Updates) < MaxUpdates
 	})
 	return write
 }

@@ -22,9 +22,10 @@ const (
 	// digests are 44 random characters of base64, and handles 40.
 	digests
 	handles
-
-	maxIDBytes = 50
 )
+
+// MaxIDBytes bounds the length of an id.
+const MaxIDBytes = 50
 
 // A syllable holds six bits of a code.
 const consonants, vowels = "bcdfghjklmnprstv", "aeio"

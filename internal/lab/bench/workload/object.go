@@ -52,7 +52,7 @@ func (w *World) AppendID(dst []byte, o Object) []byte {
 
 // Name returns the object as a server knows it.
 func (w *World) Name(o Object) tuple.Object {
-	var id [maxIDBytes]byte
+	var id [MaxIDBytes]byte
 	return tuple.Object{Type: w.Type(o), ID: string(w.AppendID(id[:0], o))}
 }
 
@@ -66,7 +66,7 @@ func (w *World) Parse(name tuple.Object) (Object, bool) {
 	if o.kind() >= len(w.kinds) || o.index() == everyone {
 		return 0, false
 	}
-	var id [maxIDBytes]byte
+	var id [MaxIDBytes]byte
 	return o, w.Type(o) == name.Type && string(w.AppendID(id[:0], o)) == name.ID
 }
 

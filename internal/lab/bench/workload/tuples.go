@@ -41,6 +41,9 @@ func (w *World) Spell(t Tuple) tuple.Tuple {
 	return spelled
 }
 
+// HasPayloads reports whether any tuple has a caveat.
+func (w *World) HasPayloads() bool { return w.payload != nil }
+
 // ParseKey is the inverse of Spell, for the tuples that writes can change.
 func (w *World) ParseKey(k tuple.Key) (Tuple, bool) {
 	resource, knownResource := w.Parse(k.Resource)

@@ -162,7 +162,7 @@ func TestWritesChangeSomethingAndAreUndone(t *testing.T) {
 		for action := range uint8(len(w.actions)) {
 			for draw := range uint64(300) {
 				do, undo := w.Write(Edit{draw, action, false}).Updates, w.Write(Edit{draw, action, true}).Updates
-				if len(do) < 1 || len(do) > maxUpdates {
+				if len(do) < 1 || len(do) > MaxUpdates {
 					t.Fatalf("%s: action %d has %d updates", name, action, len(do))
 				}
 				for i, u := range do {

@@ -143,8 +143,13 @@ func (r *reading) askFurther(ctx context.Context, f *Further, node *target.Node,
 		for page := range pages {
 			request.Ids = append(request.Ids, readKey(page, 0).Resource.ID)
 		}
-		assumed := k.Resource.String() + "#banned@team:assumed#member, team:assumed#member@" + k.Subject.String()
-		reply, err := listing.NewListServiceClient(overHTTP).Filter(metadata.AppendToOutgoingContext(ctx, wire.AssumeHeader, assumed), request)
+		team := tuple.Object{Type: "team", ID: "assumed"}
+		assumed := []tuple.Key{
+			{Resource: k.Resource, Relation: "banned", Subject: tuple.Subject{Object: team, Relation: "member"}},
+			{Resource: team, Relation: "member", Subject: k.Subject},
+		}
+		ctx = metadata.AppendToOutgoingContext(ctx, wire.AssumeHeader, wire.FormatAssumed(assumed), wire.PlainAssumeHeader, wire.FormatPlainAssumed(assumed))
+		reply, err := listing.NewListServiceClient(overHTTP).Filter(ctx, request)
 		r.got = reads(reply.GetIds()...)
 		return reply.GetCheckedAt(), err
 	default:

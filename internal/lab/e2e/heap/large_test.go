@@ -21,7 +21,9 @@ import (
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/reducing"
 	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/protocol/watching"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -122,6 +124,7 @@ func largeSchema(word string) string {
 func loadsOfRows(before, after *v1.ZedToken) []load {
 	at, context := wire.Latest(), denseContext(1000)
 	items := slices.Repeat([]*v1.CheckBulkPermissionsRequestItem{{Resource: folder("dense"), Permission: "view", Subject: user("u7"), Context: context}}, 200)
+	plainItems := slices.Repeat([]*v1.CheckBulkPermissionsRequestItem{{Resource: folder("open"), Permission: "view", Subject: user("u7")}}, 10_000)
 	oldItems := slices.Repeat([]*v1.BulkCheckPermissionRequestItem{{Resource: folder("open"), Permission: "view", Subject: user("u7")}}, 10_000)
 	updates, imported := must.Get(wire.Updates(denseRows("written", 50))), new(v1.ImportBulkRelationshipsRequest)
 	for _, u := range must.Get(wire.Updates(denseRows("dense", 100))) {
@@ -129,6 +132,8 @@ func loadsOfRows(before, after *v1.ZedToken) []load {
 	}
 	loads := []load{
 		{method: v1.PermissionsService_CheckBulkPermissions_FullMethodName, message: &v1.CheckBulkPermissionsRequest{Consistency: at, Items: items}},
+		{method: watching.WatchedCheckService_WatchChecks_FullMethodName, message: &watching.WatchChecksRequest{Items: items}, endless: true},
+		{method: watching.WatchedCheckService_WatchChecksBidi_FullMethodName, message: &watching.WatchChecksRequest{Items: plainItems}, endless: true},
 		{method: v1.ExperimentalService_BulkCheckPermission_FullMethodName, message: &v1.BulkCheckPermissionRequest{Consistency: at, Items: oldItems}}, //nolint:staticcheck // It is still served.
 		{method: v1.PermissionsService_LookupResources_FullMethodName, message: &v1.LookupResourcesRequest{Consistency: at, ResourceObjectType: "folder", Permission: "view", Subject: user("ana")}},
 		{method: listing.ListService_Cover_FullMethodName, message: &listing.CoverRequest{Consistency: at, ResourceObjectType: "folder", Permission: "view", Subject: user("ana"), Through: []string{"parent"}}},
@@ -137,6 +142,7 @@ func loadsOfRows(before, after *v1.ZedToken) []load {
 		{method: v1.PermissionsService_ExportBulkRelationships_FullMethodName, message: &v1.ExportBulkRelationshipsRequest{Consistency: at, OptionalLimit: 10_000}},
 		{method: v1.ExperimentalService_BulkExportRelationships_FullMethodName, message: &v1.BulkExportRelationshipsRequest{Consistency: at, OptionalLimit: 10_000}},
 		{method: v1.WatchService_Watch_FullMethodName, message: &v1.WatchRequest{OptionalStartCursor: before}, endless: true},
+		{method: reducing.TokenService_Reduce_FullMethodName, message: &reducing.ReduceRequest{Joined: &v1.ZedToken{Token: strings.Repeat(before.Token+".", 50_000) + after.Token}}},
 		{method: trail.ListMethod, message: must.Get(loading.Encode(trail.Request{}))},
 		{method: trail.FollowMethod, message: must.Get(loading.Encode(trail.Follow{After: before.Token, Time: time.Now()}))},
 		{method: trail.KeysMethod, message: must.Get(loading.Encode(trail.Keys{Through: after.Token}))},

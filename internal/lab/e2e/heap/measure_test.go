@@ -40,7 +40,7 @@ func TestMain(m *testing.M) {
 		must.Do(os.Setenv("GODEBUG", stopTheWorld))
 		log.Fatal(syscall.Exec(must.Get(os.Executable()), os.Args, os.Environ()))
 	}
-	m.Run()
+	longTests.Run(m)
 }
 
 func skipWithRace(t *testing.T) {

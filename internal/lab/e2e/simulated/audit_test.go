@@ -115,10 +115,10 @@ func TestTheTrailOutlastsTheLogsTailAndALostVoter(t *testing.T) {
 		}
 
 		const revoked = "default delete -" + sharedPlan
-		expectTrail(t, c, trail.ListMethod, trail.Request{Subject: "user:ana"}, "default write +"+sharedPlan, revoked)
-		expectTrail(t, c, trail.ListMethod, trail.Request{Object: "doc:menu"}, "default write +doc:menu#viewer@user:bob")
+		expectTrail(t, c, trail.ListMethod, trail.Request{Subject: "user:ana"}, "default schema", "default write +"+sharedPlan, revoked)
+		expectTrail(t, c, trail.ListMethod, trail.Request{Object: "doc:menu"}, "default schema", "default write +doc:menu#viewer@user:bob")
 		expectTrail(t, c, trail.ListMethod, trail.Request{Since: between}, revoked)
-		expectTrail(t, c, trail.ListMethod, trail.Request{Until: between, Subject: "user:ana"}, "default write +"+sharedPlan)
+		expectTrail(t, c, trail.ListMethod, trail.Request{Until: between, Subject: "user:ana"}, "default schema", "default write +"+sharedPlan)
 		expectTrail(t, c, trail.ListMethod, trail.Request{First: deletion, Last: deletion, Key: "default"}, revoked)
 		expectTrail(t, c, trail.ListMethod, trail.Request{Key: "another"})
 		expectTrail(t, c, trail.UndoMethod, trail.Request{Since: between, Apply: true}, "undo +"+sharedPlan)
@@ -194,7 +194,7 @@ func TestAnImportIsListedAndUndone(t *testing.T) {
 			t.Fatal(err)
 		}
 		expectTrail(t, c, trail.ListMethod, trail.Request{}, "default schema", "default write +"+sharedPlan, "default import")
-		expectTrail(t, c, trail.ListMethod, trail.Request{Object: "doc:3", Subject: "user:7"}, "default import +doc:3#viewer@user:7")
+		expectTrail(t, c, trail.ListMethod, trail.Request{Object: "doc:3", Subject: "user:7"}, "default schema", "default import +doc:3#viewer@user:7")
 		expectTrail(t, c, trail.UndoMethod, trail.Request{Since: began, Apply: true}, undone...)
 		if !c.MustAllow(wire.Latest(), sharedPlan) {
 			t.Error("the undo took a row from before the import")

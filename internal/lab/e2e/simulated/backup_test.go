@@ -25,7 +25,7 @@ func followBriefly(t *testing.T, p *testcluster.Process, dir string) error {
 func restoreLastMoment(t *testing.T, dir string) *testcluster.Client {
 	c := testcluster.Start(t, testcluster.Options{}).Nodes[0].Client()
 	importer := &archive.Importer{Nodes: []grpc.ClientConnInterface{c.Conn}, Streams: 1, LedgerDir: t.TempDir()}
-	must(importer.Restore(t.Context(), must(archive.Open(dir, archive.Until{}))))
+	must(importer.Restore(t.Context(), must(new(archive.Storage).Open(dir, archive.Until{}))))
 	return c
 }
 
@@ -62,7 +62,7 @@ func TestBackupsKeepTheHistoriesOfAnAcceptedLossApart(t *testing.T) {
 			t.Error("the backup did not keep the revocation")
 		}
 		mustFollow(innocent, without)
-		if _, err := archive.Open(without, archive.Until{Token: lost.GetToken()}); err == nil || !strings.Contains(err.Error(), "not from the history") {
+		if _, err := new(archive.Storage).Open(without, archive.Until{Token: lost.GetToken()}); err == nil || !strings.Contains(err.Error(), "not from the history") {
 			t.Errorf("a restore until the lost token gave %v", err)
 		}
 		c := restoreLastMoment(t, without)

@@ -3,6 +3,7 @@ package simulated
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,19 +14,16 @@ import (
 	"quillhouse.example/pemba/internal/server/node"
 )
 
-// A peer of the fourth release would close its link at a subproblem.
-func TestNoSubproblemIsAskedBeforeEveryPeerCanSolveOne(t *testing.T) {
+// A snapshot from before an upgrade may have its lists in the layout of the first two releases.
+func TestSubproblemsAreSolvedAtASnapshotOfTheFirstFormat(t *testing.T) {
 	o := withThresholds(check.Thresholds{SkeletonBytes: 1, AlwaysAsk: true})
-	o.Format = format.Level3
+	o.Format = format.Level1
 	inForestOf(t, o, func(f *forest) {
-		time.Sleep(2 * time.Second)
-		if gained := f.gain(func() { f.compare(f.settled()) }); gained.Asked > 0 || f.asker.Node.Engine.Stats().Halo.Read > 0 {
-			f.Errorf("the node has done %+v", f.asker.Node.Engine.Stats())
-		}
+		old := f.settled()
 		f.cluster.RaiseFormat()
 		time.Sleep(2 * time.Second)
-		if gained := f.gain(func() { f.compare(f.settled()) }); gained.Asked == 0 {
-			f.Error("no subproblem was asked once the format had risen")
+		if gained := f.gain(func() { f.compare(old) }); gained.Asked == 0 {
+			f.Error("no subproblem was asked")
 		}
 	})
 }
@@ -117,4 +115,65 @@ func TestSearchesOfTheHaloAreRightAsAMeshChanges(t *testing.T) {
 			})
 		})
 	}
+}
+
+const racks = `
+definition pass {
+	relation holder: user | team#within
+	relation signer: user | team#within
+	permission valid = holder & signer
+}
+definition rack {
+	relation parent: rack
+	relation reader: user | team#within
+	permission read = reader + parent->read
+}
+definition file {
+	relation rack: rack
+	relation pass: pass
+	relation author: user
+	relation barred: user | team#within
+	permission read = (author + rack->read + pass->valid) - barred
+}`
+
+// The asker lacks every user's list, and has the racks and passes of only some files in its halo.
+func TestABatchAsksForAllItsSetsInOneRoundAndThenDecides(t *testing.T) {
+	const files = 120
+	small := func(c *node.Config) { c.Thresholds.SkeletonBytes, c.Thresholds.HaloBytes = 1, 1<<20 }
+	inMesh(t, testcluster.Options{Cells: 1, Configure: small}, func(m *meshed) {
+		m.setSchema(meshSchema + racks)
+		var rows, checks []string
+		for i := range files {
+			add := func(formats ...string) {
+				for _, format := range formats {
+					rows = append(rows, strings.ReplaceAll(format, "%", fmt.Sprint(i)))
+				}
+			}
+			add("file:%#rack@rack:low%", "rack:low%#parent@rack:top%", "rack:top%#reader@team:readers%#within", "file:%#author@user:author")
+			add("team:readers%#member@team:few%#within", "team:few%#member@user:reader%", "team:readers%#member@user:holder%")
+			switch i % 3 {
+			case 1:
+				add("file:%#pass@pass:%", "pass:%#holder@user:guest", "pass:%#signer@team:signers%#within", "team:signers%#member@user:guest")
+			case 2:
+				add("file:%#barred@team:few%#within")
+			}
+			if m.asker.Owns(tuple.Object{Type: "file", ID: fmt.Sprint(i)}) {
+				for _, user := range []string{"author", "guest", "reader%", "holder%"} {
+					checks = append(checks, strings.ReplaceAll("file:%#read@user:"+user, "%", fmt.Sprint(i)))
+				}
+			}
+		}
+		for some := range slices.Chunk(rows, 1000) {
+			m.write(testcluster.Touch(some...))
+		}
+		time.Sleep(10 * time.Second)
+		at, before := m.write(testcluster.Touch("file:other#author@user:author")), m.asker.Node.Engine.Stats().Batched
+		time.Sleep(time.Second)
+		if rounds := m.compareChecks(at, checks); rounds != 1 {
+			m.Errorf("a check took %d rounds", rounds)
+		}
+		if decided := m.asker.Node.Engine.Stats().Batched - before; int(decided) < len(checks)/2 {
+			m.Errorf("batches decided %d of %d checks", decided, len(checks))
+		}
+	})
 }

@@ -17,9 +17,9 @@ import (
 
 func readsAhead(c *node.Config) { c.Thresholds.AlwaysReadsAhead = true }
 
-// stageMeshes stages three parts that repeat most of each other's relationships, on other terms. A pile may be zero.
-func (m *meshed) stageMeshes(pile loading.ID) (commit func() *replica.Snapshot) {
-	client, last := loading.Client{Conn: m.writer.Conn, Pile: pile}, map[tuple.Key]tuple.Tuple{}
+// stageMeshes stages three parts that repeat most of each other's relationships, on other terms. A spill may be zero.
+func (m *meshed) stageMeshes(spill loading.ID) (commit func() *replica.Snapshot) {
+	client, last := loading.Client{Conn: m.writer.Conn, Spill: spill}, map[tuple.Key]tuple.Tuple{}
 	var parts []loading.ID
 	for range 3 {
 		rows := m.Rows(time.Now())
@@ -34,7 +34,7 @@ func (m *meshed) stageMeshes(pile loading.ID) (commit func() *replica.Snapshot) 
 		})))
 	}
 	return func() *replica.Snapshot {
-		outcome := must(client.Commit(m.Context(), loading.Commit{Load: parts[0], Parts: parts, Pile: pile, Overwrite: true}))
+		outcome := must(client.Commit(m.Context(), loading.Commit{Load: parts[0], Parts: parts, Spill: spill, Overwrite: true}))
 		var updates []tuple.Update
 		for _, t := range last {
 			updates = append(updates, tuple.Update{Tuple: t})

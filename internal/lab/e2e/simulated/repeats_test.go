@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -52,10 +53,10 @@ func TestTheHeaderIsReadAsTheDraftHasIt(t *testing.T) {
 }
 
 func TestARepeatIsKnownAfterAnUpgradeAndLongAfterFiveMinutes(t *testing.T) {
-	testcluster.Simulate(t, testcluster.Options{OldFormat: true}, func(t *testing.T, cluster *testcluster.Cluster) {
+	testcluster.Simulate(t, testcluster.Options{Format: format.Level1}, func(t *testing.T, cluster *testcluster.Cluster) {
 		c := cluster.Nodes[0].Client()
 		c.MustWriteSchema(testcluster.LedgerSchema)
-		repeat := shareAndRevoke(t, c, `"k"`)
+		repeat := shareAndRevoke(t, c, `"\"k\""`) // It is stored as the first format stored "k", with its quotes.
 		cluster.RaiseFormat()
 		repeat(`"k"`)
 		time.Sleep(10 * time.Minute)

@@ -13,6 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -162,8 +163,8 @@ func TestSearchesFromBothEndsAreRightAsLabelsAreFloodedAndRecomputed(t *testing.
 			m.expect(before, withSkeleton)
 			before = after
 		}
-		if stats := m.asker.Node.Engine.Stats(); stats.Meetings < 100 || stats.Skeleton.Relabellings < relabellings+2 {
-			m.Errorf("there were %d meetings, in a skeleton of %+v", stats.Meetings, stats.Skeleton)
+		if stats := m.asker.Node.Engine.Stats(); stats.Bidirectional < 100 || stats.Skeleton.Relabellings < relabellings+2 {
+			m.Errorf("there were %d bidirectional searches, in a skeleton of %+v", stats.Bidirectional, stats.Skeleton)
 		}
 	})
 }
@@ -338,8 +339,8 @@ func TestChecksAreRightWhenTheSkeletonDoesNotFit(t *testing.T) {
 					m.expect(m.edit(), withoutSkeleton)
 				}
 				stats := m.asker.Node.Engine.Stats()
-				if s := stats.Skeleton; s.Omitted != omitted || s.Bytes > maxBytes*9/8 || stats.Meetings > 0 != (omitted == 1) {
-					m.Errorf("there were %d meetings, in a skeleton of %+v", stats.Meetings, s)
+				if s := stats.Skeleton; s.Omitted != omitted || s.Bytes > maxBytes*9/8 || stats.Bidirectional > 0 != (omitted == 1) {
+					m.Errorf("there were %d bidirectional searches, in a skeleton of %+v", stats.Bidirectional, s)
 				}
 			})
 		})
@@ -355,8 +356,8 @@ func TestChecksAreRightWhenTheHaloHasWhatTheSkeletonOmits(t *testing.T) {
 			time.Sleep(time.Second)
 			m.compare(m.edit())
 		}
-		if s := m.asker.Node.Engine.Stats(); s.Skeleton.Omitted != 1 || s.Skeleton.Bytes > maxBytes*9/8 || s.Meetings == 0 {
-			m.Errorf("there were %d meetings, in a skeleton of %+v", s.Meetings, s.Skeleton)
+		if s := m.asker.Node.Engine.Stats(); s.Skeleton.Omitted != 1 || s.Skeleton.Bytes > maxBytes*9/8 || s.Bidirectional == 0 {
+			m.Errorf("there were %d bidirectional searches, in a skeleton of %+v", s.Bidirectional, s.Skeleton)
 		}
 	})
 }
@@ -406,7 +407,7 @@ func TestACheckOutlastsItsViewOfTheSubjects(t *testing.T) {
 }
 
 func TestTheSkeletonIsReadOnlyOnceEveryNodeCanSendIt(t *testing.T) {
-	inMesh(t, testcluster.Options{OldFormat: true}, func(m *meshed) {
+	inMesh(t, testcluster.Options{Format: format.Level1}, func(m *meshed) {
 		if m.expect(m.edit(), withoutSkeleton); m.state().Objects > 0 {
 			m.Errorf("under the old format the skeleton is %+v", m.state())
 		}
@@ -415,7 +416,7 @@ func TestTheSkeletonIsReadOnlyOnceEveryNodeCanSendIt(t *testing.T) {
 		for range 3 {
 			m.compare(m.edit())
 		}
-		if m.asker.Node.Engine.Stats().Meetings == 0 {
+		if m.asker.Node.Engine.Stats().Bidirectional == 0 {
 			m.Error("no check searched the skeleton")
 		}
 		m.setSchema(meshSchema + "\n")

@@ -66,10 +66,10 @@ func (s missedSwap) run(t *testing.T) {
 }
 
 func (s missedSwap) then(t *testing.T, test func(*testing.T, *testcluster.Cluster)) {
-	var listed atomic.Pointer[[]string]
-	listed.Store(new([]string))
+	var listed atomic.Pointer[[]voter.Member]
+	listed.Store(new([]voter.Member))
 	options := testcluster.Options{Nodes: s.nodes, Cells: s.nodes, LogLevel: quiet}
-	options.Configure = func(c *node.Config) { c.ListedVoters = func() []string { return *listed.Load() } }
+	options.Configure = func(c *node.Config) { c.ListedVoters = func() []voter.Member { return *listed.Load() } }
 	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
 		away, old := cluster.Nodes[0], cluster.Voters[0]
 		restartIf := func(wanted bool, p *testcluster.Process) {
@@ -85,7 +85,7 @@ func (s missedSwap) then(t *testing.T, test func(*testing.T, *testcluster.Cluste
 		fresh := cluster.ListVoter("fresh", "fresh", old.Region, nil)
 		heal := cutFromVoters(cluster, away)
 		fresh.Start()
-		if err := cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &fresh.Seat, Remove: old.Name}); err != nil {
+		if err := cluster.Admin().ChangeMembers(t.Context(), voter.MemberChange{Add: &fresh.AsVoter, Remove: old.Name}); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(10 * time.Second)
@@ -94,7 +94,7 @@ func (s missedSwap) then(t *testing.T, test func(*testing.T, *testcluster.Cluste
 			old.Stop()
 		}
 		if s.relist {
-			listed.Store(&[]string{fresh.Addr})
+			listed.Store(&[]voter.Member{fresh.AsVoter})
 		}
 		heal()
 		test(t, cluster)

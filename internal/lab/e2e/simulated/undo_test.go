@@ -18,6 +18,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/mutation/write"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -271,10 +272,11 @@ func TestAnUndoWhoseRowsAreSlowToReadCommitsBesideSteadyWrites(t *testing.T) {
 }
 
 func TestAnUndoSeesAnOffboardingWhoseFilterWasNotRecorded(t *testing.T) {
-	withFolders(t, testcluster.Options{OldFormat: true}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+	withFolders(t, testcluster.Options{Format: format.Level1}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		c.MustWrite(testcluster.Touch(sharedPlan))
 		mistake := deleteBy(t, c, &v1.RelationshipFilter{ResourceType: "doc"}, 0)
-		deleteBy(t, c, rowsOf("ana"), 0)
+		n, offboarding := cluster.Nodes[0].Node, write.Deletion{Filter: tuple.Filter{SubjectType: "user", SubjectID: "ana"}}
+		must(write.New(n.Replica, n.Feed).Delete(t.Context(), offboarding)) // With no author, its record is as the first format had it.
 		if level := cluster.Nodes[0].Node.Replica.Head().Format; level != format.Level1 {
 			t.Fatalf("the format is %d", level)
 		}

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -14,18 +13,8 @@ import (
 )
 
 func TestASubjectPastItsLimitIsWidenedAndNotProbedForEachGroup(t *testing.T) {
-	testWidening(t, format.Level4, func(requests int) bool { return requests <= 8 })
-}
-
-// A peer of the fourth release would close its link at a request for a widened list.
-func TestNoListIsWidenedBeforeEveryPeerCanServeOne(t *testing.T) {
-	testWidening(t, format.Level3, func(requests int) bool { return requests > 1000 })
-}
-
-func testWidening(t *testing.T, level format.Level, isExpected func(requests int) bool) {
 	const limit, shares = 100, 3000
 	o := withThresholds(check.Thresholds{Limits: list.Limits{Resource: limit, Subject: limit}, SkeletonBytes: 1, AlwaysAsk: true})
-	o.Format = level
 	simulate(t, o, func(t *testing.T, cluster *testcluster.Cluster) {
 		asker := cluster.Nodes[0]
 		client, engine := asker.Client(), asker.Node.Engine
@@ -61,7 +50,7 @@ func testWidening(t *testing.T, level format.Level, isExpected func(requests int
 		// Ana's list must be widened twice, and Bob is past the widest.
 		writeMany("group:other%d#member@user:ana", list.Widening(1).Of(limit)+1)
 		writeMany("group:other%d#member@user:bob", list.MostWidening.Of(limit)+1)
-		if requests := expect("ana", check.No); !isExpected(requests) {
+		if requests := expect("ana", check.No); requests > 8 {
 			t.Errorf("a denial made %d requests", requests)
 		}
 		expect("ana", check.No)
@@ -73,7 +62,7 @@ func testWidening(t *testing.T, level format.Level, isExpected func(requests int
 		}{{testcluster.Touch(member...), check.No, check.Yes}, {testcluster.Delete(member...), check.Yes, check.No}} {
 			earlier := asker.Node.Replica.Head()
 			write(step.updates)
-			if requests := expect("ana", step.want); !isExpected(requests) {
+			if requests := expect("ana", step.want); requests > 8 {
 				t.Errorf("after an edit, a check made %d requests", requests)
 			}
 			expectAt(earlier, "ana", step.was)

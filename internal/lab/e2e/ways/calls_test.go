@@ -16,7 +16,9 @@ import (
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/reducing"
 	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/protocol/watching"
 	"quillhouse.example/pemba/internal/server/authzen"
 	"quillhouse.example/pemba/internal/server/methods"
 )
@@ -93,6 +95,9 @@ var samples = map[string]sample{
 	listing.ListService_Filter_FullMethodName:                 asks(evesDocs+`, "ids": ["secret"]`, `"secret"`),
 	checkstream.Method: {},
 
+	watching.WatchedCheckService_WatchChecks_FullMethodName:     bulkCheck,
+	watching.WatchedCheckService_WatchChecksBidi_FullMethodName: bulkCheck,
+
 	v1.PermissionsService_LookupResources_FullMethodName:      asks(evesDocs, `"secret"`),
 	v1.PermissionsService_LookupSubjects_FullMethodName:       asks(fresh+", "+secret+`, "permission": "view", "subjectObjectType": "user"`, `"eve"`),
 	listing.ListService_Cover_FullMethodName:                  asks(evesDocs, `"secret"`),
@@ -105,6 +110,7 @@ var samples = map[string]sample{
 	v1.ExperimentalService_BulkExportRelationships_FullMethodName: export,
 	v1.WatchService_Watch_FullMethodName: always(
 		`"optionalStartCursor": {"token": "$TOKEN"}, "optionalObjectTypes": ["doc"], "optionalUpdateKinds": ["WATCH_KIND_INCLUDE_CHECKPOINTS"]`, codes.OK),
+	reducing.TokenService_Reduce_FullMethodName: always(`"joined": {"token": "$TOKEN.$TOKEN"}`, codes.OK),
 
 	v1.SchemaService_ReadSchema_FullMethodName:                              asks("", "relic"),
 	v1.SchemaService_ReflectSchema_FullMethodName:                           reflect,
@@ -160,7 +166,7 @@ type call struct {
 	name string
 	methods.Method
 	sample
-	// assuming adds the header Pemba-Assume.
+	// assuming adds the header Pemba-Assume-Base64.
 	assuming bool
 }
 

@@ -94,6 +94,26 @@ func TestEveryWayWaitsForALaggingNode(t *testing.T) {
 	})
 }
 
+func TestNoWayMakesAChangeAfterItsNotAfter(t *testing.T) {
+	for _, lag := range []time.Duration{0, 500 * time.Millisecond} {
+		t.Run(fmt.Sprint("the node trails by ", lag), func(t *testing.T) {
+			simulate(t, 3, true, func(s *scene) {
+				s.notAfter = time.Now().Add(time.Hour)
+				s.connect()
+				s.lag(lag)
+				time.Sleep(2 * time.Second)
+				s.notAfter = time.Now().Add(-100 * time.Millisecond)
+				s.expect(sameEverywhere, func(c call, _ way) []codes.Code {
+					if c.Effect == methods.ChangesOnce || strings.HasSuffix(c.name, "Relationships") && c.Needs == methods.Import || c.name == loading.CommitMethod {
+						return only(codes.DeadlineExceeded)
+					}
+					return s.sound(c)
+				})
+			})
+		})
+	}
+}
+
 func TestEveryWayIsRefusedByANodeThatIsCutOff(t *testing.T) {
 	simulate(t, 3, true, func(s *scene) {
 		s.connect()
@@ -254,6 +274,9 @@ func narrowInMidCall(t *testing.T, access string) {
 		s.expect(mayDiffer, func(c call, w way) []codes.Code {
 			if c.Effect != methods.OnlyReads && !c.hasToken() { // It may be with the log already.
 				return s.sound(c, codes.PermissionDenied, codes.Unavailable)
+			}
+			if c.Needs == methods.AnyKey && c.hasToken() && access != "" { // The key still exists, and that is all that the call needs.
+				return s.sound(c)
 			}
 			if describe(c) == nil { // The proxy may try again, and AuthZEN has its own code for an unknown key.
 				return []codes.Code{codes.PermissionDenied, codes.Unauthenticated}

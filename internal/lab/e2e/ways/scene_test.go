@@ -63,7 +63,9 @@ type scene struct {
 	token   string
 	revoked bool
 	timeout time.Duration
-	ids     atomic.Int64
+	// notAfter, unless it is zero, goes in the header Pemba-Not-After of each call.
+	notAfter time.Time
+	ids      atomic.Int64
 }
 
 func simulate(t *testing.T, regions int, alone bool, test func(*scene)) {
@@ -205,7 +207,10 @@ func (s *scene) run() (outcomes []outcome) {
 				ctx, cancel := context.WithTimeout(s.Context(), s.timeout)
 				defer cancel()
 				if c.assuming {
-					ctx = metadata.AppendToOutgoingContext(ctx, wire.AssumeHeader, assumed)
+					ctx = metadata.AppendToOutgoingContext(ctx, wire.AssumeHeader, testcluster.Assumed(assumed))
+				}
+				if !s.notAfter.IsZero() {
+					ctx = metadata.AppendToOutgoingContext(ctx, wire.NotAfterHeader, strconv.FormatInt(s.notAfter.UnixMicro(), 10))
 				}
 				filled := c
 				filled.request = s.fill(c.request)

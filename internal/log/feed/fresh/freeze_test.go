@@ -1,6 +1,8 @@
 package fresh
 
 import (
+	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,47 +11,56 @@ import (
 	"quillhouse.example/pemba/internal/platform/hardwareclock"
 )
 
-func TestOnlyTimeThatTheNodeMissedIsAFreeze(t *testing.T) {
-	now := func() int64 { return time.Now().Unix() }
-	for name, later := range map[string]func() int64{
-		"frozen":           func() int64 { return now() + 4 },
-		"steady":           now,
-		"corrected":        func() int64 { return now() + 2 },
-		"set back":         func() int64 { return now() - 3600 },
-		"stuck":            func() int64 { return 1 },
-		"failing at times": func() int64 { return now() * (now() / 10 % 2) },
-		"slow to read":     func() int64 { time.Sleep(10 * time.Second); return now() },
-		"slow to answer":   func() int64 { defer time.Sleep(time.Duration(now()%2) * 11 * time.Second); return now() },
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			var proofs Proofs
-			began := time.Now()
-			hardwareclock.Watch(t.Context(), func() int64 {
-				if time.Since(began) < time.Second/2 {
-					return now()
-				}
-				return later()
-			}, proofs.NoteHardwareClock)
-			t.Cleanup(func() { time.Sleep(time.Minute) })
-			time.Sleep(time.Minute)
-			proofs.Accept(began, 1, voter.Timing{}) // Its probe was under way meanwhile.
-			if got := proofs.FrozenSince(1); got != (name == "frozen") {
-				t.Errorf("%s: found a freeze: %v", name, got)
-			}
+// withHardwareClock runs a test on a machine that can be frozen with all but its hardware clock.
+func withHardwareClock(t *testing.T, test func(t *testing.T, ps *Proofs, freeze func(time.Duration))) {
+	synctest.Test(t, func(t *testing.T) {
+		var missed atomic.Int64
+		read := func() int64 { return time.Now().Add(time.Duration(missed.Load()) - 2*time.Hour).Unix() }
+		ps := &Proofs{Hardware: hardwareclock.Start(t.Context(), read, slog.New(slog.DiscardHandler))}
+		time.Sleep(2 * time.Second)
+		test(t, ps, func(period time.Duration) {
+			missed.Add(int64(period))
+			ps.Hardware.Refresh()
 		})
+	})
+}
+
+func TestNoProofOutlastsFiveSecondsOfFreezes(t *testing.T) {
+	const step = 100 * time.Millisecond
+	for phase := time.Duration(0); phase < time.Second; phase += 70 * time.Millisecond {
+		for awake := time.Duration(0); awake <= step; awake += step / 4 {
+			withHardwareClock(t, func(t *testing.T, ps *Proofs, freeze func(time.Duration)) {
+				time.Sleep(phase)
+				ps.Accept(ps.Now(), 1, voter.Timing{})
+				for age := step; age <= 6*time.Second; age += step {
+					time.Sleep(awake)
+					freeze(step - awake)
+					if doubted := ps.FrozenSince(1); (age > 4800*time.Millisecond && !doubted) || (age <= 3700*time.Millisecond && doubted) {
+						t.Fatalf("awake for %v in each %v, a proof that is %v old is doubted: %v", awake, step, age, doubted)
+					}
+				}
+			})
+		}
 	}
 }
 
+func TestAProbeThatWasUnderWayInAFreezeProvesNothing(t *testing.T) {
+	withHardwareClock(t, func(t *testing.T, ps *Proofs, freeze func(time.Duration)) {
+		sent := ps.Now()
+		freeze(time.Minute)
+		if ps.Accept(sent, 1, voter.Timing{}); !ps.FrozenSince(1) {
+			t.Error("its proof counts")
+		}
+	})
+}
+
 func TestAFreezeCountsUntilALaterProofsRevisionIsApplied(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var proofs Proofs
-		proofs.Accept(time.Now(), 1, voter.Timing{})
-		proofs.NoteHardwareClock(hardwareclock.Reading{Seconds: 100, Asked: time.Now()})
-		proofs.NoteHardwareClock(hardwareclock.Reading{Seconds: 200, Asked: time.Now()})
-		time.Sleep(time.Millisecond)
-		proofs.Accept(time.Now(), 9, voter.Timing{})
-		if !proofs.FrozenSince(8) || proofs.FrozenSince(9) {
-			t.Errorf("it counts before: %v, and after: %v", proofs.FrozenSince(8), proofs.FrozenSince(9))
+	withHardwareClock(t, func(t *testing.T, ps *Proofs, freeze func(time.Duration)) {
+		ps.Accept(ps.Now(), 1, voter.Timing{})
+		freeze(time.Minute)
+		ps.Accept(ps.Now(), 9, voter.Timing{})
+		if !ps.FrozenSince(8) || ps.FrozenSince(9) {
+			t.Errorf("it counts before: %v, and after: %v", ps.FrozenSince(8), ps.FrozenSince(9))
 		}
 	})
 }

@@ -23,11 +23,11 @@ func TestOnlySnapshotsWithTheOldTimeStayInDoubtOnceAnOffsetHasEnded(t *testing.T
 		"the step is accepted":   {before + tuple.Time(step), -step},
 	} {
 		var ps Proofs
-		ps.Accept(asked, 1, voter.Timing{Now: before, Offset: -step})
+		ps.Accept(Moment{Time: asked}, 1, voter.Timing{Now: before, Offset: -step})
 		if got := ps.Offset(c.now); got != -step {
 			t.Errorf("before %s, the offset is %d", name, got)
 		}
-		ps.Accept(asked.Add(250*time.Millisecond), 2, voter.Timing{Now: c.now})
+		ps.Accept(Moment{Time: asked.Add(250 * time.Millisecond)}, 2, voter.Timing{Now: c.now})
 		if old, present := ps.Offset(before), ps.Offset(c.now); old != c.want || present != 0 {
 			t.Errorf("once %s, the offset is %d for an earlier snapshot and %d for a new one", name, old, present)
 		}
@@ -73,12 +73,12 @@ func TestAProofCountsFromItsQuestionAndNeedsItsRevision(t *testing.T) {
 		expect(100, false)
 		asked := time.Now()
 		time.Sleep(6 * time.Second) // The process was paused before it read the answer.
-		ps.add(proof{asked, 10, 0})
+		ps.add(proof{asked: asked, revision: 10})
 		expect(100, false)
 
-		ps.add(proof{time.Now(), 20, 0})
+		ps.add(proof{asked: time.Now(), revision: 20})
 		time.Sleep(3 * time.Second)
-		ps.add(proof{time.Now(), 30, 0})
+		ps.add(proof{asked: time.Now(), revision: 30})
 		expect(19, false)
 		expect(20, true)
 		time.Sleep(2 * time.Second)
@@ -90,7 +90,7 @@ func TestAProofCountsFromItsQuestionAndNeedsItsRevision(t *testing.T) {
 func TestAProofIsShorterByWhatTheLogsTimeMayBeBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var ps Proofs
-		ps.Accept(time.Now(), 10, voter.Timing{Lag: freeLag, Now: tuple.TimeOf(time.Now()), Offset: voter.Offset(-time.Second.Microseconds())})
+		ps.Accept(ps.Now(), 10, voter.Timing{Lag: freeLag, Now: tuple.TimeOf(time.Now()), Offset: voter.Offset(-time.Second.Microseconds())})
 		time.Sleep(lease - time.Second - time.Millisecond)
 		early := ps.Fresh(10)
 		if time.Sleep(time.Millisecond); !early || ps.Fresh(10) {

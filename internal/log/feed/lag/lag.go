@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/peers"
 )
 
 const (
@@ -19,19 +20,17 @@ const (
 	tolerated = 500 * time.Millisecond
 	// doubtTime is how long the comparing goes on after a longer lag, so that the next stall counts from its start.
 	doubtTime = 3 * time.Second
-	// A voter is outpaced while its lag is over twice another's and this margin.
-	margin = 100 * time.Millisecond
-	// verdictTime is how long it must have been outpaced. As an election ends, every follower is for a round trip.
-	verdictTime = 600 * time.Millisecond
-	// forgiveness is how many times more slowly that count falls than it rises, so that repeated stalls add up.
-	forgiveness = 8
-	// A slow voter must keep up for firstProbation. That doubles each time that it is slow again within relapseTime.
-	firstProbation, longestProbation = 5 * time.Second, 80 * time.Second
-	relapseTime                      = time.Minute
 	// currentTime is how long a measurement or an excuse counts for.
 	currentTime = time.Second
 	// longestStep is the most that one step counts for, so that a node that was itself paused blames nobody.
 	longestStep = 300 * time.Millisecond
+)
+
+var (
+	// A voter is outpaced while it lags by more than this allows beside another.
+	patience = peers.Patience{Factor: 2, Margin: 100 * time.Millisecond, Least: tolerated}
+	// As an election ends, every follower is outpaced for a round trip.
+	slowRule = peers.Rule{Verdict: 600 * time.Millisecond, Forgiveness: 8}
 )
 
 // Judge holds one node's measurements of the voters, by address. The zero value is ready for use.
@@ -49,12 +48,7 @@ type voter struct {
 	meter
 	// laggedAt is when its lag was last over what is tolerated.
 	laggedAt time.Time
-	// outpacedFor counts towards verdictTime.
-	outpacedFor time.Duration
-	// slowSince is zero unless it is on probation, which ends when keptUpFor reaches probation.
-	slowSince            time.Time
-	keptUpFor, probation time.Duration
-	clearedAt            time.Time
+	peers.Standing
 }
 
 func (j *Judge) voter(addr string) *voter {
@@ -106,11 +100,7 @@ func (j *Judge) Delivered(now time.Time, from string, head tuple.Revision) {
 }
 
 // Outrun notes that another voter has been much quicker with the very same proposal.
-func (j *Judge) Outrun(now time.Time, addr string) {
-	if !j.Slow(addr) {
-		j.voter(addr).beginProbation(now)
-	}
-}
+func (j *Judge) Outrun(addr string) { j.voter(addr).FindSlow() }
 
 // Excuse notes a voter's word that a large record may make every voter so much later than usual.
 func (j *Judge) Excuse(now time.Time, delay time.Duration) {
@@ -134,12 +124,12 @@ func (j *Judge) Doubts(now time.Time, addr string) bool {
 }
 
 // Slow reports whether a voter has been found slow, and has not proved itself since.
-func (j *Judge) Slow(addr string) bool { return !j.voter(addr).slowSince.IsZero() }
+func (j *Judge) Slow(addr string) bool { return j.voter(addr).Slow }
 
 // StillSlow is Slow, but false for a voter that has fallen silent or has begun to keep up.
 func (j *Judge) StillSlow(now time.Time, addr string) bool {
 	v := j.voter(addr)
-	return j.Slow(addr) && v.keptUpFor < doubtTime && now.Sub(v.answeredAt) < doubtTime
+	return v.Slow && v.TimelyFor < doubtTime && now.Sub(v.answeredAt) < doubtTime
 }
 
 // Step judges the chosen voter and those that the node would prefer to it. The voters are listed nearest first.
@@ -160,24 +150,21 @@ func (j *Judge) Step(now time.Time, addrs []string, chosen string) {
 		}
 		best, compared := j.leastLag(now, j.alternatives(addrs, addr))
 		// The bar for returning is higher than that for staying, so a voter between the two moves nobody.
-		keepsUp := v.measured(now) && v.lag(now) <= limit(best)*3/4
-		leftInVain := i == rank || j.voter(chosen).lag(now) > limit(v.lag(now))
+		keepsUp := v.measured(now) && v.lag(now) <= patience.Beside(best)*3/4
+		leftInVain := i == rank || j.voter(chosen).lag(now) > patience.Beside(v.lag(now))
 		switch {
 		case i > rank: // It is no longer measured, and is judged afresh if it is needed.
-			v.slowSince, v.outpacedFor = time.Time{}, 0
-		case j.Slow(addr) && keepsUp && leftInVain: // A slow leader makes its followers look slower than itself.
-			v.slowSince = time.Time{}
-		case j.Slow(addr):
-			v.serveProbation(now, elapsed, keepsUp)
+			v.Standing = peers.Standing{}
+		case v.Slow && keepsUp && leftInVain: // A slow leader makes its followers look slower than itself.
+			v.Standing = peers.Standing{}
+		case v.Slow:
+			v.Note(slowRule, elapsed, !keepsUp)
 		default:
-			v.count(now, elapsed, compared && v.lag(now) > limit(best)+j.Excused(now))
+			v.Note(slowRule, elapsed, compared && v.lag(now) > patience.Beside(best)+j.Excused(now))
 		}
 	}
 	j.stepTrial(now, addrs, chosen)
 }
-
-// limit returns the lag above which a voter is outpaced by one with the given lag.
-func limit(other time.Duration) time.Duration { return max(tolerated, 2*other+margin) }
 
 // alternatives returns the voters that could take one's place.
 func (j *Judge) alternatives(addrs []string, to string) []string {
@@ -195,35 +182,4 @@ func (j *Judge) leastLag(now time.Time, addrs []string) (least time.Duration, fo
 		return 0, false
 	}
 	return slices.Min(lags), true
-}
-
-func (v *voter) count(now time.Time, elapsed time.Duration, outpaced bool) {
-	if !outpaced {
-		v.outpacedFor = max(v.outpacedFor-elapsed/forgiveness, 0)
-		return
-	}
-	v.outpacedFor += elapsed
-	if v.outpacedFor >= verdictTime {
-		v.beginProbation(now)
-	}
-}
-
-func (v *voter) beginProbation(now time.Time) {
-	v.slowSince, v.outpacedFor, v.keptUpFor = now, 0, 0
-	if now.Sub(v.clearedAt) < relapseTime {
-		v.probation = min(2*v.probation, longestProbation)
-	} else {
-		v.probation = firstProbation
-	}
-}
-
-func (v *voter) serveProbation(now time.Time, elapsed time.Duration, keepsUp bool) {
-	if !keepsUp {
-		v.keptUpFor = 0
-		return
-	}
-	v.keptUpFor += elapsed
-	if v.keptUpFor >= v.probation {
-		v.slowSince, v.clearedAt = time.Time{}, now
-	}
 }

@@ -18,7 +18,7 @@ func MarkOf(revision tuple.Revision, record []byte) []byte {
 	return binary.BigEndian.AppendUint32(binary.AppendUvarint(nil, uint64(revision)), crc32.ChecksumIEEE(record))
 }
 
-// WithAnchor adds to a mark that of an earlier record, which a voter compares even if it has no epoch to tell of. It needs format.Level5.
+// WithAnchor adds to a mark that of an earlier record, which a voter compares even if it has no epoch to tell of.
 func WithAnchor(mark, anchor []byte) []byte {
 	if mark == nil {
 		mark = MarkOf(0, nil)

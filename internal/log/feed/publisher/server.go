@@ -271,7 +271,7 @@ func nearestFirst(status voter.Status) []message.Address {
 }
 
 func (s *Server) read(ctx context.Context, req message.Request) (message.Reply, error) {
-	maxBytes := min(cmp.Or(req.Number, message.CatchUpBytes), message.CatchUpBytes) // The previous release neither sends nor heeds a size.
+	maxBytes := min(cmp.Or(req.Number, message.CatchUpBytes), message.CatchUpBytes)
 	records, last, err := s.log.Read(ctx, req.Revision, int(maxBytes))
 	return message.Reply{Revision: last, Encoded: records}, err
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"fmt"
 
 	"quillhouse.example/pemba/internal/model/change"
@@ -32,6 +33,10 @@ func (b Batch) recordsAfter(after tuple.Revision, decode func([]byte) ([]change.
 // DeliverAfter decodes a few records at a time, so that they are still in the CPU's cache when they are applied, and
 // so that whoever applies them holds its locks briefly.
 func (b Batch) DeliverAfter(after tuple.Revision, decoder *change.RecordDecoder, deliver func([]change.Record) error) error {
+	if invariants.Enabled && b.page != nil { // So that any test shows up a borrower that keeps a name.
+		b.Records = bytes.Clone(b.Records)
+		defer invariants.Poison(b.Records)
+	}
 	for at, rest := b.After, b.Records; at < b.Last || len(rest) > 0; {
 		var records []change.Record
 		var err error

@@ -43,15 +43,6 @@ func ParseFrame(frame []byte) (message.ClusterName, Batch, error) {
 	return message.ClusterName{}, Batch{}, errors.New("a malformed frame of log records")
 }
 
-// ReceiveFrame returns the next frame of a records stream.
-func ReceiveFrame(s *mesh.Stream) (message.ClusterName, Batch, error) {
-	frame, err := s.Recv()
-	if err != nil {
-		return message.ClusterName{}, Batch{}, err
-	}
-	return ParseFrame(frame)
-}
-
 // Push serves one subscriber from a window, a voter's or a relay's, until the stream ends.
 // It passes the subscriber's region to admit, but does not wait for it.
 func Push(ctx context.Context, s *mesh.Stream, from *Window, cluster func() message.ClusterName, admit func(context.Context, string)) {
@@ -81,15 +72,17 @@ func Push(ctx context.Context, s *mesh.Stream, from *Window, cluster func() mess
 		start = min(start, has.Last)
 	}
 	var own mesh.Packed
-	for b := (Batch{After: start, Last: start}); err == nil; b, err = from.next(ctx, b.Last) {
-		packed := &own
+	for b := (Batch{After: start, Last: start}); err == nil; b, err = from.Borrow(ctx, b.Last, message.BatchBytes) {
+		var packed *mesh.Packed
 		switch {
 		case standIn && b.large():
-			return
 		case b.shared == nil:
-			frame = packFrame(&own, frame, cluster(), b)
+			frame, packed = packFrame(&own, frame, cluster(), b), &own
 		default:
 			packed = b.shared.pack(cluster(), b)
+		}
+		if from.Return(b); packed == nil {
+			return
 		}
 		if _, err := s.SendPacked(packed); err != nil {
 			return

@@ -4,6 +4,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,8 @@ const (
 	nearWindowBytes = 2 << 20
 	// windowBatches bounds a window of small batches.
 	windowBatches = 8192
+	// Only the newest sharedBatches have a sharedFrame. Readers that are further behind join batches, and every object lengthens a collection.
+	sharedBatches = 64
 )
 
 // Batch is the encoded records after one revision, through another. An empty one only marks a position.
@@ -33,7 +36,12 @@ type Batch struct {
 	Packed []byte
 	// shared is set in a window, on a batch that has not been joined with another.
 	shared *sharedFrame
+	// page has the records if a window has copied them. The page before it was left with paddingBytes unused.
+	page         *page
+	paddingBytes int
 }
+
+func (b Batch) heldBytes() int { return len(b.Records) + b.paddingBytes }
 
 // large reports whether the batch is one large record.
 func (b Batch) large() bool { return len(b.Records) > message.BatchBytes }
@@ -49,6 +57,7 @@ type Window struct {
 	mu      sync.Mutex // guards the fields below
 	batches []Batch
 	bytes   int
+	pages   pagePool
 	grown   chan struct{} // if not nil, closed by the next add
 }
 
@@ -62,15 +71,28 @@ func (w *Window) SizeBytes() int {
 	return w.bytes
 }
 
-// Add extends the window. Old news is ignored, and after a gap the window starts again.
-func (w *Window) Add(b Batch) {
+// Add extends the window, which keeps the records. Old news is ignored, and after a gap the window starts again.
+func (w *Window) Add(b Batch) { w.add(b, false) }
+
+// AddCopy is Add, and reports whether the caller may reuse the records' memory. It may unless they are large.
+func (w *Window) AddCopy(b Batch) (copied bool) {
+	w.add(b, !b.large())
+	return !b.large()
+}
+
+func (w *Window) add(b Batch, copies bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if b.Last <= w.headLocked() {
 		return
 	}
 	if b.After > w.headLocked() {
-		w.batches, w.bytes = nil, 0
+		for len(w.batches) > 0 {
+			w.dropOldest()
+		}
+	}
+	if copies {
+		w.pages.copyIn(&b)
 	}
 	if !w.near.Load() || b.large() {
 		b.shared = new(sharedFrame)
@@ -78,21 +100,29 @@ func (w *Window) Add(b Batch) {
 	if n := len(w.batches); n > 0 {
 		w.batches[n-1].Packed = nil
 	}
+	if old := len(w.batches) - sharedBatches; old >= 0 && !w.batches[old].large() {
+		w.batches[old].shared = nil
+	}
 	w.batches = append(w.batches, b)
-	w.bytes += len(b.Records)
+	w.bytes += b.heldBytes()
 	most := WindowBytes
 	if w.near.Load() {
 		most = nearWindowBytes
 	}
 	tooLarge := func() bool { return w.bytes > most && len(w.batches) > 1 }
 	for len(w.batches) > windowBatches || tooLarge() {
-		w.bytes -= len(w.batches[0].Records)
-		w.batches[0], w.batches = Batch{}, w.batches[1:]
+		w.dropOldest()
 	}
 	if w.grown != nil {
 		close(w.grown)
 		w.grown = nil
 	}
+}
+
+func (w *Window) dropOldest() {
+	w.bytes -= w.batches[0].heldBytes()
+	w.pages.release(w.batches[0].page)
+	w.batches[0], w.batches = Batch{}, w.batches[1:]
 }
 
 // Head returns the newest revision that the window has reached.
@@ -109,14 +139,23 @@ func (w *Window) headLocked() tuple.Revision {
 	return w.batches[len(w.batches)-1].Last
 }
 
-// next waits until the window reaches past a revision, and returns its earliest records that do.
+// Await waits until the window reaches past a revision, and returns its earliest records that do, which never change.
 // These may begin before the revision or, if the window no longer holds what follows it, later.
-func (w *Window) next(ctx context.Context, after tuple.Revision) (Batch, error) {
-	return w.Await(ctx, after, message.BatchBytes)
+// It joins batches up to maxBytes.
+func (w *Window) Await(ctx context.Context, after tuple.Revision, maxBytes int) (Batch, error) {
+	b, err := w.Borrow(ctx, after, maxBytes)
+	if b.page != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		b.page.kept = true
+		w.pages.release(b.page)
+		b.page = nil
+	}
+	return b, err
 }
 
-// Await waits as next does, and joins batches only up to maxBytes.
-func (w *Window) Await(ctx context.Context, after tuple.Revision, maxBytes int) (Batch, error) {
+// Borrow is Await, but the records last only until Return.
+func (w *Window) Borrow(ctx context.Context, after tuple.Revision, maxBytes int) (Batch, error) {
 	for ctx.Err() == nil {
 		b, grown := w.peek(after, maxBytes)
 		if grown == nil {
@@ -130,6 +169,16 @@ func (w *Window) Await(ctx context.Context, after tuple.Revision, maxBytes int) 
 	return Batch{}, ctx.Err()
 }
 
+// Return ends the loan of a batch. It does nothing for one that was not borrowed.
+func (w *Window) Return(b Batch) {
+	if b.page != nil {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.pages.release(b.page)
+	}
+}
+
+// peek lends a batch, or returns what to wait for.
 func (w *Window) peek(after tuple.Revision, maxBytes int) (Batch, <-chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -140,16 +189,31 @@ func (w *Window) peek(after tuple.Revision, maxBytes int) (Batch, <-chan struct{
 		}
 		return Batch{}, w.grown
 	}
-	joined := w.batches[i]
-	joined.Records = joined.Records[:len(joined.Records):len(joined.Records)] // So that append copies.
+	joined := w.lend(i)
 	for _, b := range w.batches[i+1:] {
-		if b.After != joined.Last || len(joined.Records)+len(b.Records) > maxBytes {
+		size := len(joined.Records) + len(b.Records)
+		if b.After != joined.Last || size > maxBytes || b.page != joined.page {
 			break
 		}
-		joined.Last, joined.Records = b.Last, append(joined.Records, b.Records...)
-		joined.Packed, joined.shared = nil, nil
+		if b.page != nil {
+			joined.Records = joined.Records[:size] // They lie side by side.
+		} else {
+			joined.Records = append(joined.Records, b.Records...)
+		}
+		joined.Last, joined.Packed, joined.shared = b.Last, nil, nil
 	}
+	joined.Records = slices.Clip(joined.Records)
 	return joined, nil
+}
+
+func (w *Window) lend(index int) Batch {
+	b := w.batches[index]
+	if b.page != nil {
+		b.page.holders++
+	} else {
+		b.Records = slices.Clip(b.Records) // So that append copies.
+	}
+	return b
 }
 
 // Mark returns the message.MarkOf the newest record, or nil if the window has none.
@@ -157,9 +221,10 @@ func (w *Window) Mark() []byte {
 	var b Batch
 	w.mu.Lock()
 	if len(w.batches) > 0 {
-		b = w.batches[len(w.batches)-1]
+		b = w.lend(len(w.batches) - 1)
 	}
 	w.mu.Unlock()
+	defer w.Return(b)
 	if b.Last == b.After {
 		return nil
 	}

@@ -5,19 +5,18 @@
 //
 // Invariant: unless it is Incomplete, Find sees every key that is between a minute and a day old, as of the last
 // batch given to Add. No lack of space shortens the day: the voters refuse writes instead.
+// The Gap of an index that is Incomplete is on disk. It closes only by Complete, or once its keys are a day old.
 //
-// Rows are written to the current generation. The one before is still read, and is dropped whole when the next
-// begins, so forgetting a key costs no write.
+// Index decides which keys count, and store keeps them. journal/key-index.md has the costs, and the designs that lost.
 package keyindex
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,7 +34,7 @@ const (
 	// Keys are written once they are writeAge old or writeRows have gathered. Beyond maxAge Find writes them first,
 	// and beyond maxRows Add does.
 	writeAge, maxAge   = 10 * time.Second, time.Minute
-	writeRows, maxRows = 1 << 17, 1 << 19
+	writeRows, maxRows = 1 << 16, 1 << 19
 )
 
 // Config says where an index is kept.
@@ -58,8 +57,12 @@ type Index struct {
 	wake, missed chan struct{}
 	// writing is a lock, which is held across syncs.
 	writing chan struct{}
-	// tables has no database until the log has had a key.
-	tables tables
+	// waiters counts the callers that wait for a write.
+	waiters atomic.Int32
+	// store has no files until the log has had a key.
+	store store
+	// spare is the memory of the rows that were last written. The writing lock guards it.
+	spare []Row
 
 	mu sync.Mutex // guards the fields below
 	// added is where Add has reached, and written what the disk has.
@@ -72,17 +75,22 @@ type Index struct {
 
 // progress is stored with the rows that it describes.
 type progress struct {
-	Version int
 	// Through is the last record whose key has been added. The cluster, its epochs and its uptime are as of that.
 	Through tuple.Revision
 	Cluster [8]byte
 	Epochs  []byte
 	Uptime  time.Duration
-	// Missed is the last revision whose key may be lacking, or zero.
-	Missed tuple.Revision
-	// Generation began at the uptime Began.
-	Generation uint64
-	Began      time.Duration
+	// Missed, MissedAfter and MissedUptime are the Gap.
+	Missed, MissedAfter tuple.Revision
+	MissedUptime        time.Duration
+}
+
+func (p *progress) gap() Gap {
+	return Gap{After: p.MissedAfter, Through: p.Missed, Uptime: p.MissedUptime}
+}
+
+func (p *progress) setGap(g Gap) {
+	p.MissedAfter, p.Missed, p.MissedUptime = g.After, g.Through, g.Uptime
 }
 
 type position struct {
@@ -97,25 +105,28 @@ type position struct {
 func Open(config Config) (*Index, error) {
 	x := &Index{Guard: disk.NewGuard(), config: config, writing: make(chan struct{}, 1)}
 	x.wake, x.missed = make(chan struct{}, 1), make(chan struct{}, 1)
-	if _, err := config.FS.Stat(config.Dir); err != nil {
-		return x, disk.IgnoreNotExist(err)
-	}
-	err := x.tables.open(config, x.Guard)
-	if err == nil {
-		x.written, err = x.tables.progress()
-	}
+	var err error
+	x.written, err = x.store.open(config, x.Guard)
 	if err = x.Check(err); err != nil {
 		x.Close()
 		return nil, fmt.Errorf("open the idempotency keys in %s: %w", config.Dir, err)
 	}
-	x.added = x.written
+	x.added, x.store.isUnhurried = x.written, x.isUnhurried
 	return x, nil
+}
+
+// isUnhurried reports whether nobody waits for the write in progress, and the next is not yet due.
+func (x *Index) isUnhurried() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.waiters.Load() == 0 && len(x.unwritten) < writeRows/2
 }
 
 // Close releases the disk, once any write has ended.
 func (x *Index) Close() {
+	x.waiters.Add(1)
 	x.writing <- struct{}{}
-	x.tables.close()
+	x.store.close()
 	<-x.writing
 }
 
@@ -139,7 +150,7 @@ func (x *Index) add(b *sequence.Batch, uptimeBefore time.Duration, after *sequen
 		return 0
 	}
 	if log.cluster != x.added.Cluster {
-		x.added.Cluster, x.added.Through = log.cluster, 0
+		x.added.Cluster, x.added.Through, x.unwritten = log.cluster, 0, x.unwritten[:0]
 	}
 	if after.Revision <= x.added.Through && token.Epochs(x.added.Epochs).Through(after.Revision) == log.epochs {
 		return 0 // The log is being replayed.
@@ -147,13 +158,19 @@ func (x *Index) add(b *sequence.Batch, uptimeBefore time.Duration, after *sequen
 	x.written.Uptime = min(x.written.Uptime, uptimeBefore) // It is ahead if the log has lost records.
 	// Below Level3 the log is not cut past a key that any voter remembers.
 	if b.After > x.added.Through && uptimeBefore != 0 && b.Format >= format.Level3 {
-		x.added.Missed = b.After
-		pause.Wake(x.missed)
+		missed := Gap{Through: b.After, Uptime: uptimeBefore}
+		if held := x.added.Through; token.Epochs(x.added.Epochs).Through(held) == log.epochs.Through(held) {
+			missed.After = held // Otherwise some of those records were of another history.
+		}
+		x.miss(missed)
 	}
 	keys := b.Keys
 	if len(keys) > 0 && b.Format >= format.Level3 && x.config.LeaveToOthers != nil && x.config.LeaveToOthers() {
-		keys, x.added.Missed = nil, after.Revision
-		pause.Wake(x.missed)
+		keys = nil
+		x.miss(Gap{After: b.After, Through: after.Revision, Uptime: after.Uptime})
+	}
+	if after.Uptime-x.added.MissedUptime >= sequence.KeyAge {
+		x.added.setGap(Gap{})
 	}
 	for _, k := range keys {
 		x.unwritten = append(x.unwritten, Row{
@@ -171,10 +188,16 @@ func (x *Index) add(b *sequence.Batch, uptimeBefore time.Duration, after *sequen
 	return len(x.unwritten)
 }
 
+func (x *Index) miss(g Gap) {
+	x.added.setGap(x.added.gap().span(g))
+	pause.Wake(x.missed)
+}
+
 func (x *Index) unwrittenAge() time.Duration { return x.added.Uptime - x.written.Uptime }
 
 // Run writes what has been added, until the context ends or the disk fails.
 func (x *Index) Run(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { x.waiters.Add(1) })() // Whoever ended it waits for the last write.
 	for {
 		select {
 		case <-ctx.Done():
@@ -182,34 +205,34 @@ func (x *Index) Run(ctx context.Context) error {
 		case <-x.Failed():
 			return x.Err()
 		case <-x.wake:
-			_ = x.write(ctx) // The guard has any error.
+			_ = x.commit(ctx, nil) // The guard has any error.
 		}
 	}
 }
 
-// write stores the keys that have been added, and any others.
+// write stores the keys that have been added, and those of the others that the store lacks.
 func (x *Index) write(ctx context.Context, others ...Row) error {
+	x.waiters.Add(1)
+	defer x.waiters.Add(-1)
+	return x.commit(ctx, others)
+}
+
+func (x *Index) commit(ctx context.Context, others []Row) error {
 	select {
 	case x.writing <- struct{}{}:
 		defer func() { <-x.writing }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if err := x.check(x.tables.open(x.config, x.Guard)); err != nil {
+	if err := x.Err(); err != nil {
 		return err
 	}
 	x.mu.Lock()
-	rows, next := append(x.unwritten, others...), x.added
-	next.Generation, next.Began = x.written.Generation, x.written.Began
-	x.unwritten = nil
+	rows, next := x.unwritten, x.added
+	x.unwritten, x.spare = x.spare[:0], rows
 	x.mu.Unlock()
 
-	if next.Uptime-next.Began >= sequence.KeyAge {
-		next.Generation, next.Began = next.Generation+1, next.Uptime
-	}
-	// A key that is used again after its day comes later, and so stays.
-	slices.SortStableFunc(rows, func(a, b Row) int { return bytes.Compare(a.Key[:], b.Key[:]) })
-	if err := x.check(x.tables.commit(rows, next)); err != nil {
+	if err := x.check(x.store.commit(rows, others, next)); err != nil {
 		return err
 	}
 	x.mu.Lock()
@@ -225,12 +248,15 @@ func (x *Index) Reached() tuple.Revision {
 	return x.log.revision
 }
 
-// Incomplete returns the last revision whose key may be lacking, because the voter never applied or stored it, or zero.
-func (x *Index) Incomplete() tuple.Revision {
+// Gap returns the revisions whose keys may be lacking, because the voter never applied or stored them.
+func (x *Index) Gap() Gap {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return x.added.Missed
+	return x.added.gap()
 }
+
+// Incomplete returns the last revision of the Gap, or zero.
+func (x *Index) Incomplete() tuple.Revision { return x.Gap().Through }
 
 // AwaitIncomplete waits until the index is, and reports whether the context is still alive. It is for one goroutine.
 func (x *Index) AwaitIncomplete(ctx context.Context) bool {
@@ -244,17 +270,14 @@ func (x *Index) AwaitIncomplete(ctx context.Context) bool {
 }
 
 // settle returns the log's position, once the disk has all but its newest keys.
-func (x *Index) settle(ctx context.Context, age time.Duration) (position, progress, error) {
+func (x *Index) settle(ctx context.Context, age time.Duration) (position, error) {
 	x.mu.Lock()
-	log, written, behind := x.log, x.written, x.unwrittenAge() > age
+	log, behind := x.log, x.unwrittenAge() > age
 	x.mu.Unlock()
 	if !behind {
-		return log, written, x.Err()
+		return log, x.Err()
 	}
-	err := x.write(ctx)
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return log, x.written, err
+	return log, x.write(ctx)
 }
 
 // holds reports whether a row is of a record that the log has, and within its day.
@@ -264,7 +287,7 @@ func (p *position) holds(r *Row) bool {
 
 // Find returns the receipt of a request's key, or none. It returns change.ErrKeyReused if that was for another request.
 func (x *Index) Find(ctx context.Context, i change.Idempotency) (change.Receipt, error) {
-	log, written, err := x.settle(ctx, maxAge)
+	log, err := x.settle(ctx, maxAge)
 	if err != nil {
 		return change.Receipt{}, err
 	}
@@ -272,23 +295,36 @@ func (x *Index) Find(ctx context.Context, i change.Idempotency) (change.Receipt,
 		if key == (change.IdempotencyKey{}) {
 			continue
 		}
-		row, err := x.tables.find(saltedKey(key, log.cluster), written.Generation, log.holds)
+		var newest Row
+		err := x.store.find(saltedKey(key, log.cluster), func(r Row) {
+			if log.holds(&r) && r.Stamp.Revision > newest.Stamp.Revision {
+				newest = r
+			}
+		})
 		switch {
 		case err != nil:
 			return change.Receipt{}, x.check(err)
-		case row == nil:
-		case row.Digest != i.Digest:
+		case newest.Stamp.Revision == 0:
+		case newest.Digest != i.Digest:
 			return change.Receipt{}, change.ErrKeyReused
 		default:
-			return change.Receipt{Revision: row.Stamp.Revision, Result: row.Result}, nil
+			return change.Receipt{Revision: newest.Stamp.Revision, Result: newest.Result}, nil
 		}
 	}
 	return change.Receipt{}, nil
 }
 
-// check is Check for a caller that may meet a closed index.
+// Prefetch has the disk begin to read what Find will need, so that several keys wait for it together.
+func (x *Index) Prefetch(i change.Idempotency) {
+	x.mu.Lock()
+	cluster := x.log.cluster
+	x.mu.Unlock()
+	x.store.prefetch(saltedKey(i.Key, cluster))
+}
+
+// check is Check for an error that may not be the disk's.
 func (x *Index) check(err error) error {
-	if errors.Is(err, errClosed) {
+	if errors.Is(err, errClosed) || errors.Is(err, errForeignPosition) {
 		return err
 	}
 	return x.Check(err)
@@ -301,41 +337,44 @@ func (x *Index) Page(ctx context.Context, from []byte) (rows []Row, next []byte,
 	if len(from) == 0 {
 		age = -1
 	}
-	log, _, err := x.settle(ctx, age)
+	log, err := x.settle(ctx, age)
 	if err != nil {
 		return nil, nil, err
 	}
-	rows, next, err = x.tables.page(from, log.holds)
+	next, err = x.store.page(from, func(r Row) {
+		if log.holds(&r) {
+			rows = append(rows, r)
+		}
+	})
 	return rows, next, x.check(err)
 }
 
-// Merge adds what it lacks of a Page of another voter's. Second copies would fill a generation before its day is over.
+// Merge adds what it lacks of a Page of another voter's.
 func (x *Index) Merge(ctx context.Context, rows []Row) error {
-	_, written, err := x.settle(ctx, maxAge)
-	if err != nil {
-		return err
-	}
-	var lacking []Row
-	for _, row := range rows {
-		held, err := x.tables.find(row.Key, written.Generation, func(r *Row) bool { return r.Stamp == row.Stamp })
-		if err != nil {
-			return x.check(err)
-		}
-		if held == nil {
-			lacking = append(lacking, row)
+	gap := x.Gap()
+	var missed []Row
+	for _, r := range rows {
+		if gap.After < r.Stamp.Revision && r.Stamp.Revision <= gap.Through {
+			missed = append(missed, r)
 		}
 	}
-	return x.write(ctx, lacking...)
+	if len(missed) == 0 {
+		return x.Err()
+	}
+	return x.write(ctx, missed...)
 }
 
-// Complete notes that every key through a revision has been merged.
-func (x *Index) Complete(through tuple.Revision) {
+// Complete notes that every key of a gap has been merged, or given up. The index may have missed more since.
+func (x *Index) Complete(filled Gap) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.added.Missed <= through {
-		x.added.Missed = 0
-		pause.Wake(x.wake)
+	switch gap := x.added.gap(); {
+	case gap.Within(filled):
+		x.added.setGap(Gap{})
+	case filled.After <= gap.After:
+		x.added.MissedAfter = max(gap.After, filled.Through)
 	}
+	pause.Wake(x.wake)
 }
 
 // saltedKey keeps the keys that another cluster has left on the disk from being found.

@@ -2,11 +2,10 @@ package keyindex
 
 import (
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,6 +32,27 @@ func open(t testing.TB, fs vfs.FS, dir string) *Index {
 	}
 	t.Cleanup(x.Close)
 	return x
+}
+
+// openSmall opens an index with so little memory that a few hundred keys reach every kind of table.
+func openSmall(t testing.TB, fs vfs.FS) *Index {
+	x := must.Get(Open(small(fs)))
+	t.Cleanup(x.Close)
+	return x
+}
+
+func small(fs vfs.FS) Config {
+	return Config{FS: fs, Dir: "keys", MemoryBytes: 1 << 10, Logger: slog.New(slog.DiscardHandler)}
+}
+
+// sizeBytes adds up the files of rows and the tables.
+func sizeBytes(fs vfs.FS) (size int64) {
+	for _, name := range must.Get(fs.List("keys")) {
+		if isDataFile(name) {
+			size += must.Get(fs.Stat("keys/" + name)).Size()
+		}
+	}
+	return size
 }
 
 func keyOf(n uint64) (i change.Idempotency) {
@@ -64,6 +84,17 @@ func (f *fed) find(n uint64) tuple.Revision {
 	return receipt.Revision
 }
 
+func (f *fed) pages() (all []Row) {
+	for from, more := []byte(nil), true; more; more = len(from) > 0 {
+		rows, next, err := f.Page(f.Context(), from)
+		if err != nil {
+			f.Fatal(err)
+		}
+		all, from = append(all, rows...), next
+	}
+	return all
+}
+
 func TestEveryKeyIsKeptForADayAndThenItsSpaceIsFreed(t *testing.T) {
 	f := &fed{TB: t, Index: open(t, vfs.NewMem(), "keys")}
 	const hours = 100
@@ -79,9 +110,9 @@ func TestEveryKeyIsKeptForADayAndThenItsSpaceIsFreed(t *testing.T) {
 			}
 		}
 	}
-	stored, _, err := f.tables.page(nil, func(*Row) bool { return true })
-	if err != nil || len(stored) > 53 {
-		t.Errorf("%d rows are stored: %v", len(stored), err)
+	stored := 0
+	if _, err := f.store.page(nil, func(Row) { stored++ }); err != nil || stored > 27 {
+		t.Errorf("%d rows are stored: %v", stored, err)
 	}
 }
 
@@ -129,17 +160,46 @@ func TestPagesCompleteAnIndexThatMissedRecords(t *testing.T) {
 }
 
 func TestACopyDoesNotStoreAKeyTwice(t *testing.T) {
+	source := &fed{TB: t, Index: open(t, vfs.NewMem(), "keys")}
 	f := &fed{TB: t, Index: open(t, vfs.NewMem(), "keys")}
-	for n, elapsed := range []time.Duration{20 * time.Hour, 10 * time.Hour} { // The second begins a generation.
-		f.commit(elapsed, uint64(n), 1)
-		f.find(0)
+	for n := range uint64(5) { // The gap spans the second and the fourth, and so the third too.
+		if f.state = source.state; n%2 == 0 {
+			f.commit(time.Hour, n, 1)
+		}
+		source.commit(time.Hour, n, 1)
 	}
-	rows, _, err := f.Page(t.Context(), nil)
-	if err != nil || len(rows) != 2 || f.written.Generation != 1 || f.Merge(t.Context(), rows) != nil {
-		t.Fatal(err, rows, f.written, f.Err())
+	for range 2 {
+		must.Do(f.Merge(t.Context(), source.pages()))
+		if rows := f.pages(); len(rows) != 5 {
+			t.Errorf("%d rows are stored", len(rows))
+		}
 	}
-	if rows, _, err = f.Page(t.Context(), nil); err != nil || len(rows) != 2 {
-		t.Errorf("%d rows are stored: %v", len(rows), err)
+}
+
+func TestAPositionOfAnotherIndexOrVersionIsRefused(t *testing.T) {
+	f, other := &fed{TB: t, Index: open(t, vfs.NewMem(), "keys")}, &fed{TB: t, Index: open(t, vfs.NewMem(), "keys")}
+	other.commit(time.Second, 0, 2*pageRows)
+	_, next, err := other.Page(t.Context(), nil)
+	if must.Do(err); len(next) == 0 {
+		t.Fatal("there is only one page")
+	}
+	for _, from := range [][]byte{next, append(generationKey(0), make([]byte, 12)...)} {
+		if _, _, err := f.Page(t.Context(), from); !errors.Is(err, errForeignPosition) || f.Err() != nil {
+			t.Errorf("the position %x gave %v, and the index has the error %v", from, err, f.Err())
+		}
+	}
+}
+
+func TestTheKeysOfAnotherClusterGoAtOnce(t *testing.T) {
+	fs := vfs.NewMem()
+	f := &fed{TB: t, Index: openSmall(t, fs)}
+	f.commit(1000*time.Hour, 0, 1000)
+	f.find(0)
+	f.state = sequence.State{}
+	f.state.Cluster.Name[0] = 1
+	f.commit(time.Hour, 0, 0)
+	if rows, left := f.pages(), sizeBytes(fs); f.find(0) != 0 || len(rows) != 0 || left != 0 {
+		t.Errorf("%d rows and %d bytes are left", len(rows), left)
 	}
 }
 
@@ -155,10 +215,10 @@ func (d full) GetDiskUsage(string) (vfs.DiskUsage, error) {
 
 func TestNoLackOfSpaceShortensTheLifeOfAKey(t *testing.T) {
 	for _, totalBytes := range []uint64{1, 1 << 30} {
-		f := &fed{TB: t, Index: open(t, full{vfs.NewMem(), totalBytes, 0}, "keys")}
+		f := &fed{TB: t, Index: openSmall(t, full{vfs.NewMem(), totalBytes, 0})}
 		for n := range uint64(4) {
-			f.commit(time.Hour, n, 1)
-			if f.find(0) == 0 || f.find(n) == 0 || f.tables.db.Flush() != nil {
+			f.commit(time.Hour, 100*n, 100)
+			if f.find(0) == 0 || f.find(100*n) == 0 {
 				t.Fatalf("on a disk of %d bytes, in hour %d, a key is not found", totalBytes, n)
 			}
 		}
@@ -167,52 +227,35 @@ func TestNoLackOfSpaceShortensTheLifeOfAKey(t *testing.T) {
 
 // Keys that have filled a disk stop nearly all writes, so their space must come back without any.
 func TestAFullDiskGetsTheSpaceOfOldKeysBackThoughNothingIsWritten(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := vfs.NewMem()
-		f := &fed{TB: t, Index: open(t, full{disk, 1 << 30, 30 << 20}, "keys")}
-		tableBytes := func() (size int64) {
-			for _, name := range must.Get(disk.List("keys")) {
-				if info, err := disk.Stat("keys/" + name); err == nil && strings.HasSuffix(name, ".sst") {
-					size += info.Size()
-				}
-			}
-			return size
-		}
-		const count = 30_000
-		for hour := range uint64(3) {
-			f.commit(time.Hour, hour*count, count)
-			f.find(0)
-		}
-		time.Sleep(time.Minute)
-		had := tableBytes()
-		for range 2 {
-			f.commit(sequence.KeyAge, 0, 0)
-			f.find(0)
-		}
-		time.Sleep(time.Minute)
-		if left := tableBytes(); had < 33*count || left > had/4 {
-			t.Errorf("the keys took %d bytes, and two days later %d", had, left)
-		}
-	})
+	disk := vfs.NewMem()
+	f := &fed{TB: t, Index: openSmall(t, full{disk, 1 << 30, 100 << 20})}
+	const count = 3000
+	for hour := range uint64(3) {
+		f.commit(time.Hour, hour*count, count)
+		f.find(0)
+	}
+	had := sizeBytes(disk)
+	f.store.fs = full{disk, 1 << 30, 0}
+	f.commit(sequence.KeyAge+time.Second, 0, 0)
+	f.find(0)
+	if left := sizeBytes(disk); had < 3*32*count || left != 0 {
+		t.Errorf("the keys took %d bytes, and a day later %d", had, left)
+	}
 }
 
-// BenchmarkIndex adds keys at 20,000 a second of the log's time, and looks for a fifth as many, as one voter of five does.
-func BenchmarkIndex(b *testing.B) {
-	f := &fed{TB: b, Index: open(b, vfs.Default, b.TempDir())}
-	const rate = 20_000
-	var n uint64
-	var finding time.Duration
-	for ; b.Loop(); n += rate {
-		f.commit(time.Second, n, rate)
-		if n/rate%6 == 0 && f.write(b.Context()) != nil {
-			b.Fatal(f.Err())
-		}
-		began := time.Now()
-		for i := range uint64(rate / 5) {
-			f.find(1<<40 + n + i)
-		}
-		finding += time.Since(began)
+func TestAGapLastsUntilItsKeysWouldNoLongerCount(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	f := &fed{TB: t, Index: open(t, disk, "keys")}
+	f.commit(time.Second, 0, 1)
+	held := f.state.Revision
+	f.state.Revision, f.state.Uptime = held+100, time.Hour
+	f.commit(sequence.KeyAge-time.Second, 1, 1)
+	f.find(1) // That writes the index.
+	f.Index = open(t, disk.CrashClone(vfs.CrashCloneCfg{}), "keys")
+	if want := (Gap{After: held, Through: held + 100, Uptime: time.Hour}); f.Gap() != want {
+		t.Errorf("after a crash the gap is %+v, want %+v", f.Gap(), want)
 	}
-	b.ReportMetric(float64(f.tables.db.Metrics().Total().TablesSize)/float64(n), "B/key")
-	b.ReportMetric(float64(finding.Microseconds())/float64(n/5), "µs/find")
+	if f.commit(time.Second, 2, 1); !f.Gap().Empty() {
+		t.Errorf("after a day the gap is %+v", f.Gap())
+	}
 }

@@ -19,6 +19,8 @@ type binding struct {
 	Addr string `cbor:",omitempty"`
 	// Left holds the addresses that declared moves have left behind.
 	Left []string `cbor:",omitempty"`
+	// OwesFork is set from the declaration of a move until the log has gone on.
+	OwesFork bool `cbor:",omitempty"`
 }
 
 // completed gives a disk that names no address the one that its log has for the voter, or else the voter's own.
@@ -39,7 +41,7 @@ func (b binding) declared(self Member, listed []Member, former []string) binding
 		return slices.ContainsFunc(listed, func(m Member) bool { return m.Addr == addr })
 	})
 	slices.Sort(left)
-	return binding{Addr: self.Addr, Left: slices.Compact(left)}
+	return binding{Addr: self.Addr, Left: slices.Compact(left), OwesFork: true}
 }
 
 func (b binding) displaced(self Member) bool { return b.Addr != self.Addr }
@@ -91,7 +93,7 @@ func (e Move) happen(m *Machine) {
 		m.refuse("%s. If this is a copy, take the real voters' addresses out of its config file", m.rival)
 		return
 	}
-	m.note.Seats, m.config.Copied = nil, false
+	m.note.Locksets, m.config.Copied = nil, false
 	present := slices.Clone(m.config.Listed)
 	for i, listed := range present {
 		if p := m.peer(listed.ID()); p != nil { // This voter may have run since before its config file was changed.

@@ -8,7 +8,7 @@ import "quillhouse.example/pemba/internal/log/voter/recovery"
 // AcceptCopy is the operator's word that the log is to go on from this voter's disk, though it is a copy.
 type AcceptCopy struct{}
 
-func (AcceptCopy) happen(m *Machine) { m.config.Copied = false }
+func (AcceptCopy) happen(m *Machine) { m.config.Copied, m.copyAccepted = false, true }
 
 // Copied reports whether the disk is a copy that neither a leader nor the operator has accepted.
 func (m *Machine) Copied() bool { return m.config.Copied && !m.warm }

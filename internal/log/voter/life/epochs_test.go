@@ -117,8 +117,8 @@ func (w *world) declareRound(i int, round Rollback) bool {
 func (w *world) stray(i int) {
 	h := *w.discarded[i]
 	h.Addr, h.strayed = hostSet(1<<len(w.hosts)).String(), true
-	h.note.Binding.Addr, h.seat = h.Addr, seatOf(len(w.hosts)) // At worst, the disk is where it belongs.
-	h.note.Seats = slices.DeleteFunc(slices.Clone(h.note.Seats), func(s seated) bool { return s.Voter == h.ID() })
+	h.note.Binding.Addr, h.lockset = h.Addr, locksetOf(len(w.hosts)) // At worst, the disk is where it belongs.
+	h.note.Locksets = slices.DeleteFunc(slices.Clone(h.note.Locksets), func(s lastLockset) bool { return s.Voter == h.ID() })
 	w.hosts = append(w.hosts, &h)
 	w.start(len(w.hosts)-1, w.listFor(&h))
 }

@@ -10,8 +10,8 @@ type Event interface{ happen(*Machine) }
 
 // Config is what a process is started with.
 type Config struct {
-	Self Member
-	Seat Seat
+	Self    Member
+	Lockset Lockset
 	// Listed are the voters in its config file.
 	Listed []Member
 	// Reachable says that other voters could call it, and Private that its disk belongs at any address.
@@ -25,8 +25,10 @@ type (
 	Started struct {
 		Config Config
 		Note   Note
-		Clock  time.Time
-		Seed   uint64
+		// DiskIsLatest is set if the watermark shows that the disk is as the last run on it left it.
+		DiskIsLatest bool
+		Clock        time.Time
+		Seed         uint64
 	}
 	// Tick comes many times a second.
 	Tick struct {

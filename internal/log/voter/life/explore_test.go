@@ -179,7 +179,7 @@ func fingerprintOf(w *world) []byte {
 	}
 	b := w.left
 	f.add(int(b.Writes), int(b.Elections), int(b.Changes), int(b.LostAcks), int(b.Overrides), int(b.Restarts), int(b.Losses), int(b.Twins), int(b.Demotions))
-	f.add(int(b.Snapshots), int(b.Strays), bit(w.undeclared), w.outbids)
+	f.add(int(b.Resumes), int(b.Snapshots), int(b.Strays), bit(w.undeclared), w.outbids)
 	if w.epochs {
 		f.add(len(w.issued))
 		for _, r := range w.issued {
@@ -223,7 +223,7 @@ func (f *fingerprint) addLog(log []entry) {
 	}
 }
 
-// hasTwin reports whether a host's name has a second host, or may get one. Otherwise its seat decides nothing.
+// hasTwin reports whether a host's name has a second host, or may get one. Otherwise its lockset decides nothing.
 func (f *fingerprint) hasTwin(h *host) bool {
 	return f.reboots || f.left.Twins+f.left.Strays > 0 || f.hostsWhere(func(other *host) bool { return other.Name == h.Name }).size() > 1
 }
@@ -233,7 +233,16 @@ func (f *fingerprint) addHost(h *host) {
 	f.addLog(h.log)
 	f.add(f.rank[h.Name[0]-'a'], h.commit, int(h.term), h.starts, bit(h.forgot), bit(h.leads), bit(m.displaced()))
 	f.add(int(m.phase[0]), len(m.phase), bit(m.note.Lossy), bit(m.warm), int(m.membership.Index), bit(h.strayed), int(m.note.Rollback.Revision))
-	f.add(int(m.note.Unanimous), bit(h.superseded))
+	f.add(int(m.note.Unanimous), bit(h.superseded), bit(m.note.Whole && (f.left.Resumes > 0 || f.staleWatermarks || !m.Sound())), bit(h.watermarked != nil))
+	if old := h.watermarked; old != nil {
+		f.addLog(old.log)
+		f.add(old.commit, int(old.term), bit(old.note.Whole), bit(old.note.Lossy))
+		for _, i := range f.order {
+			c := old.note.Claims.Of(f.hosts[i].machine.id)
+			f.add(int(c.Disk), int(c.Generation), int(c.Used))
+			f.addRun(c.Run)
+		}
+	}
 	if m.phase.InRaft() {
 		f.add(int(m.surveyed)*bit(!m.warm), int(m.floor.Term)*bit(!m.Sound()), int(m.floor.Index)*bit(!m.Sound()))
 	}
@@ -244,14 +253,14 @@ func (f *fingerprint) addHost(h *host) {
 			f.add(int(c.Disk), int(c.Generation), int(c.Used))
 			f.addRun(c.Run)
 		}
-		noted, matters := m.note.Seats.of(other.machine.id), f.hasTwin(other)
-		f.add(bit(noted.Contested), bit(m.hasPledged()), bit(m.hasPledged() && m.note.Pledge.Other == other.seat), bit(noted.Seat != Seat{} && matters), bit(noted.Seat == other.seat && matters))
+		noted, matters := m.note.Locksets.of(other.machine.id), f.hasTwin(other)
+		f.add(bit(noted.Contested), bit(m.hasPledged()), bit(m.hasPledged() && m.note.Pledge.Other == other.lockset), bit(noted.Lockset != Lockset{} && matters), bit(noted.Lockset == other.lockset && matters))
 		p := m.peer(other.machine.id)
 		f.add(bit(p != nil), bit(m.lists(other.Name)), bit(m.listing(other.Name).Addr == other.Addr), max(h.match[i], h.commit)*bit(h.leads))
 		if p == nil {
 			continue
 		}
-		f.add(bit(m.bothStrangers(p)), bit(m.strange(p.id, p.seat)))
+		f.add(bit(m.bothStrangers(p)), bit(m.strange(p.id, p.lockset)))
 		answerMatters := f.gossip != instant || !m.membership.Votes(p.id)
 		f.add(bit(p.Addr == other.Addr), bit(p.said != nil && !m.warm && answerMatters), int(p.missed.Revision))
 		if f.gossip == instant {

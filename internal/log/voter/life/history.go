@@ -102,6 +102,9 @@ func (m *Machine) checkHistory() {
 func (e Applied) happen(m *Machine) {
 	sitting := m.view.Leader != 0 && e.Term == m.view.Term
 	m.warm = m.warm || sitting
+	if m.warm && m.note.Binding.OwesFork {
+		m.note.Binding.OwesFork, m.noteChanged = false, true
+	}
 	marksLoss := m.loss != nil && e.Break && e.Term > m.loss.term
 	if sitting || marksLoss {
 		m.loss = nil
@@ -118,6 +121,15 @@ func (m *Machine) OwesEpoch() bool {
 	}
 	return m.loss != nil || warm < m.membership.Quorum()
 }
+
+// Forks reports whether an epoch that is owed begins on the operator's word, after a move, from copies or after a loss.
+// Clients do not follow such a history until it is promoted. The leader may not have had the word itself.
+func (m *Machine) Forks() bool {
+	return m.loss != nil || m.toldToFork() || m.countWitnesses(func(t *Testimony) bool { return t.ToldToFork }) > 0
+}
+
+// toldToFork reports whether this voter has accepted copies or a move, and has followed no leader since it started.
+func (m *Machine) toldToFork() bool { return !m.warm && (m.copyAccepted || m.note.Binding.OwesFork) }
 
 // Origin is the History of a message's sender, as it is sent.
 type Origin struct {

@@ -60,8 +60,8 @@ type Identity struct {
 	Cluster Cluster
 	Claims  Claims
 	Hearsay hearsay `cbor:",omitempty"`
-	// Seat is the sender's, while it takes part in Raft.
-	Seat Seat `cbor:",omitzero"`
+	// Lockset is the sender's, while it takes part in Raft.
+	Lockset Lockset `cbor:"Seat,omitzero"`
 }
 
 // Hello opens a stream. The sender waits for an empty frame in reply before it sends envelopes, so all of
@@ -72,7 +72,7 @@ type Hello struct {
 	Incarnation uint64
 	// Disk and Generation are those of the sender's claim.
 	Disk, Generation uint64
-	Seat             Seat `cbor:",omitzero"`
+	Lockset          Lockset `cbor:"Seat,omitzero"`
 	// Listed are the voters in its config file, if its disk is or has been displaced.
 	Listed []Member `cbor:",omitempty"`
 	Origin
@@ -90,7 +90,7 @@ func (h Hello) happen(m *Machine) {
 		return
 	}
 	p := m.connect(h.From)
-	m.hearSeat(p, h.Seat)
+	m.hearLockset(p, h.Lockset)
 	m.hearClaim(h.Cluster, h.claim())
 	m.hearOf(p, h.Incarnation)
 }
@@ -99,7 +99,7 @@ func (h Hello) happen(m *Machine) {
 func (m *Machine) Hello(to string) Hello {
 	own := m.Claim()
 	return Hello{
-		From: m.config.Self, To: to, Incarnation: own.Run, Disk: own.Disk, Generation: own.Generation, Seat: m.config.Seat,
+		From: m.config.Self, To: to, Incarnation: own.Run, Disk: own.Disk, Generation: own.Generation, Lockset: m.config.Lockset,
 		Listed: m.listedAfterMove(), Origin: m.view.History.Origin(), Awareness: m.Awareness(),
 	}
 }
@@ -139,7 +139,7 @@ func (m *Machine) judge(h Hello) *Refusal {
 		return refuse("voter %s at %s has a disk from a history that `pemba voter rollback` has discarded: start it with an empty one", h.From.Name, h.From.Addr)
 	case m.uninformed(h.Cluster, h.Rollback):
 		return refuse("voter %s has an empty disk, and must first hear that the log was put back", h.From.Name)
-	case h.forgot(m.note.Declaration) && m.strange(h.From.ID(), h.Seat):
+	case h.forgot(m.note.Declaration) && m.strange(h.From.ID(), h.Lockset):
 		r := refuse("voter %s at %s has a disk from before `pemba voter rollback`, and another process has had that name since. "+
 			"Stop this one, or if it is to take the other's place, start it with an empty disk", h.From.Name, h.From.Addr)
 		r.Stranger = true
@@ -228,6 +228,7 @@ func (m *Machine) hearClaim(cluster Cluster, heard Claim) {
 			m.laterDiskAt = m.view.Now
 		}
 		m.laterDisk = heard
+		m.setWhole(false)
 		m.enter(Deferring)
 	case !m.phase.InRaft():
 		m.claimAbove(heard)
@@ -268,6 +269,7 @@ func (m *Machine) claimAbove(earlier Claim) {
 	}
 	own.Generation, own.Run = max(earlier.Generation+1, now), m.random.Uint64()
 	m.setClaim(own)
+	m.setWhole(false)
 	for _, p := range m.peers {
 		p.said = nil
 	}

@@ -64,6 +64,8 @@ type View struct {
 	Members      Membership
 	// Unapplied holds the changes of members on the disk that a restart would not apply.
 	Unapplied []Membership
+	// EarlyFormat is set while a release that keeps no watermark could still run in this cluster.
+	EarlyFormat bool
 }
 
 // Machine is the life of one process. Its first event must be Started. Its other methods answer as of the last Step.
@@ -82,6 +84,8 @@ type Machine struct {
 	shared      *Identity
 	// warm is set once a sitting leader's batch has been applied in this run, so that the disk is no old copy.
 	warm bool
+	// copyAccepted is set once the operator has let the log go on from copied disks.
+	copyAccepted bool
 
 	// membership is the newest that anyone has told of, since membershipAt: membership.Index >= view.Members.Index.
 	membership   Membership
@@ -123,9 +127,10 @@ func (m *Machine) Step(v View, e Event) []Action {
 	m.settleHearsay()
 	m.settleRollback()
 	m.useDisk()
-	m.setSeat(seated{Voter: m.id, Seat: m.takenSeat()})
-	if m.noteChanged || m.shared.Cluster != v.History.Cluster || m.shared.Seat != m.takenSeat() {
-		m.shared = &Identity{Cluster: v.History.Cluster, Claims: m.note.Claims, Hearsay: m.note.Hearsay, Seat: m.takenSeat()}
+	m.settleWhole()
+	m.setLockset(lastLockset{Voter: m.id, Lockset: m.takenLockset()})
+	if m.noteChanged || m.shared.Cluster != v.History.Cluster || m.shared.Lockset != m.takenLockset() {
+		m.shared = &Identity{Cluster: v.History.Cluster, Claims: m.note.Claims, Hearsay: m.note.Hearsay, Lockset: m.takenLockset()}
 	}
 	if m.noteChanged {
 		m.noteChanged = false
@@ -140,6 +145,7 @@ func (m *Machine) Step(v View, e Event) []Action {
 func (m *Machine) check() {
 	own := m.Claim()
 	invariants.Assert(m.phase != Recovered || !m.note.Lossy, "a voter has recovered without entries that it lost")
+	invariants.Assert(!m.note.Whole || !m.note.Lossy, "a disk that has lost entries is called whole")
 	invariants.Assert(m.phase != Deferring || own.Disk < m.laterDisk.Disk, "disk %d defers to disk %d", own.Disk, m.laterDisk.Disk)
 	invariants.Assert(m.membership.Index >= m.view.Members.Index, "membership %d is behind the applied %d", m.membership.Index, m.view.Members.Index)
 	invariants.Assert(m.peer(m.id) == nil, "a voter is its own peer")

@@ -37,11 +37,13 @@ type budget struct {
 	Demotions int8
 	// Restarts keep their disks. Losses restart with an empty or an old one, and Twins start beside a voter that lives on.
 	Restarts, Losses, Twins int8
+	// Resumes are restarts whose watermark shows that the disk is the latest.
+	Resumes int8
 	// Forgetful is how many voters may have lost a disk and not yet recovered. It is not used up.
 	Forgetful int8
 }
 
-var ample = budget{Writes: 99, Elections: 99, Changes: 99, LostAcks: 99, Overrides: 99, Restarts: 99, Losses: 99, Twins: 99, Demotions: 99, Snapshots: 99, Strays: 99, Forgetful: 99}
+var ample = budget{Writes: 99, Elections: 99, Changes: 99, LostAcks: 99, Overrides: 99, Restarts: 99, Resumes: 99, Losses: 99, Twins: 99, Demotions: 99, Snapshots: 99, Strays: 99, Forgetful: 99}
 
 func spend(left *int8) bool {
 	*left--
@@ -62,7 +64,9 @@ func spend(left *int8) bool {
 //	a locates d      a proposes the address of the host d for the voter of its name
 //	a tends bc 4     a hears b and c, and demotes or promotes a voter. Of the silent ones, the fourth was heard last
 //	a restarts       with its disk
-//	a reboots        the same, in a new seat
+//	a reboots        the same, with a new lockset
+//	a resumes 1      a restarts with its disk and its watermark. It had not synced the commit of 1 entry
+//	a relapses       a restarts with the disk and the watermark that it had before it last restarted without one
 //	a forgets 3 2    a restarts with an old disk that has 3 entries, 2 of them committed, or with an empty one
 //	a doubles 3 2    a new host starts under a's name with such a disk, while a lives on
 //	a overrides b    a hears b, and the operator tells it to go on without accepting a loss
@@ -109,14 +113,14 @@ func (w *world) play(m move) bool {
 			}
 		}
 	}
-	return possible && (!w.reboots || w.oldAtOnce() <= int(w.left.Forgetful))
+	return possible && (!w.replacedIsOld || w.oldAtOnce() <= int(w.left.Forgetful))
 }
 
 // oldAtOnce counts the voters that have yet to recover from an old disk. That of a superseded host is one, once it has to be vouched for.
 func (w *world) oldAtOnce() int {
 	names := map[string]bool{}
 	for _, h := range w.hosts {
-		if h.forgot || (h.superseded && !h.machine.Sound() && h.machine.phase != Stopped) {
+		if h.forgot || (h.superseded && !h.machine.Sound() && !h.machine.Resumed() && h.machine.phase != Stopped) {
 			names[h.Name] = true
 		}
 	}
@@ -159,16 +163,31 @@ func (w *world) attempt(m move) bool {
 	case "promotes", "swaps", "removes", "locates":
 		return spend(&w.left.Changes) && w.changeMembers(m)
 	case "reboots":
-		w.edit(m.who).seat = seatOf(int(h.seat.Socket) + maxHosts - 1)
+		w.edit(m.who).lockset = locksetOf(int(h.lockset.Socket) + maxHosts - 1)
 		fallthrough
 	case "restarts":
+		if w.staleWatermarks {
+			w.edit(m.who).watermarked = new(h.disk)
+		}
 		w.start(m.who, w.listFor(h))
 		return spend(&w.left.Restarts)
+	case "resumes":
+		w.edit(m.who).commit -= m.entries
+		w.startWith(m.who, w.listFor(w.hosts[m.who]), true)
+		return spend(&w.left.Resumes)
+	case "relapses":
+		if h.watermarked == nil {
+			return false
+		}
+		h = w.edit(m.who)
+		h.disk, h.watermarked, h.forgot = *h.watermarked, nil, true
+		w.startWith(m.who, w.listFor(h), true)
+		return spend(&w.left.Losses) && w.hostsWhere(func(h *host) bool { return h.forgot }).size() <= int(w.left.Forgetful)
 	case "forgets":
 		return spend(&w.left.Losses) && w.forget(m.who, m)
 	case "doubles":
 		twin := *h
-		twin.seat = seatOf(len(w.hosts))
+		twin.lockset = locksetOf(len(w.hosts))
 		if !w.oneAddress {
 			twin.Addr = hostSet(1 << len(w.hosts)).String()
 		}
@@ -183,9 +202,9 @@ func (w *world) attempt(m move) bool {
 	panic("no such move: " + m.verb)
 }
 
-func (h *host) progress() [9]any {
+func (h *host) progress() [10]any {
 	m := &h.machine
-	return [...]any{m.phase, m.floor, m.membership.Index, h.commit, m.Claim(), m.note.Lossy, m.displaced(), len(m.awaited()), m.note.Pledge}
+	return [...]any{m.phase, m.floor, m.membership.Index, h.commit, m.Claim(), m.note.Lossy, m.displaced(), len(m.awaited()), m.note.Pledge, m.note.Whole}
 }
 
 func (w *world) tend(m move) bool {
@@ -206,8 +225,8 @@ func (w *world) tend(m move) bool {
 // At worst, it has the addresses at which they began.
 func (w *world) listFor(h *host) (listed []Member) {
 	r := h.members()
-	if r.Index == 0 {
-		r = lastMembership(w.committed)
+	if present := lastMembership(w.committed); r.Index == 0 || (w.currentConfigs && present.Has(h.ID())) {
+		r = present
 	}
 	for _, s := range r.List {
 		listed = append(listed, Member{Name: s.Name, Region: s.Region, Addr: s.Name})
@@ -274,6 +293,12 @@ func (w *world) moves() (all []move) {
 		}
 		if offer(w.left.Restarts, move{verb: "restarts"}); w.reboots {
 			offer(w.left.Restarts, move{verb: "reboots"})
+		}
+		if offer(w.left.Resumes, move{verb: "resumes"}); h.commit == len(h.log) && h.commit > 2 {
+			offer(w.left.Resumes, move{verb: "resumes", entries: 1})
+		}
+		if h.watermarked != nil {
+			offer(w.left.Losses, move{verb: "relapses"})
 		}
 		if i < len(w.discarded) {
 			offer(w.left.Strays, move{verb: "strays"})

@@ -39,6 +39,7 @@ func (e Override) happen(m *Machine) {
 		m.refuse("%s", NewClusterAdvice)
 	case !m.overrideRisksLoss(s):
 		m.overridden, m.mayFound = !m.Sound(), e.NewCluster
+		m.copyAccepted = m.copyAccepted || m.amongCopies()
 	case e.AcceptLoss:
 		m.acceptLoss(s)
 		m.overridden = !m.Sound()

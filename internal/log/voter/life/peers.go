@@ -33,13 +33,13 @@ type Testimony struct {
 	Displaced bool `cbor:",omitempty"`
 	// Copied is set while its disk is a copy that nobody has vouched for.
 	Copied bool `cbor:",omitempty"`
-	// Stranger is set if another process under the asker's name may live on. See Seat.
+	// Stranger is set if another process under the asker's name may live on. See Lockset.
 	Stranger bool `cbor:",omitempty"`
 	// BothStrangers is set if that holds of the voter itself too, and Bound if it will join no other run of the asker's name.
 	BothStrangers, Bound bool `cbor:",omitempty"`
 	// Saw is how far the asker's log reached when it was last seen to be sound.
 	Saw recovery.Position
-	// Epochs are those of its history. A release before format.Level5 does not say.
+	// Epochs are those of its history.
 	Epochs []byte `cbor:",omitempty"`
 	// Applied is the voter's last record, and Diverged is set if the asker's is of another history.
 	Applied    token.Stamp
@@ -53,6 +53,8 @@ type Testimony struct {
 	Cold bool
 	// LossAccepted is set while it would write a break if it led.
 	LossAccepted bool `cbor:",omitempty"`
+	// ToldToFork is set while the operator has had it go on from moved or copied disks. See Machine.Forks.
+	ToldToFork bool `cbor:",omitempty"`
 	// NotLeading is set unless it is the leader.
 	NotLeading bool
 	// Awaits names those outside the membership that its cold start waits for.
@@ -68,8 +70,8 @@ type peer struct {
 	Member
 	id       uint64
 	pastRuns []uint64
-	// seat is that of its last greeting.
-	seat Seat
+	// lockset is that of its last greeting.
+	lockset Lockset
 	// activeAt is when the peer last sent anything, and heardAt when it sent said, which may be nil and is immutable.
 	activeAt, heardAt time.Duration
 	said              *Testimony
@@ -177,7 +179,7 @@ func (m *Machine) dropNonMembers() {
 
 func (e Received) happen(m *Machine) {
 	if e.Identity != nil {
-		m.setSeat(seated{Voter: e.From.Voter, Seat: e.Identity.Seat})
+		m.setLockset(lastLockset{Voter: e.From.Voter, Lockset: e.Identity.Lockset})
 		m.hearIdentity(e.Identity)
 	}
 	p := m.peer(e.From.Voter)
@@ -236,6 +238,7 @@ func (m *Machine) Testify(asker uint64, applied token.Stamp, reads format.Level)
 		Applied: m.view.History.Last, Diverged: m.view.History.lacks(applied), Membership: told, Unapplied: slices.Clone(m.view.Unapplied),
 		Stranger: m.doubts(m.peer(asker)), BothStrangers: m.bothStrangers(m.peer(asker)), Bound: m.boundTo(m.peer(asker)), Copied: m.Copied() && !m.phase.InRaft(),
 		Cold: !m.warm, LossAccepted: m.loss != nil, NotLeading: m.view.Leader != m.id, Awaits: m.awaited(), Declaration: m.note.Declaration,
+		ToldToFork: m.toldToFork(),
 	}
 }
 

@@ -7,12 +7,14 @@ import (
 // Note is what a voter must still know after a restart, besides its log.
 type Note struct {
 	// Lossy is set until a voter that has lost entries has caught up, since a log that is part refilled looks whole.
-	Lossy   bool
-	Claims  Claims
-	Hearsay hearsay `cbor:",omitempty"`
-	Binding binding
-	Seats   seats  `cbor:",omitempty"`
-	Pledge  pledge `cbor:",omitzero"`
+	Lossy bool
+	// Whole is set while this note's disk, if it is the latest, holds all that the voter has promised. See resumption.go.
+	Whole    bool `cbor:",omitempty"`
+	Claims   Claims
+	Hearsay  hearsay `cbor:",omitempty"`
+	Binding  binding
+	Locksets locksets `cbor:"Seats,omitempty"`
+	Pledge   pledge   `cbor:",omitzero"`
 	Declaration
 }
 
@@ -26,7 +28,11 @@ func (e Started) happen(m *Machine) {
 		m.note.Binding.Addr, m.config.Copied = m.config.Self.Addr, false
 	}
 	m.note.Binding = m.note.Binding.completed(m.config.Self, m.view.Members)
-	m.claimAbove(m.Claim())
+	if e.DiskIsLatest && m.note.Whole && !m.Copied() && !m.displaced() {
+		m.resume()
+	} else {
+		m.claimAbove(m.Claim())
+	}
 	m.adoptMembership(m.view.Members)
 	m.adoptMembership(MembershipOf(m.config.Listed))
 	for _, listed := range m.config.Listed {
@@ -34,7 +40,9 @@ func (e Started) happen(m *Machine) {
 	}
 }
 
-func (m *Machine) setLossy(lossy bool) { m.note.Lossy, m.noteChanged = lossy, true }
+func (m *Machine) setLossy(lossy bool) {
+	m.note.Lossy, m.note.Whole, m.noteChanged = lossy, m.note.Whole && !lossy, true
+}
 
 func (e Tick) happen(m *Machine) {
 	if m.phase.InRaft() {

@@ -12,7 +12,7 @@ import (
 //
 // So a survey of an even number that has a voter at an unexpected address needs all of them. A claim is then on more
 // disks than can be lost. Two have no disk to spare, so they need the operator's word that the old process has stopped.
-// A stranger at the expected address is treated alike: see Seat, and journal/even-votes.md.
+// A stranger at the expected address is treated alike: see Lockset, and journal/even-votes.md.
 
 // relocation is a voter that answers from another place than the expected one, where an earlier run may live on.
 type relocation struct {

@@ -141,6 +141,7 @@ func (m *Machine) trustRollback() {
 // history, so it drops what it would pass on, and has every peer greet it again.
 func (m *Machine) takeOnTrust(told Declaration) {
 	m.note.Declaration, m.noteChanged = told, true
+	m.setWhole(false)
 	if told.Rollback.Revision != 0 && !m.phase.InRaft() {
 		m.note.Hearsay, m.membership = nil, MembershipOf(m.config.Listed)
 	}

@@ -21,6 +21,7 @@ type search struct {
 	first                                                   string
 	gossip                                                  gossip
 	coarse, epochs, onlyEmpty, replays, oneAddress, reboots bool
+	currentConfigs, staleWatermarks                         bool
 	// deciding, if set, takes the place of Membership.Deciding.
 	deciding func(applied, last Membership, self uint64) Membership
 	budget
@@ -30,6 +31,8 @@ func (s search) run(t *testing.T, without flaw) (counterexample string) {
 	t.Helper()
 	w := newWorld(s.voters, s.learners)
 	w.epochs, w.onlyEmpty, w.oneAddress, w.reboots = s.epochs, s.onlyEmpty, s.oneAddress, s.reboots
+	w.currentConfigs, w.staleWatermarks = s.currentConfigs, s.staleWatermarks
+	w.replacedIsOld = s.reboots || s.Resumes > 0
 	for line := range strings.SplitSeq(s.first, ",") {
 		if line == goesOn {
 			w.goOnUndeclared()
@@ -84,6 +87,10 @@ var (
 	halfSwapped       = search{name: "three, half a swap", voters: 3, learners: 1, gossip: instant, coarse: true, first: "a swaps d 3, a sends b 4, a sends c 4, a writes", budget: budget{Elections: 1, Losses: 1, Forgetful: 1}}
 	replayedChanges   = search{name: "two, each replaced", voters: 2, learners: 2, gossip: instant, coarse: true, onlyEmpty: true, replays: true, first: firstOfTwoReplaced, budget: budget{Changes: 2, Losses: 1, Forgetful: 1}}
 
+	resumedBesideALoss = search{name: "three, a resumption and a disk", voters: 3, coarse: true, budget: budget{Writes: 1, Elections: 1, Resumes: 1, Losses: 1, Forgetful: 1}}
+	resumedBesideACopy = search{name: "three, a resumption and a copy", voters: 3, coarse: true, first: "b doubles, d hears ac, a sends d 2", budget: budget{Writes: 1, Elections: 1, Resumes: 1, Forgetful: 1}}
+	staleWatermark     = search{name: "three, a stale watermark", voters: 3, coarse: true, onlyEmpty: true, staleWatermarks: true, first: "b restarts", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}}
+
 	mostDisksOld = search{name: "three, most disks old", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 2, Forgetful: 3}}
 	strayDisk    = search{name: "three, a stray disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Restarts: 1}}
 
@@ -99,6 +106,7 @@ var quickSearches = []search{
 	{name: "three, a demotion", voters: 3, budget: budget{Elections: 1, Demotions: 2, Losses: 1, Forgetful: 1}},
 	{name: "three, a snapshot", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 1, Losses: 1, Forgetful: 1}},
 	strayDisk, demotedAndDoubled, fourAndDoubled, replayedChanges, halfSwapped, undeclaredStray,
+	resumedBesideALoss, resumedBesideACopy, staleWatermark,
 }
 
 var deepSearches = []search{
@@ -141,6 +149,22 @@ var deepSearches = []search{
 	{name: "three, a stray, an old disk and an election", voters: 3, coarse: true, epochs: true, first: rolledBack, budget: budget{Writes: 1, Elections: 1, Strays: 1, Losses: 1, Forgetful: 1}},
 	{name: "five, a stray and a forgotten rollback", voters: 5, coarse: true, epochs: true, first: fiveGoOn + "a sends d 4, a sends e 4," + fiveRolledBack + ", a forgets 2 2", budget: budget{Strays: 1}},
 	{name: "five, a stray, a forgotten rollback and an election", voters: 5, coarse: true, epochs: true, first: fiveGoOn + "a sends d 4, a sends e 4," + fiveRolledBack + ", a forgets 2 2", budget: budget{Elections: 1, Strays: 1}},
+	{name: "resumptions of three, and a disk", voters: 3, budget: budget{Writes: 1, Elections: 1, Resumes: 2, Losses: 1, Forgetful: 1}},
+	{name: "resumptions of three, a restart and a disk", voters: 3, coarse: true, budget: budget{Writes: 1, Elections: 1, Resumes: 1, Restarts: 1, Losses: 1, Forgetful: 1}},
+	{name: "resumptions of three, and two elections", voters: 3, coarse: true, budget: budget{Writes: 1, Elections: 2, Resumes: 1, Losses: 1, Forgetful: 1}},
+	{name: "resumptions of three, and any copy", voters: 3, coarse: true, budget: budget{Writes: 1, Elections: 1, Resumes: 1, Twins: 1, Forgetful: 1}},
+	{name: "resumptions of three, a copy and a disk", voters: 3, coarse: true, onlyEmpty: true, first: "b doubles", budget: budget{Writes: 1, Elections: 1, Resumes: 1, Losses: 1, Forgetful: 1}},
+	{name: "resumptions of three, and stale watermarks", voters: 3, coarse: true, onlyEmpty: true, staleWatermarks: true, budget: budget{Writes: 1, Elections: 1, Restarts: 1, Resumes: 1, Losses: 1, Forgetful: 1}},
+	{name: "resumptions of three, and a removal", voters: 3, coarse: true, budget: budget{Elections: 1, Changes: 1, Resumes: 1, Losses: 1, Forgetful: 1}},
+	{name: "resumptions of three, and demotions", voters: 3, coarse: true, budget: budget{Elections: 1, Demotions: 2, Resumes: 1, Losses: 1, Forgetful: 1}},
+	{name: "resumptions of three, and an override", voters: 3, coarse: true, budget: budget{Writes: 1, Elections: 1, Resumes: 1, Restarts: 1, Losses: 1, Overrides: 1, Forgetful: 1}},
+	{name: "resumptions of three, and a swap", voters: 3, learners: 1, gossip: instant, coarse: true, first: "a swaps d 3", budget: budget{Elections: 1, Changes: 1, Resumes: 1, Losses: 1, Forgetful: 1}},
+	{name: "resumptions of three, and most disks old", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Resumes: 1, Losses: 2, Forgetful: 3}},
+	{name: "resumptions of three, and a stray disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Resumes: 1}},
+	{name: "resumptions of two, a clone and a disk", voters: 2, coarse: true, oneAddress: true, reboots: true, budget: budget{Elections: 2, Resumes: 1, Twins: 1, Losses: 1, Forgetful: 1}},
+	{name: "resumptions of four, a copy and a disk", voters: 4, coarse: true, onlyEmpty: true, first: fourAndDoubled.first + ", e hears acd, a sends e 3", budget: budget{Elections: 1, Resumes: 1, Losses: 1, Forgetful: 1}},
+	{name: "resumptions of five, and disks", voters: 5, gossip: instant, coarse: true, budget: budget{Writes: 1, Elections: 1, Resumes: 1, Losses: 2, Forgetful: 2}},
+	{name: "resumptions of five, after a lost acknowledgement", voters: 5, coarse: true, first: "a writes, a sends b 3, b forgets, b hears cde", budget: budget{Elections: 1, Resumes: 1, Forgetful: 2}},
 	{name: "five, disks", voters: 5, gossip: instant, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
 	{name: "five, copies", voters: 5, budget: budget{Writes: 1, Elections: 1, Twins: 1, Forgetful: 2}},
 	{name: "five, a removal", voters: 5, gossip: instant, budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
@@ -179,6 +203,9 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 		{strayDisk, withoutOrigins},
 		{forgottenRollback, withoutUnanimity},
 		{undeclaredStray, withoutRivalHistories},
+		{resumedBesideALoss, withoutWatermarks},
+		{resumedBesideACopy, withoutInheritedClaims},
+		{staleWatermark, withoutInheritedClaims},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if c.run(t, c.without) == "" {
@@ -186,6 +213,38 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 			}
 			if *deep && c.run(t, nil) != "" {
 				t.Error("the loss is there with the fix too")
+			}
+		})
+	}
+}
+
+// An override waits for watermarks to lapse, so a process that was stopped throughout can only restart.
+func TestAReplacedVoterHarmsAnOverrideOnlyIfItRunsMeanwhile(t *testing.T) {
+	for meanwhile, loses := range map[string]bool{"": true, "b resumes": true, "b restarts": false} {
+		s := search{voters: 3, coarse: true, oneAddress: true, budget: budget{Writes: 1, Elections: 2, Forgetful: 2}}
+		s.first = "b doubles 2 2," + meanwhile + ", d hears c, d overrides c"
+		if found := s.run(t, nil) != ""; found != loses {
+			t.Errorf("after %q, the search finds a loss: %v", s.first, found)
+		}
+	}
+}
+
+// Each search may put back a whole earlier membership, of which one voter is still a member.
+func TestOneCurrentConfigKeepsAnEarlierMembershipFromLeading(t *testing.T) {
+	for _, s := range []search{
+		{name: "one of two replaced, and a third added", voters: 2, learners: 2, first: "a swaps c 2, a sends b 5, a sends c 5, a removes b, a sends c 6," +
+			"a promotes d, a sends c 7, a sends d 7, a sends c 7, b forgets 2 2, a forgets 2 2"},
+		{name: "two of three replaced", voters: 3, learners: 2, first: "a swaps d 2, a sends c 5, a sends d 5, a removes b, a sends c 6, a sends d 6," +
+			"a swaps e 3, a sends d 7, a sends e 7, a removes c, a sends d 8, a sends e 8, a sends d 8, b forgets 2 2, c forgets 2 2, a forgets 2 2"},
+		{name: "four shrunk to two", voters: 4, first: "a removes d, a sends b 3, a sends c 3, a removes c, a sends b 4, a sends b 4, c forgets 2 2, d forgets 2 2, a forgets 2 2"},
+	} {
+		t.Run(s.name, func(t *testing.T) {
+			s.gossip, s.coarse, s.budget = instant, true, budget{Elections: 1}
+			if s.run(t, nil) == "" {
+				t.Error("the search finds no loss with old configs")
+			}
+			if s.currentConfigs = true; s.run(t, nil) != "" {
+				t.Error("those moves break a promise")
 			}
 		})
 	}
@@ -225,7 +284,7 @@ func TestAStrayThatAppliedNothingPastTheCopyStopsNoVoter(t *testing.T) {
 	if lagging.run(t, nil) != "" {
 		t.Error("those moves break a promise")
 	}
-	if !strings.Contains(lagging.run(t, withoutSeats), "stops after the rollback was declared") {
+	if !strings.Contains(lagging.run(t, withoutLocksets), "stops after the rollback was declared") {
 		t.Error("no voter stops without the fix either")
 	}
 }
@@ -265,7 +324,7 @@ func TestTwoStrangersGoOnOnlyIfNoPredecessorCanRejoinThem(t *testing.T) {
 	}
 }
 
-func TestAVoterThatHasJoinedAStrangerTrustsNoSeatOfItsUntilItIsTold(t *testing.T) {
+func TestAVoterThatHasJoinedAStrangerTrustsNoLocksetOfItsUntilItIsTold(t *testing.T) {
 	for _, first := range []string{"b reboots, a restarts, a doubles 2 2", "a reboots, b reboots, a hears b, a doubles 2 2", "a reboots, b reboots, b hears a, a hears b, a hears b, a doubles 2 2"} {
 		joined := rebooted
 		joined.first, joined.budget = first, budget{Elections: 2, Losses: 1, Forgetful: 1}
@@ -275,12 +334,12 @@ func TestAVoterThatHasJoinedAStrangerTrustsNoSeatOfItsUntilItIsTold(t *testing.T
 	}
 }
 
-func TestTwoStrangersGoOnThoughOneKeepsNoSeats(t *testing.T) {
+func TestTwoStrangersGoOnThoughOneKeepsNoLocksets(t *testing.T) {
 	knownbug.Expect(t, "two-rebooted-voters-wait", "has been rebooted or moved", func(t *testing.T) {
 		w := newWorld(2, 0)
 		w.play(parseMove("a reboots"))
 		earlier := w.edit(1)
-		earlier.seat, earlier.note.Seats = Seat{}, nil
+		earlier.lockset, earlier.note.Locksets = Lockset{}, nil
 		for line := range strings.SplitSeq("b restarts, a hears b, b hears a, a hears b, b hears a, a hears b", ",") {
 			w.play(parseMove(line))
 		}
@@ -338,6 +397,26 @@ func TestAnEmptyVoterThatHasHeardAStrayStopsNoOther(t *testing.T) {
 func withoutLossyNote(_ *View, e Event) Event {
 	if started, ok := e.(Started); ok {
 		started.Note.Lossy = false
+		return started
+	}
+	return e
+}
+
+// withoutWatermarks takes every disk for the latest.
+func withoutWatermarks(_ *View, e Event) Event {
+	if started, ok := e.(Started); ok {
+		started.DiskIsLatest = true
+		return started
+	}
+	return e
+}
+
+// withoutInheritedClaims has a run that resumes claim its name above every other, as any other run does.
+func withoutInheritedClaims(_ *View, e Event) Event {
+	if started, ok := e.(Started); ok && started.DiskIsLatest {
+		own := started.Note.Claims.Of(started.Config.Self.ID())
+		own.Disk, own.Generation = own.Disk+100, own.Generation+100
+		started.Note.Claims = started.Note.Claims.with(own)
 		return started
 	}
 	return e
@@ -403,9 +482,9 @@ func withoutUnanimity(_ *View, e Event) Event {
 }
 
 // withoutAddresses has no witness say where the log has the voters, so that an empty one does not know that it is elsewhere.
-// Seats would show that too, so they are also taken out.
+// Locksets would show that too, so they are also taken out.
 func withoutAddresses(v *View, e Event) Event {
-	e = withoutSeats(v, e)
+	e = withoutLocksets(v, e)
 	if answered, ok := e.(Answered); ok {
 		answered.Testimony.Membership = binding{}.usable(Member{Addr: "elsewhere"}, answered.Testimony.Membership)
 		return answered
@@ -413,14 +492,14 @@ func withoutAddresses(v *View, e Event) Event {
 	return e
 }
 
-// withoutSeats has no voter hear of a stranger, itself included.
-func withoutSeats(_ *View, e Event) Event {
+// withoutLocksets has no voter hear of a stranger, itself included.
+func withoutLocksets(_ *View, e Event) Event {
 	switch e := e.(type) {
 	case Started:
-		e.Config.Seat = Seat{}
+		e.Config.Lockset = Lockset{}
 		return e
 	case Hello:
-		e.Seat = Seat{}
+		e.Lockset = Lockset{}
 		return e
 	case Answered:
 		e.Testimony.Stranger = false

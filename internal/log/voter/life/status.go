@@ -128,6 +128,10 @@ func (m *Machine) describeWait(s findings) string {
 		return "is starting"
 	case m.view.AppliedIndex == 0 && s.Witnesses(recovery.Suspect) == 0:
 		return fmt.Sprintf("has no data, and a first start needs all %d voters, with the same list of voters, but %d answer", s.Voters, s.Present())
+	case m.Resumed() && s.Present() < s.Quorum():
+		return fmt.Sprintf("has restarted and lost nothing, but it reaches %d of %d voters, and the log needs %d", s.Present(), s.Voters, s.Quorum())
+	case m.Resumed():
+		return fmt.Sprintf("has restarted and lost nothing, but too many of the %d voters that answer may have old or empty disks", s.Present())
 	case s.Witnesses(recovery.Suspect) < s.Needed():
 		return fmt.Sprintf("has restarted and needs %d other voters with their data to vouch for it, but %d do", s.Needed(), s.Witnesses(recovery.Suspect))
 	case s.Present() >= s.Voters:

@@ -34,7 +34,7 @@ func (m *Machine) standing() recovery.Standing {
 }
 
 func (m *Machine) ownReport() recovery.Report {
-	r := recovery.Report{Term: m.view.Term, Last: m.view.Last, Standing: m.standing()}
+	r := recovery.Report{Term: m.view.Term, Last: m.view.Last, Standing: m.standing(), Resumed: m.Resumed()}
 	if m.displaced() {
 		r.Standing = recovery.Lossy
 	}
@@ -61,7 +61,7 @@ func (m *Machine) gather(r Membership) findings {
 		otherGroup := mustAgree && !known.sameNames(m.membership)
 		witness := p.said.Report
 		if unaware {
-			witness.Standing = min(witness.Standing, recovery.Suspect)
+			witness.Standing, witness.Resumed = min(witness.Standing, recovery.Suspect), false
 		}
 		if !otherGroup {
 			s.Others = append(s.Others, witness)
@@ -153,7 +153,7 @@ func (m *Machine) startsCold() bool {
 	return s.Witnesses(recovery.Sound) < s.Needed() || leaders == 0
 }
 
-// unheard names those that a cold start must hear from besides the membership's voters, since only they can tell that it
+// unheard names those that a cold start must hear from besides its survey's witnesses, since only they can tell that it
 // has changed. Another voter may have a newer list of them than this one.
 func (m *Machine) unheard() []string {
 	if !m.startsCold() {
@@ -173,13 +173,21 @@ func (m *Machine) awaited() (names []string) {
 		return nil
 	}
 	voters := m.membership.Restored() // The survey itself allows for a demoted voter.
+	mayHaveShrunk := m.listsFewerThan(voters)
 	for _, p := range m.peers {
 		mayVoteNow := m.lists(p.Name) || m.membership.Has(p.id) || m.view.Now-p.activeAt < nonMemberTime
-		if p.said == nil && !voters.Votes(p.id) && mayVoteNow {
+		mayBeNeeded := !voters.Votes(p.id) || (mayHaveShrunk && m.lists(p.Name))
+		if p.said == nil && mayVoteNow && mayBeNeeded {
 			names = append(names, p.Name)
 		}
 	}
 	return names
+}
+
+// listsFewerThan reports whether the config has only some of a membership's voters, and no other voter. The rest may have
+// been removed since, and the survey would count them in place of the listed voter that knows it.
+func (m *Machine) listsFewerThan(r Membership) bool {
+	return len(m.config.Listed) < r.Voters() && !slices.ContainsFunc(m.config.Listed, func(listed Member) bool { return !r.Votes(listed.ID()) })
 }
 
 // Listening reports whether a cold start is still giving others the time to call.

@@ -32,8 +32,14 @@ type world struct {
 	onlyEmpty bool
 	// oneAddress has a second host under a name answer at the address of the first.
 	oneAddress bool
-	// reboots lets a restart be in a new seat.
+	// reboots lets a restart be with a new lockset.
 	reboots bool
+	// replacedIsOld counts the disk of a host that has been replaced as an old one.
+	replacedIsOld bool
+	// staleWatermarks has a restart without a watermark leave the earlier run's in place, as an earlier release would.
+	staleWatermarks bool
+	// currentConfigs has each present member start with the list of the present members.
+	currentConfigs bool
 	// replays has a search go on once no entry can be lost, for what a voter tells Raft as it catches up.
 	replays bool
 	histories
@@ -80,21 +86,23 @@ type disk struct {
 type host struct {
 	Member
 	disk
-	seat    Seat
+	lockset Lockset
 	machine Machine
 	now     time.Duration
 	// starts counts the runs under the host's name.
 	starts int
 	// forgot is set from the loss of a disk until the voter has recovered.
 	forgot bool
-	// superseded is set, in a world with reboots, once another host has recovered under its name since it did.
+	// superseded is set, if that makes its disk an old one, once another host has recovered under its name since it did.
 	superseded bool
 	// strayed is set if its disk is of a discarded history.
 	strayed bool
 	// firstNote is the note on an old copy of the disk.
 	firstNote Note
-	leads     bool
-	election  int
+	// watermarked is the disk that a stale watermark stands for, or nil.
+	watermarked *disk
+	leads       bool
+	election    int
 	// match holds how many entries each host has acknowledged to this leader.
 	match [maxHosts]int
 }
@@ -106,7 +114,7 @@ func newWorld(voters, learners int) *world {
 	for i := range voters + learners {
 		name := string(rune('a' + i))
 		members = append(members, Member{Name: name, Region: name, Addr: name})
-		w.hosts = append(w.hosts, &host{Member: members[i], seat: seatOf(i)})
+		w.hosts = append(w.hosts, &host{Member: members[i], lockset: locksetOf(i)})
 	}
 	all := hostSet(1<<len(members) - 1)
 	for i := range members {
@@ -132,8 +140,8 @@ func newWorld(voters, learners int) *world {
 	return w
 }
 
-// seatOf returns the seat of the host with an index.
-func seatOf(i int) Seat { return Seat{Folder: uint64(i + 1), Socket: uint64(i + 1)} }
+// locksetOf returns the lockset of the host with an index.
+func locksetOf(i int) Lockset { return Lockset{Folder: uint64(i + 1), Socket: uint64(i + 1)} }
 
 func (w *world) clone() *world {
 	next := *w
@@ -266,7 +274,7 @@ func (w *world) step(i int, v View, e Event) (refusal error) {
 			w.noteStop(h)
 		case Serve:
 			h.forgot = false
-			for j := range w.hostsWhere(func(other *host) bool { return w.reboots && other.Name == h.Name }).each {
+			for j := range w.hostsWhere(func(other *host) bool { return w.replacedIsOld && other.Name == h.Name }).each {
 				w.edit(j).superseded = j != i
 			}
 		case CommitMembership:
@@ -282,7 +290,9 @@ func (w *world) step(i int, v View, e Event) (refusal error) {
 	return refusal
 }
 
-func (w *world) start(i int, listed []Member) {
+func (w *world) start(i int, listed []Member) { w.startWith(i, listed, false) }
+
+func (w *world) startWith(i int, listed []Member, watermark bool) {
 	h := w.edit(i)
 	for _, other := range w.hosts {
 		if other.Name == h.Name {
@@ -292,8 +302,8 @@ func (w *world) start(i int, listed []Member) {
 	h.machine, h.now, h.leads = Machine{}, 0, false
 	h.starts++
 	listed = append(slices.DeleteFunc(slices.Clone(listed), func(m Member) bool { return m.Name == h.Name }), h.Member)
-	config := Config{Self: h.Member, Seat: h.seat, Listed: listed, Reachable: true}
-	started := Started{Config: config, Note: h.note, Seed: uint64(h.starts)}
+	config := Config{Self: h.Member, Lockset: h.lockset, Listed: listed, Reachable: true}
+	started := Started{Config: config, Note: h.note, DiskIsLatest: watermark, Seed: uint64(h.starts)}
 	if h.starts == 1 { // Later runs have clocks that are behind, which do not help to order their claims.
 		started.Clock = time.UnixMicro(10)
 	}
@@ -484,6 +494,10 @@ func (w *world) replicate(i, j, through int, acknowledged bool) bool {
 	}
 	leader, follower := w.edit(i), w.edit(j)
 	if commonPrefix(leader.log, follower.log) < through {
+		if through < follower.commit {
+			w.broken = fmt.Sprintf("%s cuts committed entries from the log of %s", leader.Addr, follower.Addr)
+			return true
+		}
 		follower.log = leader.log[:through]
 	}
 	w.tell(j, Synced{})

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/log/voter/watermark"
 	"quillhouse.example/pemba/internal/platform/disk"
 )
 
@@ -33,9 +34,14 @@ var errClosed = errors.New("the log is closed")
 // rows is the Pebble database, and the first error that it met.
 type rows struct {
 	*disk.Guard
-	dir string
+	fs     vfs.FS
+	dir    string
+	upkeep *disk.Spreader
 	// No entry on disk is below firstEntry, and writtenIndex is the last one given to Commit.
 	firstEntry, writtenIndex uint64
+	// watermark is nil unless it is kept. It stands for promised.
+	watermark *watermark.Watermark
+	promised  promises
 
 	// open guards db against Close, for readers on other goroutines.
 	open sync.RWMutex
@@ -49,12 +55,18 @@ func openRows(fs vfs.FS, dir string, bufferBytes int, logger *slog.Logger) (*row
 		MemTableSize:       uint64(bufferBytes),
 		// The log is written in order and cut from its start, so it must never wait for a compaction.
 		L0StopWritesThreshold: 1000,
+		// Its tables do not overlap, so a further level would only write each entry once more.
+		LBaseMaxBytes: 1 << 50,
 	}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest }) // Most entries are packed already.
 	fs, err := d.Seal(fs, dir, fs.PathJoin(dir, "seal"))
 	if err != nil {
 		return nil, d.Check(err)
 	}
+	d.fs = fs
 	d.Watch(options, fs, logger)
+	d.upkeep = disk.Spread(options)
+	defer d.upkeep.Hurry()()
 	if d.db, err = disk.Open(dir, options); err != nil {
 		return nil, d.Check(err)
 	}
@@ -111,14 +123,21 @@ func (d *rows) SizeFrom(index uint64) (uint64, error) {
 	return d.db.EstimateDiskUsage(key(entryKey, index), key(entryKey, math.MaxUint64))
 }
 
-// Reclaim frees the space of the entries that have been cut. It first drops the tables that hold nothing else, which takes no
-// room: a compaction must write what it keeps before it frees anything.
-func (d *rows) Reclaim(ctx context.Context) error {
+// firstOnDisk returns the index of the first entry that has not been dropped, or the highest index if there is none.
+func (d *rows) firstOnDisk() (uint64, error) {
 	first := uint64(math.MaxUint64)
 	err := d.each(entryKey, 0, first, func(index uint64, _ []byte) bool {
 		first = index
 		return false
 	})
+	return first, err
+}
+
+// Reclaim frees the space of the entries that have been cut. It first drops the tables that hold nothing else, which takes no
+// room: a compaction must write what it keeps before it frees anything.
+func (d *rows) Reclaim(ctx context.Context) error {
+	defer d.upkeep.Hurry()()
+	first, err := d.firstOnDisk()
 	d.open.RLock()
 	defer d.open.RUnlock()
 	if err != nil || d.db == nil || first == 0 {
@@ -139,6 +158,7 @@ func (d *rows) Reclaim(ctx context.Context) error {
 
 // Close releases the log. Nothing that was synced depends on it.
 func (d *rows) Close() {
+	defer d.upkeep.Hurry()()
 	d.open.Lock()
 	db := d.db
 	d.db = nil
@@ -146,15 +166,16 @@ func (d *rows) Close() {
 	_ = d.Check(db.Close())
 }
 
+const asideFolder = "corrupt"
+
 // SetAside moves a closed log's files into a folder inside dir, in place of any set aside before,
 // and leaves an empty log. It does not rename dir, which may be a mount point.
 func SetAside(fs vfs.FS, dir string) error {
-	const folder = "corrupt"
-	aside := fs.PathJoin(dir, folder)
+	aside := fs.PathJoin(dir, asideFolder)
 	names, err := fs.List(dir)
 	err = errors.Join(err, fs.RemoveAll(aside), fs.MkdirAll(aside, 0o700))
 	for _, name := range names {
-		if name != folder {
+		if name != asideFolder {
 			err = errors.Join(err, fs.Rename(fs.PathJoin(dir, name), fs.PathJoin(aside, name)))
 		}
 	}

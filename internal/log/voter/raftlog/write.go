@@ -41,7 +41,8 @@ func (d *rows) Commit(writes ...Write) error {
 			return d.Check(err)
 		}
 	}
-	return d.Check(errors.Join(b.Commit(options), b.Close()))
+	d.upkeep.Committing(b.Len())
+	return d.Check(errors.Join(d.promise(writes, func() error { return b.Commit(options) }), b.Close()))
 }
 
 func (d *rows) stage(b *pebble.Batch, w Write) error {

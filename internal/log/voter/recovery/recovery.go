@@ -10,6 +10,9 @@
 // voters that may have forgotten must be too few, with those that are missing, to have been a quorum. Thus a cold
 // start of five needs all five.
 //
+// A suspect that has resumed (see package life) has shown that it forgot nothing, and counts as a sound voter does.
+// So a majority of sound and resumed voters is always enough.
+//
 // The survey cannot see a quorum that is completed after it, from a message sent before the restart.
 // The voter package closes that gap by telling every leader and candidate of the restart first.
 package recovery
@@ -47,6 +50,12 @@ type Report struct {
 	Term     uint64
 	Last     Position
 	Standing Standing
+	// Resumed is set if the voter is a Suspect that has shown that it forgot nothing in its restart.
+	Resumed bool `cbor:",omitempty"`
+}
+
+func (r Report) forgotNothing() bool {
+	return r.Standing == Sound || (r.Standing == Suspect && r.Resumed)
 }
 
 // Survey is what a suspect has heard since it started.
@@ -126,8 +135,13 @@ func (s Survey) Floor() (term uint64, last Position) {
 // unaccounted returns the most voters that could have acknowledged something which no report shows: those that are
 // missing, those known to have lost entries, and as many suspects as could have old disks besides.
 func (s Survey) unaccounted() int {
-	sound := s.Witnesses(Sound)
-	if s.IsVoter && s.Self.Standing == Sound {
+	sound := 0
+	for _, r := range s.Others {
+		if r.forgotNothing() {
+			sound++
+		}
+	}
+	if s.IsVoter && s.Self.forgotNothing() {
 		sound++
 	}
 	lossy, suspects := s.Present()-s.Intact(), s.Intact()-sound

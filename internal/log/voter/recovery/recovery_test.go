@@ -9,6 +9,7 @@ import (
 const (
 	sound = iota
 	restarted
+	resumed
 	old
 	emptied
 	absent
@@ -36,6 +37,8 @@ func TestFloorCoversEveryCommittedEntry(t *testing.T) {
 					switch state {
 					case sound:
 						r.Standing = Sound
+					case resumed:
+						r.Resumed = true
 					case emptied:
 						r = Report{}
 					}

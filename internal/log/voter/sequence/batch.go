@@ -21,14 +21,13 @@ import (
 )
 
 // A log's batches are of batchVersion until it meets its first idempotency key, and of keyedVersion from then on.
-// From the one that raises the cluster's format they are of that format's version, at which a voter that is too old stops.
+// From format.Level2 on, the version is the cluster's format plus levelOffset, so a voter that is too old stops at the
+// batch that raises the format.
 const (
 	batchVersion  = 2
 	keyedVersion  = 3
-	level2Version = 4
-	level3Version = 5
-	level4Version = 6
-	level5Version = 7
+	levelOffset   = 2
+	newestVersion = byte(format.Newest) + levelOffset
 )
 
 // The bits of the byte after the version.
@@ -145,17 +144,8 @@ func (b *Batch) Encode() []byte {
 		data = binary.BigEndian.AppendUint64(append(append(data, v.ID[:]...), byte(v.Refusal)), uint64(v.Revision))
 	}
 	switch {
-	case b.Format >= format.Level5:
-		data[0] = level5Version
-		data = b.appendKeys(data)
-	case b.Format == format.Level4:
-		data[0] = level4Version
-		data = b.appendKeys(data)
-	case b.Format == format.Level3:
-		data[0] = level3Version
-		data = b.appendKeys(data)
-	case b.Format == format.Level2:
-		data[0] = level2Version
+	case b.Format >= format.Level2:
+		data[0] = byte(b.Format) + levelOffset
 		data = b.appendKeys(data)
 	case b.Uptime != 0:
 		data[0] = keyedVersion
@@ -181,9 +171,9 @@ func (b *Batch) appendKeys(data []byte) []byte {
 func DecodeBatch(data []byte) (*Batch, error) {
 	r := reader{rest: data}
 	version := r.take(1)[0]
-	unknown := version < batchVersion || version > level5Version
+	unknown := version < batchVersion || version > newestVersion
 	if unknown && !r.short {
-		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d to %d: upgrade it", version, batchVersion, level5Version)
+		return nil, fmt.Errorf("the log's entries are of version %d, but this program reads only versions %d to %d: upgrade it", version, batchVersion, newestVersion)
 	}
 	flags := r.take(1)[0]
 	b := &Batch{
@@ -200,15 +190,8 @@ func DecodeBatch(data []byte) (*Batch, error) {
 	if version >= keyedVersion {
 		b.readKeys(&r)
 	}
-	switch version {
-	case level2Version:
-		b.Format = format.Level2
-	case level3Version:
-		b.Format = format.Level3
-	case level4Version:
-		b.Format = format.Level4
-	case level5Version:
-		b.Format = format.Level5
+	if version > keyedVersion {
+		b.Format = format.Level(version - levelOffset)
 	}
 	lacksUptime := version == keyedVersion && b.Uptime == 0
 	if r.short || lacksUptime {

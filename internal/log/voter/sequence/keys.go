@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	maxKeys = 1 << 24
 	// cohortAge is the span of the keys that are forgotten at once.
 	cohortAge = 10 * time.Second
+	// sweptBuckets is how many are swept after each batch. A round then takes far fewer than 2^31 revisions.
+	sweptBuckets = 32
 )
 
 // Keyed is the idempotency key of one of a batch's records.
@@ -41,9 +44,12 @@ type Keyed struct {
 //
 // Keys leave in the order that they came, so each bucket is a queue with no empty slots, and a key takes about
 // 19 bytes. A map takes 41, and can be forgotten cheaply only as a whole, so that a search must try many.
+// The entries of forgotten cohorts are ignored, and stay until their bucket needs the room or has its turn to be swept.
 type keys struct {
 	seed    maphash.Seed
 	buckets *[1 << 16][]entry
+	// swept is the bucket that was last swept.
+	swept uint16
 	// results holds the receipts whose Result is not zero, in order.
 	results []change.Receipt
 	// cohorts is in order of age, oldest first. None is empty. Those from index live on have not expired.
@@ -53,6 +59,8 @@ type keys struct {
 	count, expired int
 	// fewerKeys and fewerLogBytes, if set, replace usualKeys and usualLogBytes.
 	fewerKeys, fewerLogBytes int
+	// history, if set, is for how long the voter wants the records. Keys in memory would keep theirs on disk for longer.
+	history time.Duration
 	// logBytes is the size of the log since the machine began, and turnedBytes that when the window last turned.
 	logBytes, turnedBytes int
 }
@@ -84,6 +92,26 @@ func entryOf(i change.Idempotency, revision tuple.Revision) entry {
 	return entry{key: binary.BigEndian.Uint64(i.Key[:]), digest: binary.BigEndian.Uint32(i.Digest[:]), revision: uint32(revision)}
 }
 
+// keysAtOnce are enough for their waits for memory to overlap.
+const keysAtOnce = 32
+
+// warm starts to load both ends of the buckets that some keys are about to be added to.
+func (k *keys) warm(some []Keyed) {
+	if k.buckets == nil {
+		return
+	}
+	buckets, burst := make([]*[]entry, 0, keysAtOnce), make(prefetch.Burst, 0, 2*keysAtOnce)
+	for i := range some {
+		buckets = append(buckets, k.bucket(some[i].Key))
+		burst = prefetch.Append(burst, buckets[i])
+	}
+	burst = burst.Start()
+	for _, b := range buckets {
+		burst = prefetch.AppendSlice(prefetch.AppendSlice(burst, *b, 1), (*b)[len(*b):cap(*b)], 1)
+	}
+	burst.Start()
+}
+
 func (k *keys) add(keyed Keyed, uptime time.Duration) {
 	if k.buckets == nil {
 		k.seed, k.buckets = maphash.MakeSeed(), new([1 << 16][]entry)
@@ -94,13 +122,31 @@ func (k *keys) add(keyed Keyed, uptime time.Duration) {
 	c := &k.cohorts[len(k.cohorts)-1]
 	c.count, c.ended, k.count = c.count+1, uptime, k.count+1
 	bucket := k.bucket(keyed.Key)
-	if n := len(*bucket); n == cap(*bucket) {
-		*bucket = append(slices.Grow([]entry(nil), n+n/8+1), *bucket...) // Append would double it.
+	if len(*bucket) == cap(*bucket) {
+		*bucket = k.withoutForgotten(*bucket)
+	}
+	if len(*bucket) == cap(*bucket) {
+		*bucket = refitted(*bucket)
 	}
 	*bucket = append(*bucket, entryOf(keyed.Idempotency, keyed.Revision))
 	if keyed.Result != 0 {
 		k.results = append(k.results, keyed.Receipt)
 	}
+}
+
+// refitted returns a copy with an eighth more room. Append would double it.
+func refitted(bucket []entry) []entry {
+	return append(slices.Grow([]entry(nil), len(bucket)+len(bucket)/8+1), bucket...)
+}
+
+func (k *keys) isForgotten(e entry) bool { return int32(e.revision-uint32(k.cohorts[0].first)) < 0 }
+
+func (k *keys) withoutForgotten(bucket []entry) []entry {
+	forgotten := 0
+	for forgotten < len(bucket) && k.isForgotten(bucket[forgotten]) {
+		forgotten++
+	}
+	return slices.Delete(bucket, 0, forgotten)
 }
 
 // find returns a key's receipt, and whether that is of the same request. It prefers the newest, since a
@@ -110,8 +156,9 @@ func (k *keys) find(i change.Idempotency) (receipt change.Receipt, same, found b
 		return receipt, false, false
 	}
 	wanted := entryOf(i, 0)
-	for _, e := range slices.Backward(*k.bucket(i.Key)) {
-		if e.key == wanted.key {
+	bucket := *k.bucket(i.Key)
+	for at := len(bucket) - 1; at >= 0; at-- {
+		if e := &bucket[at]; e.key == wanted.key && !k.isForgotten(*e) {
 			first := k.cohorts[0].first
 			receipt.Revision = first + tuple.Revision(e.revision-uint32(first))
 			if at, ok := k.resultAt(receipt.Revision); ok {
@@ -133,7 +180,8 @@ func (k *keys) hasExpired(c *cohort, now *State) bool {
 	age := now.Uptime - c.ended
 	tooMany := k.count-k.expired > cmp.Or(k.fewerKeys, usualKeys)
 	tooFarBack := k.logBytes-c.logBytes > cmp.Or(k.fewerLogBytes, usualLogBytes)
-	pressed := now.Format() < format.Level2 || tooMany || tooFarBack
+	outlastsHistory := k.history != 0 && age >= k.history && now.Format() >= format.Level6
+	pressed := now.Format() < format.Level2 || tooMany || tooFarBack || outlastsHistory
 	expiresEarly := pressed && age >= minKeyAge
 	return age >= KeyAge || expiresEarly
 }
@@ -149,24 +197,28 @@ func (k *keys) expire(now *State) tuple.Revision {
 		k.count, k.expired, k.cohorts = k.count-k.cohorts[0].count, k.expired-k.cohorts[0].count, k.cohorts[1:]
 	}
 	if len(k.cohorts) == 0 {
-		*k = keys{fewerKeys: k.fewerKeys, fewerLogBytes: k.fewerLogBytes, logBytes: k.logBytes, turnedBytes: k.turnedBytes}
+		*k = keys{fewerKeys: k.fewerKeys, fewerLogBytes: k.fewerLogBytes, history: k.history, logBytes: k.logBytes, turnedBytes: k.turnedBytes}
 		return 0
 	}
 	if k.count < before {
-		k.forgetBefore(k.cohorts[0].first)
+		kept, _ := k.resultAt(k.cohorts[0].first)
+		k.results = k.results[kept:]
 	}
+	k.sweep()
 	return k.cohorts[0].first
 }
 
-func (k *keys) forgetBefore(first tuple.Revision) {
-	for i, bucket := range k.buckets {
-		for len(bucket) > 0 && int32(bucket[0].revision-uint32(first)) < 0 {
-			bucket = bucket[1:]
+// sweep drops the forgotten entries of a few buckets, and gives back the memory of those that have shrunk.
+func (k *keys) sweep() {
+	for range sweptBuckets {
+		k.swept++
+		bucket := k.withoutForgotten(k.buckets[k.swept])
+		switch {
+		case len(bucket) == 0:
+			bucket = nil
+		case len(bucket) < cap(bucket)*2/3:
+			bucket = refitted(bucket)
 		}
-		if k.buckets[i] = bucket; len(bucket) == 0 {
-			k.buckets[i] = nil
-		}
+		k.buckets[k.swept] = bucket
 	}
-	kept, _ := k.resultAt(first)
-	k.results = k.results[kept:]
 }

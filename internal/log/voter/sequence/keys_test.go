@@ -176,7 +176,9 @@ func TestAQuotedKeyIsOneKeyAcrossTheRaiseOfTheFormat(t *testing.T) {
 	try := func(n int, level format.Level) *change.Proposal {
 		p := l.keyed(n)
 		p.OldKey = change.IdempotencyKey{0xff, byte(n)}
-		p.Idempotency = p.In(level)
+		if level == format.Level1 {
+			p.Key, p.OldKey = p.OldKey, change.IdempotencyKey{}
+		}
 		return p
 	}
 	l.propose(try(1, format.Level1))

@@ -2,6 +2,7 @@ package sequence
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -112,8 +113,11 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 	}
 	m.ages.forget(m.Horizon)
 	m.Uptime = b.Uptime
-	for _, keyed := range b.Keys {
-		m.keys.add(keyed, m.Uptime)
+	for some := range slices.Chunk(b.Keys, keysAtOnce) {
+		m.keys.warm(some)
+		for _, keyed := range some {
+			m.keys.add(keyed, m.Uptime)
+		}
 	}
 	m.OldestKey = m.keys.expire(&m.State)
 	m.keys.logBytes += batchBytes + recordBytes*len(b.IDs) + len(b.Records)
@@ -132,3 +136,6 @@ func (m *Machine) Fit(conflictBytes, keysBytes int) {
 
 // FitLog bounds the log that is kept for the sake of idempotency keys past their least age. Zero leaves the usual bound.
 func (m *Machine) FitLog(logBytes int) { m.keys.fewerLogBytes = min(logBytes, usualLogBytes) }
+
+// KeepFor has the machine need no record for longer than the history, once that is past a key's least age.
+func (m *Machine) KeepFor(history time.Duration) { m.keys.history = history }

@@ -42,6 +42,7 @@ type Sequencer struct {
 	latest tuple.Time
 	// owedEpoch, if set, is to begin with the next placement whose format allows it. It doubts so many records.
 	owedEpoch token.EpochID
+	forks     bool
 	doubted   uint32
 	// owedTerm, if set, is the number of a term that is to begin once the format allows it.
 	owedTerm uint32
@@ -83,9 +84,7 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 	if s.olderThrough <= s.machine.Revision {
 		s.olderIDs, s.newerIDs, s.olderThrough = s.newerIDs, idIndex{}, s.state.Revision
 	}
-	for ; len(s.keyOrder) > 0 && s.keyOrder[0].Revision <= s.machine.Revision; s.keyOrder = s.keyOrder[1:] {
-		delete(s.unappliedKeys, s.keyOrder[0].Key)
-	}
+	s.forgetAppliedKeys()
 	s.batch = Batch{After: s.state.Revision, Plain: true, IDs: s.batch.IDs[:0], Keys: s.batch.Keys[:0], Records: s.batch.Records[:0]}
 	s.beginOwedTerm()
 	overflow := s.overflow
@@ -94,6 +93,14 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 		s.resolve(p)
 	}
 	s.age(elapsed)
+}
+
+func (s *Sequencer) forgetAppliedKeys() {
+	applied := 0
+	for ; applied < len(s.keyOrder) && s.keyOrder[applied].Revision <= s.machine.Revision; applied++ {
+		delete(s.unappliedKeys, s.keyOrder[applied].Key)
+	}
+	s.keyOrder = slices.Delete(s.keyOrder, 0, applied)
 }
 
 // Finish returns the batch, encoded.
@@ -202,7 +209,7 @@ func (s *Sequencer) committed(p *change.Proposal) (first change.Receipt, same, f
 		return first, true, found
 	}
 	if first, same, found = s.keyed(p.Idempotency); !found && p.OldKey != (change.IdempotencyKey{}) {
-		return s.keyed(p.In(format.Level1))
+		return s.keyed(change.Idempotency{Key: p.OldKey, Digest: p.Digest})
 	}
 	return first, same, found
 }

@@ -137,7 +137,7 @@ func (cs *changes) caveats(old, c *schema.Caveat) {
 	if old.Comment != c.Comment {
 		cs.add(&change{Diff: &v1.ReflectionSchemaDiff_CaveatDocCommentChanged{CaveatDocCommentChanged: caveat(c)}})
 	}
-	if old.Compiled.String() != c.Compiled.String() {
+	if !old.Compiled.SameExpression(c.Compiled) {
 		cs.add(&change{Diff: &v1.ReflectionSchemaDiff_CaveatExprChanged{CaveatExprChanged: caveat(c)}})
 	}
 	compare(old.Parameters, c.Parameters, func(p condition.Parameter) string { return p.Name },

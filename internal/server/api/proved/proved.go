@@ -44,6 +44,7 @@ type Log interface {
 	Terms() token.Terms
 	CheckTime(tuple.Time) error
 	JustCommitted() bool
+	ReadHardwareClock()
 	FrozenSince(tuple.Revision) bool
 }
 
@@ -64,12 +65,20 @@ func (s Source) prove(recent *replica.Snapshot) Snapshot {
 }
 
 // Now returns the snapshot at which a call with no token could read relationships at once, or nil if there is none.
+// To spare each call a reading of the hardware clock, it holds only for calls that arrived before the last Recheck.
+// Any other call must wait for the next Recheck, and see that its snapshot is StillProved.
 func (s Source) Now() *replica.Snapshot {
-	if head := s.freshHead(); head != nil && !s.log.FrozenSince(head.Revision) {
+	if head := s.freshHead(); head != nil && s.StillProved(head) {
 		return head
 	}
 	return nil
 }
+
+// Recheck looks whether the node has been frozen with its clock, on behalf of all calls that have arrived.
+func (s Source) Recheck() { s.log.ReadHardwareClock() }
+
+// StillProved reports whether the last Recheck has borne out a snapshot that Now or Rather gave before it.
+func (s Source) StillProved(at *replica.Snapshot) bool { return !s.log.FrozenSince(at.Revision) }
 
 // Available reports whether such a call would get a snapshot, though it may have to wait for a probe.
 func (s Source) Available() bool { return s.freshHead() != nil }
@@ -79,7 +88,7 @@ func (s Source) freshHead() *replica.Snapshot {
 		return nil
 	}
 	head := s.replica.Head()
-	if head.Restoring || s.prove(head).doubt != nil {
+	if head.Restoring || head.AwaitsUpgrade || s.prove(head).doubt != nil {
 		return nil
 	}
 	return head
@@ -87,7 +96,7 @@ func (s Source) freshHead() *replica.Snapshot {
 
 // Rather returns an earlier snapshot with the same schema in place of one from Now, if that may stand for the present too.
 func (s Source) Rather(earlier, now *replica.Snapshot) *replica.Snapshot {
-	if earlier != now && s.replica.IsFresh(earlier) && !s.log.FrozenSince(earlier.Revision) && s.prove(earlier).doubt == nil {
+	if earlier != now && s.replica.IsFresh(earlier) && s.StillProved(earlier) && s.prove(earlier).doubt == nil {
 		return earlier
 	}
 	return now
@@ -98,7 +107,7 @@ func (s Source) AtLeast(ctx context.Context, at token.Stamp) (Snapshot, error) {
 	if !s.replica.Fresh() && (at.Revision == 0 || !s.catchesUp(ctx)) {
 		return Snapshot{}, fault.Unavailable("this node cannot prove that its data is under 5 s old, as it is behind the log or cut off from it; try another")
 	}
-	if s.log.FrozenSince(s.replica.Head().Revision) { // The call waits, so that a clock which only jumped refuses none.
+	if s.Recheck(); !s.StillProved(s.replica.Head()) { // The call waits, so that a clock which only jumped refuses none.
 		if head, err := s.sync(ctx); err != nil {
 			return s.prove(head), err
 		}

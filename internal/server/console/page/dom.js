@@ -18,6 +18,17 @@ export function fill(id, children) {
   document.getElementById(id).replaceChildren(...children);
 }
 
+// Changes only the text that differs, so that a selection elsewhere stays.
+export function update(parent, children) {
+  if (parent.children.length !== children.length || children.length === 0) return parent.replaceChildren(...children);
+  children.forEach((next, i) => {
+    const shown = parent.children[i];
+    shown.className = next.className;
+    if (next.firstElementChild) update(shown, [...next.children]);
+    else if (shown.textContent !== next.textContent) shown.replaceChildren(next.textContent);
+  });
+}
+
 export function number(value) {
   return value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 2 : 0 });
 }

@@ -6,7 +6,7 @@ const timeoutSeconds = 15;
 export async function request(path, options) {
   // The origin leaves out any password in the page's address, which fetch would refuse.
   const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(timeoutSeconds * 1000), ...options }).catch(noAnswer);
-  if (!response.ok) throw new Error(await refusal(response).catch(noAnswer));
+  if (!response.ok) throw Object.assign(new Error(await refusal(response).catch(noAnswer)), { status: response.status });
   try {
     return { reply: await response.json(), headers: response.headers };
   } catch (error) {

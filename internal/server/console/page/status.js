@@ -1,7 +1,7 @@
 // Shows the cluster's report, again and again.
 
 import { breakLines, chart } from "./charts.js";
-import { element, fill, number } from "./dom.js";
+import { element, fill, number, update } from "./dom.js";
 import { request } from "./request.js";
 
 const pauseMillis = 1000;
@@ -56,10 +56,11 @@ async function refresh() {
     waitedMillis = Math.min(latestAt - askedAt, maxWaitMillis);
     fill("summary", [`Revision ${number(report.revision)}, led by ${report.leader || "no known voter"}, as seen from ${report.seen_from}.`]);
     fill("stops", [...(report.stops ?? []), report.layout, report.upgrade].filter(Boolean).map((sentence) => element("p", "", sentence)));
-    fill("processes", report.regions.flatMap((region) => rows(region, report.lag_unknown)));
+    update(document.getElementById("processes"), report.regions.flatMap((region) => rows(region, report.lag_unknown)));
     chart(report);
   } catch (error) {
     failure = error.message;
+    if (error.status === 401) return showAge(); // Each further request would bring the browser's prompt back.
   }
   showAge();
   setTimeout(refresh, pauseMillis);

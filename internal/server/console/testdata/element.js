@@ -7,5 +7,7 @@ export class Element {
   replaceChildren(...children) { this.children = children; }
   setAttribute(name, value) { this.attributes[name] = value; }
   addEventListener(_, listener) { this.listener = listener; }
+  get firstElementChild() { return this.children.find((child) => child instanceof Element); }
+  get textContent() { return `${this}`; }
   toString() { return this.children.join(""); }
 }

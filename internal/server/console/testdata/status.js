@@ -23,6 +23,9 @@ async function answer(fields = {}, others = []) {
 
 await answer();
 assert.match(`${byId.processes}`, /1\.2\.3$/);
+const selected = byId.processes.children[0].children[1].children;
+await answer();
+assert.equal(byId.processes.children[0].children[1].children, selected);
 now += 2000;
 tick();
 assert.equal(`${byId.problems} ${byId.age}`, "Nothing is wrong. Updated 2 s ago.");
@@ -45,6 +48,7 @@ for (let i = 0; i < 3; i++) {
 const lines = (figure) => figure.children[1].children.filter((shape) => shape.attributes.points).map((shape) => shape.attributes.class);
 assert.deepEqual(lines(byId.charts.children[0]), ["series0"]);
 assert.match(`${byId.charts.children[3]}`, /^Lag of the last node, msunknown/);
+assert.match(`${byId.charts.children[2]}`, /^Refusals a second0 \(partial\)/);
 assert.equal(`${byId.processes.children[0].children[6]}`, "");
 await answer();
 assert.deepEqual(lines(byId.charts.children[3]), ["series0", "series0"]);
@@ -60,3 +64,8 @@ assert.match(`${byId.processes}`, /westold.*westnew/);
 
 await answer({ warnings: ["The disk is filling."] });
 assert.equal(`${byId.problems}`, "The disk is filling.");
+
+waiting.pop()({ ok: false, status: 401 });
+await new Promise(setImmediate);
+assert.match(`${byId.problems}`, /no longer accepts your key/);
+assert.equal(timers.length, 0);

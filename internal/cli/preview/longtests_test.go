@@ -1,0 +1,15 @@
+package preview_test
+
+import (
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/longtest"
+)
+
+var longTests = longtest.Only(
+	"TestAPlanNamesEveryPermissionThatAnyEditChangesAndItsExamplesAreTrue",
+	"TestAPlanThatPassesHoldsWhateverCallsAssume",
+)
+
+func TestMain(m *testing.M)         { longTests.Run(m) }
+func TestLongTestsRan(t *testing.T) { longTests.Report(t) }

@@ -1,0 +1,12 @@
+package bench_test
+
+import (
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/longtest"
+)
+
+var longTests = longtest.AllBut("TestAMergeNeedsEveryRecordOfItsFloorAndItsImports")
+
+func TestMain(m *testing.M)         { longTests.Run(m) }
+func TestLongTestsRan(t *testing.T) { longTests.Report(t) }

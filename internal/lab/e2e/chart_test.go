@@ -1,0 +1,148 @@
+package e2e
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+
+	"quillhouse.example/pemba/internal/platform/config"
+)
+
+const (
+	chart       = "../../../deploy/helm"
+	chartValues = "--set=image=pemba:1,zones.a=zone-a,zones.b=zone-b,zones.c=zone-c"
+)
+
+// object has the fields of Kubernetes's objects that the tests read, in YAML or in JSON.
+type object struct {
+	Kind     string
+	Metadata struct {
+		Name, UID         string
+		Labels            map[string]string
+		DeletionTimestamp string `yaml:"deletionTimestamp"`
+	}
+	Data map[string]string
+	Spec struct {
+		Replicas   int
+		Template   *object
+		Containers []struct {
+			Image     string
+			Args      []string
+			Lifecycle struct {
+				PreStop struct {
+					Exec  struct{ Command []string }
+					Sleep struct{ Seconds int }
+				} `yaml:"preStop"`
+			}
+			ReadinessProbe struct {
+				HTTPGet struct {
+					Path, Scheme string
+					Port         int
+				} `yaml:"httpGet"`
+			} `yaml:"readinessProbe"`
+		}
+		Sidecars []struct{ Args []string } `yaml:"initContainers"`
+	}
+	Items []object
+}
+
+func render(t *testing.T, flags ...string) (string, error) {
+	t.Helper()
+	if _, err := exec.LookPath("helm"); err != nil {
+		t.Skip("helm is not on the PATH")
+	}
+	output, err := exec.Command("helm", append([]string{"template", "pemba", chart, "--kube-version=1.34.0"}, flags...)...).CombinedOutput()
+	return string(output), err
+}
+
+// TestTheChartFitsTheProgram leaves the objects' schemas to TestTheChartOnAnAPIServer.
+func TestTheChartFitsTheProgram(t *testing.T) {
+	t.Parallel()
+	text, err := render(t, chartValues, "--namespace=staging", "--set=replicas.max=2,config.history=7d,config.clients.slow_check=50ms")
+	if err != nil {
+		t.Fatal(text)
+	}
+	objects := map[string]object{}
+	for decoder := yaml.NewDecoder(strings.NewReader(text)); ; {
+		var o object
+		if err = decoder.Decode(&o); errors.Is(err, io.EOF) {
+			break
+		}
+		must(t, err)
+		objects[o.Kind+" "+o.Metadata.Name] = o
+	}
+	file := filepath.Join(t.TempDir(), "cluster.yaml")
+	must(t, os.WriteFile(file, []byte(objects["ConfigMap pemba"].Data["cluster.yaml"]), 0o600))
+	cluster, err := config.Load(file)
+	must(t, err)
+	must(t, cluster.Validate())
+	if cluster.History == 0 || cluster.Clients.SlowCheck == 0 || cluster.Clients.Keys == "" {
+		t.Errorf("the chart's settings and the user's were not merged: %+v", cluster)
+	}
+	if api := cluster.Nodes[0].API; strings.Count(api, ".") < 2 {
+		t.Errorf("curl and Node accept no wildcard certificate for %s", api)
+	}
+	for _, v := range cluster.Voters {
+		if !strings.Contains(v.Address, ".staging.") {
+			t.Errorf("a copy in another namespace would have the address %s too", v.Address)
+		}
+	}
+
+	// With all its flags accepted, a command gets as far as the files of its pod.
+	expect := func(pod string, args []string, want string) {
+		line := strings.NewReplacer("$(NAME)", pod, "/etc/pemba/config/cluster.yaml", file).Replace(strings.Join(args, " "))
+		if output, _ := startCommand(t, append([]string{"env", "-u", "KUBERNETES_SERVICE_HOST", self(t)}, strings.Fields(line)...)).wait(); !strings.Contains(output, want) {
+			t.Errorf("pemba %s said: %s", line, output)
+		}
+	}
+	voter, node := objects["StatefulSet pemba-voter-a"].Spec.Template.Spec.Containers[0], objects["StatefulSet pemba-node-a"].Spec.Template.Spec.Containers[0]
+	expect(cluster.Voters[0].Name, voter.Args, "read the credentials")
+	expect(cluster.Nodes[0].Name, node.Args, "read the credentials")
+	expect("pemba-node-a-3", node.Args, "read the credentials")
+	expect("", node.Lifecycle.PreStop.Exec.Command[1:], "this is not a pod")
+	if args := strings.ReplaceAll(strings.Join(node.Args, " "), "$(NAME)", "pemba-node-a-0"); !strings.Contains(args, cluster.Nodes[0].Address) {
+		t.Errorf("the config file has %+v, and its flags are %s", cluster.Nodes[0], args)
+	}
+}
+
+func TestTheChartRefusesBadValues(t *testing.T) {
+	t.Parallel()
+	for values, want := range map[string]string{
+		"image=":                        "image",
+		"zones.d=zone-d":                "three or five regions",
+		"zones.D=x,zones.e=y":           "does not match pattern",
+		"nodes.count=1":                 "minimum",
+		"nodes.cuont=4":                 "cuont",
+		"replicas.min=1":                "replicas.min is above replicas.max",
+		"nodes.count=4,replicas.max=1":  "replicas need cells of one node",
+		"config.credentials=/elsewhere": "remove config.credentials",
+	} {
+		if text, err := render(t, chartValues, "--set="+values); err == nil || !strings.Contains(text, want) {
+			t.Errorf("%s gave %v: %.300s", values, err, text)
+		}
+	}
+}
+
+func sidecarArgs(t *testing.T) []string {
+	t.Helper()
+	text, err := os.ReadFile("../../../deploy/sidecar.yaml")
+	must(t, err)
+	var deployment object
+	must(t, yaml.Unmarshal(text, &deployment))
+	return deployment.Spec.Template.Spec.Sidecars[0].Args
+}
+
+func TestTheSidecarFitsTheProgram(t *testing.T) {
+	t.Parallel()
+	// With all its flags accepted, the proxy gets as far as the secret.
+	args := sidecarArgs(t)
+	if output, _ := start(t, args...).wait(); !strings.Contains(output, "ca.crt: no such file") {
+		t.Errorf("pemba %s said: %s", args, output)
+	}
+}

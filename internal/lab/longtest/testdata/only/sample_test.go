@@ -1,0 +1,20 @@
+package only
+
+import (
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/longtest"
+)
+
+var long = longtest.Only("TestBig")
+
+func TestMain(m *testing.M)         { long.Run(m) }
+func TestLongTestsRan(t *testing.T) { long.Report(t) }
+
+func TestBig(*testing.T)    {}
+func TestBigger(*testing.T) {}
+
+func TestSeeds(t *testing.T) {
+	t.Run("1", func(*testing.T) {})
+	t.Run("10", func(*testing.T) {})
+}

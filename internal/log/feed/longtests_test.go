@@ -1,0 +1,16 @@
+package feed
+
+import (
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/longtest"
+)
+
+var longTests = longtest.AllBut(
+	"TestEachOutcomeOfABatchReachesItsOwnWriter",
+	"TestRecordsThatTheLogPacksReachEveryNodeUnchanged",
+	"TestWritesAreGatheredWheneverThatPays",
+)
+
+func TestMain(m *testing.M)         { longTests.Run(m) }
+func TestLongTestsRan(t *testing.T) { longTests.Report(t) }

@@ -1,0 +1,42 @@
+package voter
+
+import (
+	"time"
+
+	"quillhouse.example/pemba/internal/platform/hardwareclock"
+)
+
+// A virtual machine may be paused with its wall clock and its monotonic clock, and nothing need ever step the first. A lone
+// voter would then judge expiry by a time that is as old as the pause. The hardware clock shows such a pause, but it may
+// also have jumped by mistake. So the log's time does not follow it, and is only in doubt.
+
+// wholeSecond is the most by which a reading of the hardware clock is early.
+const wholeSecond = time.Second
+
+// pauses holds the hardware clock's last mark, and for how long the machine had then been suspended in all.
+type pauses struct {
+	mark      hardwareclock.Mark
+	suspended time.Duration
+}
+
+// noteHardwareClock looks for a pause.
+func (k *timekeeper) noteHardwareClock() {
+	last, mark := k.pauses, k.hardware.Mark()
+	if mark == last.mark {
+		return
+	}
+	k.pauses = pauses{mark, k.suspendedTime()}
+	missed := mark.Gain(last.mark) - (k.pauses.suspended - last.suspended)
+	// The kernel corrects the hardware clock from the wall clock. If both have stepped, that step is judged like any other.
+	agrees := time.Unix(k.hardware.Seconds(), 0).Sub(k.config.Clock()).Abs() <= 2*wholeSecond
+	if last.mark != (hardwareclock.Mark{}) && missed > maxOffset-wholeSecond && !agrees {
+		k.setStopped(true)
+	}
+}
+
+// setStopped also has the next anchor saved, so that a restart changes nothing.
+func (k *timekeeper) setStopped(stopped bool) {
+	if stopped != k.clockStopped {
+		k.clockStopped, k.anchoredAt = stopped, 0
+	}
+}

@@ -1,0 +1,17 @@
+//go:build !linux
+
+package watermark
+
+import (
+	"errors"
+	"io"
+)
+
+// Shared is a Memory that only Linux has.
+type Shared struct {
+	Memory
+	io.Closer
+}
+
+// OpenShared fails on this system.
+func OpenShared(string) (*Shared, error) { return nil, errors.ErrUnsupported }

@@ -1,0 +1,146 @@
+// Package watermark lets a voter that restarts tell its own disk from an old copy of it.
+//
+// The watermark is a digest of what the disk has promised, kept in memory that outlives the process and not the boot. It
+// moves before any promise leaves the voter. So a disk that matches the watermark has every promise that was made from it,
+// and a folder that was put back from a copy does not match.
+//
+// A machine that is put back with its memory brings back a matching watermark. The time since its boot is put back too, so
+// a watermark is dropped once the wall clock or the hardware clock has jumped against that time.
+//
+// A process that has been replaced keeps its watermark. Usually other voters know of the replacement, but after an override
+// a whole majority may not. So a watermark lapses once its process has been gone or paused for longer than a restart
+// takes, and an override waits for that.
+package watermark
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+const (
+	// maxJump is more than two readings of a hardware clock can be apart by rounding, and less than it takes to put a machine back.
+	maxJump = 3 * time.Second
+	// Life is how long a watermark lasts unless it is moved or renewed.
+	Life = 15 * time.Second
+)
+
+// Digest stands for all that a disk has promised. The zero Digest matches no disk.
+type Digest [sha256.Size]byte
+
+// Memory holds a few bytes beyond the life of a process.
+type Memory interface {
+	// Load returns the bytes that were last stored, or nil.
+	Load() []byte
+	// Store replaces them, all or none.
+	Store(data []byte) error
+}
+
+// Clocks is a reading of the machine's clocks. A clock that the machine lacks gives the zero time.
+type Clocks struct {
+	SinceBoot      time.Duration
+	Wall, Hardware time.Time
+}
+
+// Config says where a watermark is kept, and of what.
+type Config struct {
+	Memory Memory
+	// Folder tells the disk from any copy of it that may run on the same machine.
+	Folder uint64
+	Clocks func() Clocks
+	Logger *slog.Logger
+}
+
+// record is what the memory holds.
+type record struct {
+	Folder uint64
+	// The disk has one of these digests. They differ while a write is under way.
+	Before, After Digest
+	SinceBoot     time.Duration
+	// Booted is the millisecond of the boot, by the wall clock and by the hardware clock.
+	Booted [2]int64
+}
+
+// follows reports whether no clock has jumped since an earlier record, and that has not lapsed.
+func (r record) follows(earlier record) bool {
+	wall, hardware := r.Booted[0]-earlier.Booted[0], r.Booted[1]-earlier.Booted[1]
+	return max(wall, -wall, hardware, -hardware) <= maxJump.Milliseconds() && r.SinceBoot-earlier.SinceBoot < Life
+}
+
+// Watermark follows one disk.
+type Watermark struct {
+	config Config
+
+	mu   sync.Mutex // guards the fields below
+	last record
+	// dropped is set once a clock has jumped, or the watermark has lapsed. The process may then have been put back or replaced,
+	// so it proves nothing to the next.
+	dropped bool
+	buffer  []byte
+}
+
+// Open takes over the watermark in a memory, and reports whether that shows a disk to be the latest. If not, the
+// watermark matches no disk until the first Move.
+func Open(config Config, disk Digest) (_ *Watermark, isLatest bool, _ error) {
+	w := &Watermark{config: config}
+	w.last = w.now()
+	var found record
+	if _, err := binary.Decode(config.Memory.Load(), binary.BigEndian, &found); err == nil {
+		matches := found.Folder == config.Folder && (disk == found.Before || disk == found.After)
+		isLatest = matches && w.last.follows(found)
+	}
+	if isLatest {
+		w.last.Before, w.last.After = disk, disk
+	}
+	return w, isLatest, w.Renew()
+}
+
+// Move calls write, which must give the disk the next digest durably. Once Move has returned nil, no earlier disk matches.
+// Only one goroutine at a time may call it.
+func (w *Watermark) Move(next Digest, write func() error) error {
+	if err := w.store(func(r *record) { r.Before, r.After = r.After, next }); err != nil {
+		return err
+	}
+	if err := write(); err != nil {
+		return err
+	}
+	return w.store(func(r *record) { r.Before = next })
+}
+
+// Renew says that the process still runs.
+func (w *Watermark) Renew() error { return w.store(func(*record) {}) }
+
+func (w *Watermark) now() record {
+	r, clocks := w.last, w.config.Clocks()
+	r.Folder, r.SinceBoot = w.config.Folder, clocks.SinceBoot
+	for i, t := range [...]time.Time{clocks.Wall, clocks.Hardware} {
+		if r.Booted[i] = 0; !t.IsZero() {
+			r.Booted[i] = t.Add(-clocks.SinceBoot).UnixMilli()
+		}
+	}
+	return r
+}
+
+func (w *Watermark) store(change func(*record)) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	next := w.now()
+	if !w.dropped && !next.follows(w.last) {
+		w.dropped = true
+		w.config.Logger.Warn("this voter was paused or a clock has jumped, as when a machine is put back from a snapshot, so its next start will need the others to vouch for it")
+	}
+	w.last = next
+	change(&w.last)
+	stored := &w.last
+	if w.dropped {
+		stored = new(record)
+	}
+	w.buffer, _ = binary.Append(w.buffer[:0], binary.BigEndian, stored) // A record has a fixed size.
+	if err := w.config.Memory.Store(w.buffer); err != nil {
+		return fmt.Errorf("keep the log's watermark: %w", err)
+	}
+	return nil
+}

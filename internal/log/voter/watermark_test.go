@@ -1,0 +1,184 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/watermark"
+	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+type sharedMemory struct{ data []byte }
+
+func (m *sharedMemory) Load() []byte { return m.data }
+
+func (m *sharedMemory) Store(data []byte) error {
+	m.data = slices.Clone(data)
+	return nil
+}
+
+// withWatermarks is withGroup, on machines that have shared memory.
+func withWatermarks(t *testing.T, n int, test func(*group)) {
+	t.Helper()
+	withWatermarksAt(t, n, format.Newest, test)
+}
+
+func withWatermarksAt(t *testing.T, n int, level format.Level, test func(*group)) {
+	t.Helper()
+	withHosts(t, n, func(g *group) {
+		booted := time.Now()
+		for _, h := range g.hosts {
+			h.shared, h.boot = new(sharedMemory), func() Boot { return Boot{Age: time.Since(booted)} }
+		}
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		g.raiseFormat(level)
+		time.Sleep(6 * time.Second)
+		test(g)
+	})
+}
+
+// crash is kill, at a moment when no write is under way.
+func (g *group) crash(hosts ...*host) {
+	synctest.Wait()
+	g.kill(hosts...)
+}
+
+func TestABareMajorityResumesWhicheverOfItsProcessesCrash(t *testing.T) {
+	for _, c := range []struct{ voters, from, to int }{{3, 0, 1}, {3, 1, 2}, {3, 0, 2}, {5, 0, 1}, {5, 1, 3}, {5, 0, 3}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			withWatermarks(t, c.voters, func(g *group) {
+				leader, others := g.split()
+				left := append([]*host{leader}, others[:c.voters/2]...)
+				g.crash(others[c.voters/2:]...)
+				for round := range 2 {
+					id := fmt.Sprint("w", round)
+					revision := g.write(leader, id)
+					g.crash(left[c.from:c.to]...)
+					g.start(left[c.from:c.to]...)
+					began := time.Now()
+					for _, h := range left {
+						g.mustHold(h, revision, id)
+					}
+					if g.write(leader, id+"'"); time.Since(began) > 5*time.Second {
+						g.Errorf("writes resumed after %v", time.Since(began))
+					}
+				}
+			})
+		})
+	}
+}
+
+// putBack has a voter of three forget a write that only it and the holder have. The third voter was cut off meanwhile.
+func (g *group) putBack(withMemory bool) (forgetful, holder, ignorant *host, revision tuple.Revision) {
+	holder, others := g.split()
+	forgetful, ignorant = others[0], others[1]
+	heal := g.cut([]*host{ignorant}, []*host{holder, forgetful})
+	time.Sleep(time.Second)
+	synctest.Wait()
+	disk, memory := forgetful.copyDisk(), &sharedMemory{forgetful.shared.Load()}
+	revision = g.write(holder, "kept")
+	g.crash(forgetful)
+	if forgetful.disk = disk; withMemory {
+		forgetful.shared = memory
+	}
+	heal()
+	return forgetful, holder, ignorant, revision
+}
+
+func TestAnOldDiskBesideADeadVoterWaits(t *testing.T) {
+	for name, withMemory := range map[string]bool{"without its memory": false, "with its memory, a minute later": true} {
+		t.Run(name, func(t *testing.T) {
+			withWatermarks(t, 3, func(g *group) {
+				forgetful, holder, ignorant, revision := g.putBack(withMemory)
+				if g.crash(holder); withMemory {
+					forgetful.skew.Store(int64(time.Minute))
+				}
+				for range 2 { // Its first run must not leave a proof for its second.
+					g.crash(forgetful)
+					g.start(forgetful)
+					time.Sleep(5 * time.Second)
+				}
+				g.mustStayDown(forgetful, ignorant)
+				g.start(holder)
+				g.mustHold(ignorant, revision, "kept")
+			})
+		})
+	}
+}
+
+func TestAVoterThatIsPutBackWithItsMemoryYieldsToADistantWitness(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		forgetful, holder, ignorant, revision := g.putBack(true)
+		g.cut([]*host{holder}, []*host{ignorant})
+		g.network.Delay(holder.machine(), forgetful.machine(), 250*time.Millisecond)
+		g.start(forgetful)
+		g.mustHold(ignorant, revision, "kept")
+	})
+}
+
+// replaceByOverride has a voter go on elsewhere from a copy of its disk, while a third is cut off. The holder of the next
+// write then dies, and the voter is started again where it was.
+func (g *group) replaceByOverride() (old, holder, ignorant *host, revision tuple.Revision) {
+	holder, others := g.split()
+	old, ignorant = others[0], others[1]
+	heal := g.cut([]*host{ignorant}, []*host{holder, old})
+	g.crash(old)
+	disk, memory := old.copyDisk(), old.shared
+	old.shared = new(sharedMemory)
+	g.start(old)
+	time.Sleep(4 * time.Second)
+	admin := g.admin()
+	admin.Addrs = []string{old.member.Addr, holder.member.Addr}
+	g.network.Cut("operator", ignorant.machine())
+	_, err := admin.Override(g.within(time.Minute), false)
+	g.must(err)
+	revision = g.write(holder, "kept")
+	g.crash(old, holder)
+	heal()
+	old.disk, old.shared = disk, memory
+	g.start(old)
+	return old, holder, ignorant, revision
+}
+
+func TestAFolderThatAnOverrideHasJustReplacedWaits(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		old, holder, ignorant, revision := g.replaceByOverride()
+		g.mustStayDown(old, ignorant)
+		g.start(holder)
+		g.mustHold(ignorant, revision, "kept")
+	})
+}
+
+func TestTheOverrideOfAnEarlierReleaseIsRefused(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		if _, err := adminCall[struct{}](g.Context(), g.admin(), g.hosts[0].member.Addr, "voter.override", false); !refused(err) {
+			g.Errorf("an override that does not wait got %v", err)
+		}
+	})
+}
+
+func TestNoVoterResumesWhileAnEarlierReleaseCouldRun(t *testing.T) {
+	withWatermarksAt(t, 3, format.Level5, func(g *group) {
+		g.crash(g.hosts...)
+		g.start(g.hosts[:2]...)
+		g.mustStayDown(g.hosts[:2]...)
+	})
+}
+
+func TestAVoterThatHasLongHadNoLeaderStillResumes(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		revision := g.write(g.hosts[0], "kept")
+		g.crash(g.hosts[2])
+		heal := g.cut(g.hosts[:1], g.hosts[1:2])
+		time.Sleep(watermark.Life + 10*time.Second)
+		g.crash(g.hosts[0])
+		heal()
+		g.start(g.hosts[0])
+		g.mustHold(g.hosts[0], revision, "kept")
+	})
+}

@@ -1,0 +1,12 @@
+package bucket
+
+import (
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/longtest"
+)
+
+var longTests = longtest.Only("TestAgainstARealServer")
+
+func TestMain(m *testing.M)         { longTests.Run(m) }
+func TestLongTestsRan(t *testing.T) { longTests.Report(t) }

@@ -1,0 +1,67 @@
+package batch
+
+import (
+	"slices"
+
+	"quillhouse.example/pemba/internal/storage/skeleton"
+)
+
+// Allows implements Budget. A check that has used up its own links takes half of those that the batch has to spare.
+func (c *checking) Allows(links int) bool {
+	if c.budget -= links; c.budget < 0 {
+		e := c.conditions.evaluator
+		more := min(e.spareLinks/2, descentLinks-unsharedLinks)
+		c.budget, e.spareLinks = c.budget+more, e.spareLinks-more
+	}
+	return c.budget >= 0
+}
+
+// readNarrowed returns those of a long record's links that may put the subject in a union, until another check is narrowed.
+// If those are not few, it leaves the check undecided.
+func (e *Evaluator) readNarrowed(c *checking, o *opened, u *union) skeleton.Links {
+	mayNarrow := slices.ContainsFunc(u.actions(), func(a action) bool { return a&bounded != 0 })
+	isQuick := c.subject.Count <= longRecord && c.Allows(1+c.subject.Count+o.at.Cost(o.words)/skeleton.EditCost)
+	if !mayNarrow || !isQuick || !e.climbFromSubject(c) {
+		c.done = true
+		return skeleton.Links{}
+	}
+	r := &e.narrower
+	s, g := r.Scratch(), e.Graph
+	record, edits := s.GatherEdits(o.words, o.at, e.Revision, func(edge skeleton.Edge) bool {
+		a := u.along(g.Lane(edge))
+		if a&bounded == 0 {
+			return a != 0
+		}
+		_, found := slices.BinarySearch(r.Reachable(), g.Target(edge))
+		return found
+	})
+	defer clear(edits)
+	all, chosen := s.Stored(o.words, record), g.NoLinks()
+	for l, a := range u.actions() {
+		if a == 0 {
+			continue
+		}
+		var links skeleton.Links
+		if run := all.Run(g, skeleton.Lane(l)); a&bounded != 0 {
+			links = s.Select(g, run, skeleton.Lane(l), r.Reachable())
+		} else if c.done = c.done || run.Len() > longRecord; !c.done {
+			links = s.Decode(run)
+		}
+		if links.Len() > 0 && c.spend(links.Len()) {
+			chosen = s.Overlay(chosen, links)
+		}
+	}
+	return s.Merge(chosen, edits)
+}
+
+// climbFromSubject reports whether the narrower has soon found all the sets that a check's subject may be in.
+func (e *Evaluator) climbFromSubject(c *checking) bool {
+	if e.narrowed == c { // What it has returned may still be in use.
+		return e.narrower.HasClimbed()
+	}
+	c.subject.MergeEdits(&e.kept)
+	e.narrowed = c
+	e.narrower.Reset(e.View, c)
+	e.narrower.SeekSubject(c.SubjectType, c.Subject, c.subject)
+	return e.narrower.ClimbGroups(longRecord)
+}

@@ -1,0 +1,15 @@
+package cover
+
+import (
+	"testing"
+
+	"quillhouse.example/pemba/internal/lab/longtest"
+)
+
+var longTests = longtest.Only(
+	"TestCoversAgreeWithChecksOnRandomFolders",
+	"TestCoversAgreeWithChecksOnRandomSchemas",
+)
+
+func TestMain(m *testing.M)         { longTests.Run(m) }
+func TestLongTestsRan(t *testing.T) { longTests.Report(t) }

@@ -1,0 +1,51 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/wire"
+)
+
+// Headers are those of a call on a fast path.
+type Headers map[string]string
+
+func (h Headers) Header(name string) string { return h[name] }
+
+func (h Headers) HasHeader(name string) bool { return h[name] != "" }
+
+// FastCall returns a function that admits and releases a scanned request, as a fast path does.
+func (s *Server) FastCall(method string, h Headers, checks *wire.Checks, updates []tuple.Update) func() error {
+	m, c := s.gate.methodNamed(method), new(call)
+	return func() error {
+		var g group
+		defer g.flush()
+		*c = call{
+			caller:  caller{method: m, authorization: h["authorization"], checks: checks, updates: updates},
+			headers: h, began: time.Now(), hasHandler: true,
+		}
+		return c.release(c.admit(&g), nil).Err()
+	}
+}
+
+// Greeting returns the headers with which this node greets a client.
+func (s *Server) Greeting() map[string][]string {
+	return s.gate.node.greeting(s.gate.node.succession(), true, "")
+}
+
+// StreamServer returns a function that serves one message of a check stream which has no port, and counts its replies.
+func (s *Server) StreamServer(ctx context.Context, authorization string) (func(message string) (replies int), error) {
+	c := &checkStream{checkService: s.permissions.checkService, ctx: ctx, batch: *s.gate.newPortBatch(), takeTurn: func() func() { return func() {} }}
+	c.caller = &caller{method: s.gate.methodNamed(checkstream.Method), authorization: authorization}
+	c.checks, c.replies = s.gate.methodNamed(v1.PermissionsService_CheckPermission_FullMethodName), newStreamReplies(nil, nil, nil, false)
+	return func(message string) (replies int) {
+		if c.serve(message) == nil && len(c.replies.backlog) == 1 {
+			replies, c.replies.backlog = c.replies.backlog[0].replies, c.replies.backlog[:0]
+		}
+		return replies
+	}, c.caller.check()
+}

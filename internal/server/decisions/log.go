@@ -1,0 +1,254 @@
+package decisions
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"quillhouse.example/pemba/internal/platform/config"
+	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/server/auth"
+)
+
+// The types of the log's own events. A decision's type is its method.
+const (
+	Started    = "pemba.log.started"
+	Checkpoint = "pemba.log.checkpoint"
+	Gap        = "pemba.log.gap"
+	Stopped    = "pemba.log.stopped"
+)
+
+const (
+	// There are two buffers, each of about 80,000 decisions. Only the part that has been used takes memory.
+	bufferBytes = 32 << 20
+	// A buffer is written after flushInterval, or once it has flushBytes.
+	flushInterval      = 200 * time.Millisecond
+	flushBytes         = 1 << 20
+	checkpointInterval = 10 * time.Second
+	// closeTimeout is how long a stop waits for a disk that hangs.
+	closeTimeout = 5 * time.Second
+	// markFile is in the node's directory from the start until the last line is durable.
+	markFile   = "decision-log-open"
+	timeFormat = "2006-01-02T15:04:05.000Z"
+)
+
+// Log is an open decision log.
+type Log struct {
+	keys     []string
+	types    auth.Types
+	outcomes []Outcome
+	inputs   bool
+	// roomBytes is how much may be pending.
+	roomBytes int
+	// opening is how every event begins, up to its number.
+	opening    string
+	mark       string
+	logger     *slog.Logger
+	wake       chan struct{}
+	stop, done chan struct{}
+
+	mu      sync.Mutex // guards the fields below
+	pending []byte
+	// last is the number of the last event. A decision that is dropped takes one too.
+	last int64
+	// gap counts the decisions that have been dropped since the last in pending.
+	gap               int64
+	recorded, dropped int64
+	// timeText is the time of the millisecond timeMillis.
+	timeMillis int64
+	timeText   []byte
+}
+
+// Open starts the log of the named node, whose data is in a directory.
+func Open(c config.DecisionLog, node, dataDir string, logger *slog.Logger) (*Log, error) {
+	l, err := newLog(c, node, logger)
+	if err != nil {
+		return nil, err
+	}
+	f, complete, err := openFile(strings.ReplaceAll(c.File, "{node}", node), int64(cmp.Or(c.Keep, defaultKeepBytes)))
+	if err != nil {
+		return nil, fmt.Errorf("open the decision log: %w", err)
+	}
+	var out output = f
+	if c.Bucket != "" {
+		if out, err = startShipping(f, strings.TrimSuffix(c.Bucket, "/")+"/"+node, logger); err != nil {
+			return nil, errors.Join(fmt.Errorf("the decision log's bucket: %w", err), f.Close())
+		}
+	}
+	l.mark = filepath.Join(dataDir, markFile)
+	wasOpen, err := markOpen(l.mark)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("note that the decision log is open: %w", err), out.Close())
+	}
+	l.start(out, complete && !wasOpen)
+	return l, nil
+}
+
+func newLog(c config.DecisionLog, node string, logger *slog.Logger) (l *Log, err error) {
+	l = &Log{keys: c.Keys, inputs: c.Inputs, roomBytes: bufferBytes, logger: logger, wake: make(chan struct{}, 1), stop: make(chan struct{}), done: make(chan struct{})}
+	l.opening = string(appendString([]byte(`{"specversion":"1.0","source":`), "pemba/"+node)) + `,"id":"` + rand.Text()[:12] + "-"
+	if len(c.Types) > 0 {
+		if l.types, err = auth.ParseTypes(strings.Join(c.Types, ",")); err != nil {
+			return nil, fmt.Errorf("the decision log's types are %q, but must be types or prefixes, such as doc,billing/*", c.Types)
+		}
+	}
+	known := []Outcome{Allowed, Denied, Conditional, Listed, Failed}
+	for _, name := range c.Outcomes {
+		if l.outcomes = append(l.outcomes, Outcome(name)); !slices.Contains(known, Outcome(name)) {
+			return nil, fmt.Errorf("the decision log has no outcome %q; choose among %v", name, known)
+		}
+	}
+	if c.Keep != 0 && c.Keep < leastKeepBytes {
+		return nil, fmt.Errorf("the decision log must keep at least %v", config.Bytes(leastKeepBytes))
+	}
+	return l, nil
+}
+
+// output takes whole lines. After an error it is given those that it has not taken again.
+type output interface {
+	Write(lines []byte) (taken int, _ error)
+	Close() error
+}
+
+func (l *Log) start(out output, complete bool) {
+	l.pending = make([]byte, 0, l.roomBytes+flushBytes)
+	if !complete {
+		l.note(Gap, `"cause":"the previous process did not close the log"`)
+	}
+	l.note(Started, "")
+	go l.run(out)
+}
+
+// Record logs a decision if it passes the filters. It never waits for the file, and keeps nothing of d.
+func (l *Log) Record(d *Decision) {
+	if !l.types.Covers(d.Resource.Type) || !among(l.keys, d.Key) || !among(l.outcomes, d.outcome()) {
+		return
+	}
+	inputs := d.inputs(l.inputs)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before := len(l.pending)
+	if before >= l.roomBytes {
+		l.last, l.gap, l.dropped = l.last+1, l.gap+1, l.dropped+1
+		return
+	}
+	l.recorded++
+	l.begin(d.Method)
+	l.pending = append(d.appendData(l.pending, inputs), "}}\n"...)
+	if before < flushBytes && len(l.pending) >= flushBytes {
+		pause.Wake(l.wake)
+	}
+}
+
+func among[T comparable](filter []T, value T) bool {
+	return len(filter) == 0 || slices.Contains(filter, value)
+}
+
+// begin appends an event up to the first field of its data.
+func (l *Log) begin(kind string) {
+	if now := time.Now(); now.UnixMilli() != l.timeMillis {
+		l.timeMillis, l.timeText = now.UnixMilli(), now.UTC().AppendFormat(l.timeText[:0], timeFormat)
+	}
+	l.last++
+	b := strconv.AppendInt(append(l.pending, l.opening...), l.last, 10)
+	b = append(append(b, `","type":"`...), kind...)
+	b = append(append(b, `","time":"`...), l.timeText...)
+	l.pending = append(b, `","data":{`...)
+}
+
+// note appends one of the log's own events.
+func (l *Log) note(kind, data string) {
+	l.begin(kind)
+	l.pending = append(append(l.pending, data...), "}}\n"...)
+}
+
+// Counts returns how many decisions have been recorded, and how many dropped.
+func (l *Log) Counts() (recorded, dropped int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.recorded, l.dropped
+}
+
+// swap returns the pending events, followed by their gap and by an event of the given kind, if there is one.
+func (l *Log) swap(empty []byte, kind string) (full []byte, gap int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if gap, l.gap = l.gap, 0; gap > 0 {
+		l.note(Gap, fmt.Sprintf(`"cause":"the file did not keep up","dropped":%d`, gap))
+	}
+	if kind != "" {
+		l.note(kind, fmt.Sprintf(`"recorded":%d,"dropped":%d`, l.recorded, l.dropped))
+	}
+	full, l.pending = l.pending, empty
+	return full, gap
+}
+
+func (l *Log) run(out output) {
+	defer close(l.done)
+	flushes, checkpoints := time.NewTicker(flushInterval), time.NewTicker(checkpointInterval)
+	defer flushes.Stop()
+	defer checkpoints.Stop()
+	buffer, unreported := make([]byte, 0, l.roomBytes+flushBytes), int64(0)
+	for kind := ""; kind != Stopped; {
+		select {
+		case <-l.stop:
+			kind = Stopped
+		case <-checkpoints.C:
+			kind = Checkpoint
+		case <-flushes.C:
+			kind = ""
+		case <-l.wake:
+			kind = ""
+		}
+		var gap int64
+		buffer, gap = l.swap(buffer[:0], kind)
+		if unreported += gap; unreported > 0 && kind != "" {
+			l.logger.Warn("decisions were not logged, because the file did not keep up", "dropped", unreported)
+			unreported = 0
+		}
+		if !l.write(out, buffer) {
+			_ = out.Close() // The mark stays.
+			return
+		}
+	}
+	if out.Close() == nil {
+		_ = os.Remove(l.mark) // If it stays, the next start records a gap that there was not.
+	}
+}
+
+// write tries until it succeeds or the log is closed. Meanwhile the other buffer fills, and then decisions are dropped.
+func (l *Log) write(out output, lines []byte) bool {
+	for failures := 0; len(lines) > 0; failures++ {
+		taken, err := out.Write(lines)
+		if lines = lines[taken:]; err == nil {
+			break
+		}
+		if failures%60 == 0 {
+			l.logger.Error("the decision log cannot be written, and is tried again each second", "error", err)
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-l.stop:
+			return false
+		}
+	}
+	return true
+}
+
+// Close writes the pending decisions. If it cannot, the next start records a gap.
+func (l *Log) Close() {
+	close(l.stop)
+	select {
+	case <-l.done:
+	case <-time.After(closeTimeout):
+	}
+}
