@@ -224,3 +224,56 @@ may therefore send four times as many probes under a flood of such checks, which
 | LookupResources, 200,000 | 2,139 | 16,591 | 1,785 | 16,945 | 7.0 |
 
 PostgreSQL still settled on a bad plan for two of SpiceDB's reads. With its best plans, all bans took 16 ms, and the prefix 219. Other work shared the cores during part of the first run, where SpiceDB's 10,000 checks took 9 s.
+
+### Again, at a tenth of the size
+
+These are three runs of `run.sh -office -runs 3 -time 1s` at `1d03d1be`, with 200,000 documents in place of 2 million for want of disk. SpiceDB 1.56.2 had 4 GiB, and PostgreSQL 1 GB of buffers.
+All shared four cores of a machine whose load was about 100. Each entry is the range of SpiceDB's time over Pemba's. The proxy and the Go client were not timed.
+
+| Call | gRPC | HTTP |
+|---|--:|--:|
+| CheckPermission | 2.2 to 2.3 | 2.1 |
+| CheckPermission, fully consistent | 1.7 to 1.9 | 1.9 to 2.1 |
+| CheckBulkPermissions, 50 and 10,000 | 3.4 to 5.0 | 2.3 to 3.1 |
+| LookupResources, 50 | 1.1 | 1.9 to 2.0 |
+| LookupResources, 20,000 | 7.9 to 9.3 | 4.7 to 10 |
+| LookupSubjects, 2 | 1.0 to 1.1 | 1.4 to 1.5 |
+| LookupSubjects, 2,001 | 1.2 to 1.5 | 4.3 to 4.7 |
+| ExpandPermissionTree | 4.3 to 5.0 | 4.8 to 5.5 |
+| ReadRelationships, five filters | 2.0 to 104 | 2.4 to 93 |
+| ExportBulkRelationships, 100,000 | 1.6 to 2.3 | 5.3 to 8.8 |
+| WriteRelationships, 1 and 1,000 | 1.8 to 12 | 2.5 to 5.5 |
+
+**The aim of twice SpiceDB's speed is missed by the small lookups**, and narrowly by three other calls. One request is repeated, which favours SpiceDB's cache, while Pemba reads its rows each time.
+A profile of the smallest lookup has no large part to remove. Reading rows is 21% of the node's time, growing the handler's stack 8%, and most of the rest is waking and parking threads. Nothing was changed for it.
+
+### Beside a bare server
+
+The aim allows a call to be within twice a bare round trip instead, which we had never measured. `calltime` now starts a third process, on grpc-go and net/http. It reads Pemba's request, and sends as many messages and bytes as Pemba did.
+That floor is higher than an empty echo's for long replies, and a check over gRPC beats it, since Pemba has [its own server](client-port.md). These are medians of three runs of `run.sh -office -runs 3 -time 1s` at `1c9230a6`, in ms, on four cores of a machine whose load was about 30.
+
+| Call | gRPC: Pemba | SpiceDB | Bare | HTTP: Pemba | SpiceDB | Bare |
+|---|--:|--:|--:|--:|--:|--:|
+| CheckPermission | 0.13 | 0.37 | 0.17 | 0.34 | 0.80 | 0.18 |
+| CheckPermission, fully consistent | 0.46 | 0.75 | 0.24 | 0.56 | 1.12 | 0.21 |
+| CheckBulkPermissions, 50 | 0.26 | 1.24 | 0.24 | 1.12 | 2.8 | 0.34 |
+| CheckBulkPermissions, 10000 | 31 | 112 | 2.5 | 97 | 320 | 11 |
+| LookupResources, 50 | 0.74 | 0.82 | 0.33 | 1.00 | 1.91 | 0.27 |
+| LookupSubjects, 2 | 0.46 | 0.44 | 0.21 | 0.59 | 0.84 | 0.19 |
+| LookupSubjects, 2,001 | 4.8 | 7.1 | 3.1 | 11 | 40 | 1.83 |
+| ExpandPermissionTree | 0.46 | 2.3 | 0.24 | 0.59 | 3.0 | 0.25 |
+| ReadRelationships, an object | 0.37 | 0.85 | 0.24 | 0.55 | 1.36 | 0.22 |
+| ReadRelationships, a subject | 0.66 | 1.34 | 0.38 | 0.92 | 3.1 | 0.30 |
+| ReadRelationships, all bans | 0.62 | 361 | 0.36 | 0.86 | 408 | 0.31 |
+| ReadRelationships, shared with groups | 0.41 | 1.04 | 0.25 | 0.52 | 1.32 | 0.20 |
+| ReadRelationships, by prefix | 1.51 | 283 | 0.44 | 1.72 | 725 | 0.36 |
+| ExportBulkRelationships, 100,000 | 82 | 130 | 6.8 | 109 | 1,020 | 24 |
+| WriteRelationships, touch 1 | 0.63 | 1.74 | 0.27 | 0.89 | 2.3 | 0.23 |
+| WriteRelationships, touch 1000 | 4.4 | 75 | 0.57 | 14 | 79 | 0.48 |
+| LookupResources, 200,000 | 1,138 | 10,739 | 286 | 1,185 | 11,681 | 82 |
+
+**Five of the 34 cases miss both aims.** Over gRPC the two smallest lookups take 2.2 times the bare time, and SpiceDB answers the smaller from its cache as fast as Pemba does. Over HTTP they are 1.9 and 1.4 times as fast as SpiceDB, and the export over gRPC is 1.6 times.
+In the first run, the read by prefix took Pemba 33 ms over gRPC, and 10,000 checks took SpiceDB 12 s. PostgreSQL had bad plans for all bans, as before.
+
+The smallest lookup takes the node about 150 µs. Reading seven objects is 38% of that, which includes 12% for growing the stack to 32 KiB. Growing it at once and hashing each name only once might save 5% of the call's time, which would not meet the aim, so nothing was changed.
+The proxy and the Go client were not timed.

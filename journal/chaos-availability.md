@@ -32,4 +32,13 @@ Two longer runs followed, on those cores. Neither found a wrong answer or a lost
 
 Short runs of `large-writes` also reported two orderly handovers, which followed such refills. Two clusters at once on those cores both stopped serving in `large-writes`, which was not traced.
 
+One more hour had three regions of three nodes, and four cores that also ran other tests. It was seed 8701, with 241 faults, on the code from just before [replicas](replicas.md). No answer was wrong and no write was lost, but it did not pass.
+
+| What it reported | Cause |
+|---|---|
+| 139 refusals. The 20 that it listed were in `hoard` | [Exports delay other regions](bugs/exports-delay-other-regions.md), again |
+| A change of leader in `large-writes` | An orderly handover to a voter that was 60 ms better. That voter had lost the lead in the fault before, and the handover came 29 s after its return, which fits a probation of 30 s. The judge waits only 5 s for a steady leader |
+
+The judge was left as it is. To wait out every probation, of up to eight minutes, would leave an hour with far fewer faults, and to excuse such a handover would be less strict.
+
 **The simulation** now takes HTTP, AuthZEN, the Go client's retries and the audit trail, in `TestWaySeeds`. At first it passed with the client's idempotency keys taken out, since its faults seldom left a write in doubt. With that client's connections cut every 3 s, all four seeds caught it.

@@ -828,3 +828,18 @@ An independent tester (a model) taught the judge today's rules for undo and rest
 The second tester found both defensible, and the first slightly wide, since it also excuses upgraded nodes until the format rises.
 
 **Not explained.** One of the four, without a skeleton and on overloaded cores, also missed the limit of 90 s on recovery. In a third tester's run, one node ended with nothing in its log. Process ids were being used again within minutes, so another harness may have killed it.
+
+## 2027-01-09: after the work on the sustained peak
+
+An independent tester (a model) ran the independent judge on five regions and fresh seeds. The commit was 7dd2a78b, the last change to serving code. The runs had four cores, and CI ran beside them. These are all of its runs.
+
+| Seed | Form | Single checks answered | Refusals | Slowest recovery | Verdict |
+|---|---|---|---|---|---|
+| 72022 | Two cells, on the earlier commit fdfdba2d | 61,107 | 413 | 4.9 s | Passed |
+| 72002 | One cell | 63,895 | 444 | 7.3 s | Passed |
+| 72010 | Two cells, and a rolling upgrade from 179c1c54, with a quarter of the members in each episode | 155,483 | 1,062 | 16.6 s | Passed |
+| 72004 | Two cells. All 49 planted lies were caught | 74,020 | 380 | 3.1 s | Passed |
+| 72008 | One cell, with `-outages` | 120,986 | 607 | 4.4 s | Passed |
+| 72014 | One cell, with `-mode trim` | 98,297 | 619 | 3.1 s | Passed |
+
+No run was repeated. The same tester [tried the index of keys, the skeleton, merges and teams](checking-keys-skeletons-and-merges.md) with checkers of its own.

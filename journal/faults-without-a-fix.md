@@ -11,7 +11,7 @@ That is how [a stored dead ban](bugs/stored-dead-ban.md) came to be fixed after 
 | [restore-loses-later-writes](bugs/restore-loses-later-writes.md), [revoked-key-still-writes](bugs/revoked-key-still-writes.md), [limited-key-learns-members](bugs/limited-key-learns-members.md) | Holds. To refuse both histories is to refuse every restore, write or share |
 | [import-changes-rows](bugs/import-changes-rows.md), [cut-stream-looks-whole](bugs/cut-stream-looks-whole.md), [later-pages-are-old](bugs/later-pages-are-old.md) | Holds, for the formats and clients that others define. A fix of the last was built, and taken out since it let a copy have a grant without its ban |
 | [undo-of-half-a-transfer](bugs/undo-of-half-a-transfer.md), [undo-takes-repeat-for-round](bugs/undo-takes-repeat-for-round.md) | Holds. The refusals were built, and refuse an undo's ordinary uses |
-| [lone-voter-clock-ahead](bugs/lone-voter-clock-ahead.md), [grown-old-disk](bugs/grown-old-disk.md) | Holds. The refusal would meet every boot or cold start, and the operator knows no more than the voter. The second did not hold for disks that were copied file by file, and [those now wait](copied-folders.md). It does not cover the cases [below](#where-a-fix-is-left-to-try) |
+| [lone-voter-clock-ahead](bugs/lone-voter-clock-ahead.md), [grown-old-disk](bugs/grown-old-disk.md) | Holds. The refusal would meet every boot or cold start, and the operator knows no more than the voter. The first did not hold for a machine that has had a time service, which now refuses until that has set its clock. The second did not hold for disks that were copied file by file, and [those now wait](copied-folders.md). It does not cover the cases [below](#where-a-fix-is-left-to-try) |
 | [staging-copy-reaches-real-voters](bugs/staging-copy-reaches-real-voters.md) | Holds. The copy has all that a member has |
 | [stopped-node-clock](bugs/stopped-node-clock.md) | Holds only for checks that are answered within a region, and only if the hardware clock stops too, which nodes now read. The sound design is `fully_consistent` for every check, which gives up the service's purpose |
 | [reused-revisions](bugs/reused-revisions.md) | **Did not hold in general**, since a token that named its record's contents would be refused. The fault has since been narrowed, and the file now argues that such tokens need memory which grows with every batch. A second reader found that to be a cost, and no proof. Such tokens have since been built, measured and taken out |
@@ -32,7 +32,45 @@ Four of those faults were later narrowed. Another reader (a model), who wrote no
 |---|---|---|
 | stray-taken-for-successor | A stray that is made in the outage looks like a successor. But both could be refused until one is declared, so to follow it is a choice | Declare every restore. Save the time at which a history began, since a stray that merely restarts now passes for declared. Greet more often than every five minutes. Let a new client be told its cluster |
 | newer-drops-lost-token | No text of a fixed length can name any number of epochs. But the token could grow, or be marked and refused, so to drop a part is a choice | Letting it grow has since been built and reverted, as it refuses sound tokens. Have tokens name their epoch, since the one pair in 1,024 comes from their encoding alone |
-| stopped-node-clock | It holds for a freeze that stops every clock | The last 50 ms are a cost, and no proof: the hardware clock could be read for each batch of checks. A clock that runs slow could be compared with it over seconds, where only one reading's gain now counts |
-| grown-old-disk | It holds if no message from the real log can arrive | Have the voters go on calling the addresses of those that were replaced, since a wholly replaced membership leads with nothing cut off. Listen longer, for callers that are very distant. Redial beside an old connection that is silent |
+| stopped-node-clock | It holds for a freeze that stops every clock | Since done: the hardware clock is read for each batch of checks, and times the whole proof, so it also catches short freezes and a slow clock |
+| grown-old-disk | It holds if no message from the real log can arrive | Have the voters go on calling the addresses of those that were replaced, since a wholly replaced membership leads with nothing cut off. Listen longer, for callers that are very distant. Redial beside an old connection that is silent. None of these was built, since each only makes a race less likely. [The config file](bugs/grown-old-disk.md#one-current-config-file-is-enough) is the rule that ends what can be ended |
 
-[doubted-time-dates-writes-late](bugs/doubted-time-dates-writes-late.md) has a fix left to try too, for the times after the clocks were corrected. Nobody else has read its argument.
+[doubted-time-dates-writes-late](bugs/doubted-time-dates-writes-late.md) has since been fixed wherever the log has seen that its time was ahead. Its file says what remains.
+
+## The remainders after declared succession
+
+These were checked by an independent tester (a model), who wrote none of the fixes. It read the arguments, and showed each gap on real processes.
+
+| Remainder | Verdict |
+|---|---|
+| [A copy with every token that a client has seen](succession.md#what-is-left) | Holds for snapshots: the bytes are those of a power cut, and to refuse both is to need a command after each. For a copied folder of `pemba serve` it is a choice, since files' times of birth could tell. A read or lookup over HTTP that finds nothing gives no token, so it protects nothing |
+| [A frozen node](bugs/stopped-node-clock.md) | Holds for the node's data, if no hardware clock runs on. It **did not cover** the time of a lone voter that is frozen with its node, which [is now fixed](bugs/paused-lone-voter-keeps-expired-grants.md) |
+| [A lone voter's clock](bugs/lone-voter-clock-ahead.md) | Holds for each of its four cases. The list lacked the pause, whose remainder is now the fifth |
+| [Old snapshots of a membership](bugs/grown-old-disk.md) | The argument holds, but the stated condition **was too narrow**. [A node with the present config file](bugs/empty-node-follows-old-lone-voter.md) serves from them if that file lists only voters that the old log has had. The known issues now say so. A node with an empty disk has since stopped counting removed voters |
+
+## The remainders of times, late writes, keys and names
+
+These were checked by an independent tester (a model), who wrote none of the fixes.
+
+| Remainder | Verdict |
+|---|---|
+| [Selection by time](bugs/doubted-time-dates-writes-late.md) | Holds if only the voters' clocks are asked. The stated condition **was too narrow**: a backup that ended before the clocks were put right lacks the log's mark, as real processes showed. That part has since been fixed: the follower notes changes from its own future |
+| [A late write with no `Pemba-Not-After`](bugs/abandoned-write-lands-late.md) | Holds for a caller that states no deadline: until its hang-up arrives, it looks like one that waits. It is **no proof for a gRPC call with a deadline**. That has [since been fixed](bugs/abandoned-write-lands-late.md#a-deadline-without-the-header), but for time spent before the machine |
+| [A write that has left its node when its key is removed](bugs/revoked-key-still-writes.md) | Holds. The argument for `pemba confirm-revoked` **missed a node that had left**, which is [now fixed](bugs/left-node-writes-after-confirm.md) |
+| [Forgotten names of imports](bugs/refilled-node-forgets-names.md) | By reading, it holds once no audit trail or backup has the import either. The known issue lacked two cases: an upgrade that has not ended, and the removal of the only node with the name |
+| [A node whose disk is as old as a lone voter's snapshot](bugs/empty-node-follows-old-lone-voter.md) | **Holds only if the node's file has listed the removed voters all along.** If they were taken out and put back, the node could tell. That part has since been fixed |
+
+## Known issues that still have an untried fix
+
+A reader (a model) went through the harmful known issues, but for the two about watermarks, and ran nothing. The others have a checked argument above. These have none, or one that does not cover them.
+
+| Remainder | What is left to try |
+|---|---|
+| [A selection by time](bugs/doubted-time-dates-writes-late.md), while the voters' clocks are still wrong | Refuse if the log's time is over 5 s from the clock of the node, or of the machine that asks. It was not built, since it only narrows the case: those clocks may be wrong alike, and they show nothing once the voters' clocks are right again |
+| [A write over HTTP that waited in a paused process](bugs/abandoned-write-lands-late.md) | Count `Grpc-Timeout` from the last byte's arrival. It was not built, since the proxy would also have to count its own time against that header, which the manual does not offer. A caller that can add a header has `Pemba-Not-After` |
+| A write with a deadline, while the log's time is in doubt | Refuse it unless it only deletes. But a ban is an addition, so that would stop some revocations |
+| [A copy of the folder of `pemba serve`](succession.md#what-is-left) | Tell clients of the files' times of birth, as the check above found |
+| Tokens in the later messages of a Watch over HTTP | Have the proxy read them. No argument has been written |
+| [An inherited trail from before format 5](bugs/doubted-time-dates-writes-early.md) | Refuse a time in any inherited trail that is not known to bear marks. No argument has been written |
+| [The name of an import that only some nodes lost](bugs/refilled-node-forgets-names.md) | Refuse named imports, and the removal of a node, until the upgrade has ended |
+| [Names and keys that an old backup lacks](bugs/restore-forgets-names.md#why-no-fix-is-possible) | Nothing. That argument had not been checked. It holds, and covers idempotency keys too, since to refuse both histories is to refuse every new job |

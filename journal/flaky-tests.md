@@ -53,3 +53,19 @@ The proxy now flushes by itself, and the merger starts a goroutine. The test is 
 One run of `./client` with the detector on many cores later crashed, and its output was lost. The same kind of build found two sources of such timers there: a link's alarm, 2,617 times, and gRPC's own keepalive, 428 times.
 Eight runs of the tests with the most alarms passed, with 32 threads on three cores. A trial test that only kept 100 clients idle crashed inside the detector in four runs of four, and in none of two with one thread.
 So the same fault of Go's is the likely cause, though that is not proved for the lost run. gRPC's timer is not ours to change, so give the simulated tests one processor under the detector, as `.ci/run` does.
+
+## The simulated clock does not fix the order of events
+
+A whole run failed in `TestASchemaWriteEndsIfItsKeysTypesChange`, and a real sleep was blamed. That was a wrong guess: the test has a simulated clock, and failed 36 of 300 runs on its own, and 14 of 30 under the race detector, which shuffles the goroutines that are ready.
+So about 550 tests that had been added or changed since version 6 were repeated, most with and without the detector, up to 60 times each. The slowest ran only once. Another 1,076 quick, older tests were repeated without the detector, and none failed. Tests on the real clock were repeated while their process was stopped for up to 0.4 s at a time.
+Those that start real processes were left out.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestASchemaWriteEndsIfItsKeysTypesChange` | The lagging node had sometimes not applied the cluster's format when its links were slowed. The call then waited before its admission, and was rightly judged by the new key alone | The node catches up first, and the key changes once the call is blocked |
+| `TestAnUnsetClockIsAcceptedUntilTheNextBoot` | The log's time is rounded to a microsecond at each start. After a boot that took no time, it was 1 or 2 µs ahead in 6 of 60 runs under the detector | A boot takes 10 µs |
+| `TestChecksMakeNoGarbage` | A message that took over 100 ms had each of its checks reported as slow, which allocates. A wait for freshness had been blamed, and the test had been made to count two rounds | No check is slow in that test, which counts one round again. With pauses, 6 of 6 runs failed before, and none after |
+| Three tests of the store | They had not failed, but they had real time limits in a package that gets the processor last | Two run on the simulated clock. There the third passed even with its fault put back, since no slice of work takes any time. It now notes whether the work asks for a processor |
+
+Two other tests had been loosened. The voter's test of damage harmed one table in 32, and now harms all but under the detector, which takes it two minutes.
+The limit of writes in a flood of checks had a ceiling that rose with the cost of a core's writes, from 64 to 96 MiB. That rise stands, so 8 cores now allow 48 MiB a second where they allowed 32. The test now demands the exact limit at five sizes.

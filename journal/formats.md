@@ -83,5 +83,6 @@ We expected to refuse 0388a78 by its handshake, as before. But de224f49 had kept
 A process with an empty disk knows no format, and takes either. It refuses new connections once it has learned a lower one, but keeps those that it has: an emptied voter may be replaying the old part of a sound log.
 The rolling upgrade's tests no longer excuse refused imports.
 
-The code that served only 0388a78 has not been deleted yet: proposals as single calls, and the voters' tests of a peer's format.
-The test of the format in `mayHasten` is such code too. It stays, since it only keeps the full waits until the format rises, and to delete it would change the timing of the fault tests that run below format 4.
+## The floor rises to the sixth release
+
+A rolling upgrade now starts only from 179c1c54, and the first leader raises older data. So most of the gates that were kept above are gone: see [old-programs.md](old-programs.md).

@@ -60,3 +60,28 @@ An answered check took 16 µs on `wiki` and `shifts`, 14.5 on `mesh` and `mesh-l
 
 **`quillhouse` gained nothing.** With three scenarios at 40 million tuples, in cold batches of 100, it took 2.7 and 3.3 µs before and 2.8 and 3.4 after. The table of visits was 2% of that, so groups no longer use it; we did not time it again.
 A check visits about 11 objects, of which 4 have no links. Waiting for their entries is 13% of its time, and prefetching 8%. No other line is over 2%.
+
+## At 250,000 checks a second, with mended hubs
+
+**`bindings` and `mesh` now hold 10 ms. `mesh-cycles` and `mesh-tangled` come near it once they are warm, and `shifts` and `wiki` still miss it by far.**
+
+    F="--rate 250000 --warmup 6s --duration 15s"; TUPLES=10000000 SEED=9617 SETTLE=20 scripts/measure/workloads.sh "$F" "$F" "$F"
+
+These are three runs in a row at `2db5142b`, on a new seed, with four nodes side by side on a quiet machine of 32 cores. The first begins 6 s after the node has started. About 150,000 answers of each run were verified, and none was wrong.
+No earlier commit ran beside them, and that commit also has [a faster batch](instructions.md), so they do not say what [mending hubs](hubs.md#mending-a-hub) gained by itself.
+
+| Workload | p99, ms | Checks that failed | Cores |
+|---|---|---|---|
+| `bindings` | 6.3, 5.3, 8.8 | None | 2.9 to 3.1 |
+| `mesh` | 4.6, 7.2, 4.0 | None | 2.8 to 3.0 |
+| `conditional` | 25, 4.1, 3.8 | None | 2.7 to 2.9 |
+| `mesh-linked` | 165, 4.6, 3.6 | 0.1% of the first run | 3.8, 2.9, 2.7 |
+| `mesh-cycles` | Failed, 13, 11 | 1.5% of the first run | 3.3, 3.1, 2.9 |
+| `mesh-tangled` | Failed, 19, 10.3 | 7% of the first run | 3.5, 3.2, 2.9 |
+| `shifts` | Failed, 50, 155 | 4.5% of the first run | 3.6 to 3.7 |
+| `wiki` | Failed, 128, failed | 13% of the first run, and 2.5% of the third | 3.8 |
+
+The meshes grow cheaper from run to run, probably as searches pay for their hubs. Making those at a start is the next thing to try.
+
+- A check of `wiki` follows about 90 links, and half of all links are those of `edit`, which is a fifth of the checks. A table of visits eight times as large saved next to none, so the links are real ancestors and not repeats.
+- Conditions are a quarter of the evaluation of `shifts`, and CEL's own work is under a third of that. The rest binds the arguments. Those are now reused, which was not timed by itself.

@@ -67,3 +67,25 @@ The generator was 2 ms late or more in nearly all, and **none held 10 ms**.
 | `library`; `conditional` | 1.7; 1.8 | 3%; 12% | |
 | Those two, after their own cures | 1.2; 1.1 | None | 24; 26 |
 | `mesh-tangled` again, on that build | 1.8 | 14% | |
+
+## Mending a hub
+
+At 250,000 checks a second, the meshes cut some link of each hierarchy several times a second. A hub relies on about a third of its hierarchy's links, so it was void nearly always, and making hubs took up to a tenth as long as evaluation.
+
+The log now mends a hub at a cut. It looks among the orphaned group's other parents for one that is still attached to the centre, and drops the group only if there is none. A hub never gains a group, so whatever it holds was true at every revision since it was made.
+Hubs that last made two more changes worth having: a hub for each band of four levels, and keeping a hub that serves in place of making it again.
+
+| Marks for each search, at 4 million tuples | Before | Mending and bands | And a place for each region, with hubs kept |
+|---|--:|--:|--:|
+| `mesh` | 63 | 36 | 35 |
+| `mesh-cycles` | 56 | 29 | 35 |
+| `mesh-tangled` | 77 | 54 | 40 |
+
+These are counts over 100,000 searches, one run each. "Before" had 500 writes a second, which favours it, and the others 1,500. The last column had half the room for hubs, a 128th of the budget as before, and filled it.
+Mending and bands were not counted apart. The hubs take 5 to 6 bytes for each tuple of these workloads.
+
+| Not built | Why |
+|---|---|
+| 64 landmarks for each hierarchy, as bits in every group | By arithmetic it would end most searches of ten levels or more. But mending the bits needs an order without cycles, and it is the cycles that cost most |
+
+A cut now probes every live hub, of which there may be a few hundred in place of 64. That was 0.1 s beside 8 s of checks, with the rest of the log's work on the skeleton. It was not timed with hundreds of hubs and thousands of cuts a second.

@@ -20,7 +20,16 @@ A test compares 18 kinds of check under six keys with what a node says. It neede
 
 JSON is served by the nodes' own gateway, on top of the proxy's handlers, rather than by a reverse proxy. That was less code, and checks over HTTP get the same failover.
 
-Writes are sent once. The Go client retries them for a minute under a key of its own. In a proxy that would turn a node's quick refusal into a long wait that no caller asked for.
+Writes are sent once. The Go client retries them for a minute under a key of its own. In a proxy that would turn a node's quick refusal into a long wait that no caller asked for. Each kill or pause of a node thus fails the 10 to 90 writes that it holds, and their callers retry them.
+
+**A resend was built (1e85d4d3), narrowed (748fc2f6) and taken out.** It sent a gRPC write that brought its own key again, but only if its node had gone down.
+A tester found two faults in that. A proxy that was paused before the second try sent it though the caller had cancelled, which undid 68 revocations in 25 rounds. So the router now looks for a hang-up before each try of a change. The script then undid 7, which a pause between that look and the socket would explain. First tries have the same gap: pauses among them undid 40 in 25 rounds before there was any resend, and 12 now. Only a deadline or `Pemba-Not-After` closes it.
+And a call often failed before its link had ended, so its broken connection passed for the node's refusal. A refusal is now known by its trailer.
+
+The look for a hang-up only narrowed the first fault, since each resend was one more moment at which a pause could make a write late. So the proxy then resent only a write whose lateness the log will judge: one with a gRPC deadline, or a `Pemba-Not-After` of its caller's. Any other got `UNAVAILABLE`.
+The same script then undid no revocation in its one run of 25 rounds.
+
+**Why it was taken out.** A resend is never saved after its limit, wherever [the log judges that](bugs/abandoned-write-lands-late.md#a-deadline-without-the-header). But a caller may cancel *before* its limit. A proxy that is paused between its look and the socket, and wakes before the limit, then sends the write, in a resend as in a first try. So a resend is one more chance of that known issue, for a caller that revokes without waiting for its limit. A copy of the script whose writes have a deadline of 20 s, and are cancelled after under a second, undid 7 revocations in 2 of 25 rounds. A deadline alone is also not judged while the log's time is in doubt. A failed write costs its caller a retry, and an undone revocation is a wrong answer, so the resend is gone. First tries keep their chance. `TestARelayedWriteIsSentAtMostOnceAndNeverAfterAHangUp` fails with the resend.
 
 ## Where the time went
 

@@ -11,7 +11,7 @@ One key's bulk checks moved another's p99 from 9 to 130 ms, and no metric said w
 - **A large call goes into debt.** `x/time/rate` refuses for ever a call that is larger than its burst, and a call's size is known only once it has been decoded, which is the work that a refusal should spare. So one request is taken at the door, and the rest are owed.
 - **Single checks are outside `concurrency`.** The proxy turns them into messages on one stream, so the same client would have been counted differently by each path.
 - **The code is RESOURCE_EXHAUSTED**, since clients take UNAVAILABLE as a reason to try another node at once. `pemba import` took that code for a full disk, and would have thrown its staged parts away. It now retries.
-- A key with a quota sends its writes through the ordinary handler, and with `concurrency` its bulk checks too. That keeps the counting of open calls in one place. We did not measure what it costs such a key.
+- A key with a quota sends its writes through the ordinary handler, and with `concurrency` its bulk checks too. That keeps the counting of open calls in one place. We did not measure what it costs such a key. [One way in](one-way-in.md) has since put both on the fast paths.
 
 ## Measured
 

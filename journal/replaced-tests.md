@@ -229,3 +229,30 @@ A second reader (a model), which wrote none of these, compared each with its old
 | `TestALeaderWhoseMajorityNeedsASlowDiskGivesWay`, `TestANewLeaderDemotesNoVoterThatOnlyItCannotHear`, `TestAVoterJustAboveItsFloorRefusesNoWriteThatAMajorityHasRoomFor` | No | Stricter: they are unchanged, and must now pass |
 
 The rest only share helpers or follow a signature.
+
+## The tests of 179c1c54, outside the clients, the proxy and the log
+
+These were checked by an independent tester (a model), who wrote none of the changes. It compared the names of all tests, and read every change that removed a line of a test, through 0ef33eb9.
+
+| Test | Verdict |
+|---|---|
+| 24 tests of piles, shares, excerpts and meetings | Only renamed. No number or operator changed |
+| `TestAFollowerWaitsForAnUpgradeAndMissesNothing`, `TestARestoreWaitsForTheUpgrade`, `TestARestoreWithNamesWaitsForTheUpgrade`, `TestExtendedIDsWaitForTheUpgrade`, `TestNoListIsWidenedBeforeEveryPeerCanServeOne`, `TestACellGrowsPastWhatEarlierReleasesReadOnlyAfterAnUpgrade`, and the first lines of three tests of refusals | They went with their gates. `TestANodeServesNothingAtAnOldFormatButLetsAnotherLeave` holds the rule that replaced those |
+| `TestNoVoterCanStopIfAnOldOneMightThenLeadInVain`, `TestOnlyAnUpgradedVoterKnowsWhetherOneOfTheFifthReleaseIsFull`, `TestTheLastProtocolIsSpokenOnlyWhereTheFourthReleaseCannotBe` | They went with the peers that are now refused. `TestAnOldProcessIsNotCalled` has the further protocol, and the tests of stops still have a full voter |
+| `TestNoSubproblemIsAskedBeforeEveryPeerCanSolveOne`, `TestRequestsAreMarkedCostlyOnlyOnceEveryPeerReadsTheMark`, `TestAKeyedDeletionCountsNothingExpiredDuringAnUpgrade`, `TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade`, `TestACopyIsSentInAFormatThatPeersReadAndTakenOnlyWhereItBelongs` | Each has a successor with the same assertions for the formats that are served |
+| The tests of old cursors, keys, heirs and deletions with no filter | As strict. They now make the old data by hand, and `TestUpgradeByAFullStop` has the old programs write its key |
+| `TestEarlierEpochsLeaveOutTheLastAndTheCountsOfDoubts`, `TestAMessageIsOverwrittenOnlyIfNoCheckCouldKeepItsStrings` | They went with their code. `TestTheMarkOfAForkIsNoEpoch` and `TestAFlightOutlastsTheMemoryOfItsCheck` hold the new rules |
+| `TestFramesWhoseSyncMayHaveFailedAreFetchedAgain` | Its successor is as strict: it spares only a file that was written afresh |
+| `TestADoubtInWhichNothingWasWrittenRefusesNoTime`, `TestNoTimeMisplacesAWriteFromWhileAClockWasSetBack`, `TestABackupThatFollowedAWrongClockDropsNoBanAndRevivesNoGrant` | As strict on wrong answers, and **weaker on availability on purpose**: a time before a clock went back now needs `--accept-times`, and must then be right |
+| The expected failures for the assumed header, a log that is ahead and times before format 5 | They now pass. The last no longer sets a clock back, which does not matter, since such a time is always refused |
+| The expected failure `TestARoutingKeyDoesNotGiveTheWholeIDsOfAnOlderCluster` | Its successor asserts the refusal. A key with `hash-key` access still learns whole IDs, which the known issues say |
+| The audits' expected lines, and the rest | They add the schema's line, tighten a bound, or follow a signature |
+
+**Short and long tests.** With `PEMBA_TESTS=all` the filter is left as it was given, so no list can lose a test. Every package's `TestMain` goes through it, and both CI scripts set the variable. In `archive` and `config`, 202 tests were listed and 202 ran.
+
+**Adapted scripts.** Each is as strict as its original.
+
+- The two of plans and the two of assumed checks only send the same relationships in both headers. The two of injected ids still send the original request, and four more.
+- Those for late writes, lost keys, forgotten names and `confirm-revoked` only add to scripts that are unchanged, or keep their verdict.
+- The independent judge now requires each schema in a filtered audit. In a run with an upgrade it allows either, even after the upgrade, so only other runs check that.
+- The tester changed that judge in one line, which [another has checked](checking-keys-skeletons-and-merges.md#earlier-fixes-and-the-tools). It copied the disk of a node that had been killed before it made its folder, and so ended a run with no verdict. It now copies an empty folder.

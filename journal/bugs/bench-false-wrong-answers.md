@@ -12,6 +12,6 @@ State: fixed. X47.
 
 **Tried and dropped.** Failing the run for any commit that equals one of its writes: on a small data set, two runs do make the same write.
 
-**Cost.** A verified run reads its own writes once more, through Watch.
+**Cost.** A verified run read its own writes once more, through Watch. It now reads [only the gaps between them](../sustained-benchmark.md).
 
 **Test.** `TestARunAfterOneThatWasNeverMergedIsVerified`, `TestWritesThatNoRecordHoldsAreReadBeforeAnswersAreJudged` and `TestAWriteThatIsAppliedTwiceFailsTheVerifier` fail without the fix. `TestPlantedFaultsFailTheVerifier` is unchanged, and still catches a wrong answer, a stale snapshot, a lost write and a partial one.

@@ -15,3 +15,5 @@ If none is in touch with an old voter, its room is unknown: `--can-stop` says so
 A node could find out by proposing a write to each old voter. That was not built, since a look at the status should not write to the log.
 
 **Test.** `TestOnlyAnUpgradedVoterKnowsWhetherOneOfTheFifthReleaseIsFull` fails without the fix. With three real voters of de224f49, one on a filled tmpfs, the stop was allowed and six of six writes were then refused. It is now refused as unknown, and with one voter upgraded, status names the full one.
+
+**Later.** de224f49 can no longer be a member, so the fix and its test [were removed](../old-programs.md).

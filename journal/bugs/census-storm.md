@@ -13,3 +13,5 @@ State: fixed. It came with [another fix](stray-taken-for-successor.md), so no re
 **Cost.** Following a restore takes four rounds of connections, with pauses. The handshakes themselves remain, so the tester's script, with 250 clients and RSA, still takes 13 s. After a cold start, the tester's 250 clients with TLS took 19 s to move on three shared cores, where the fifth version's took 3 s.
 
 **Test.** `TestClientsFollowARestoreThatTakesConnectionsSlowly` fails without the fix.
+
+[Declared succession](../succession.md) has since replaced this code, and renamed its tests.

@@ -13,3 +13,5 @@ State: fixed. It came with [another fix](census-storm.md), so no release has it.
 **Cost.** Four times as many handshakes wait at once.
 
 **Test.** `TestACensusDoesNotFallInStepWithAnotherClients` fails without the fix.
+
+[Declared succession](../succession.md) has since replaced this code, and renamed its tests.

@@ -15,6 +15,8 @@ State: open, and explained from the code and earlier runs. X40.
 
 **Tried since.** Each check that its batch left undecided waited up to 5 s for the first skeleton, outside the count of its key's waiting checks, as it does for an import. In the test below that ended the refusals. It was taken out: where the fault matters the read takes 25 s or more, so every such check would wait 5 s and then walk anyway, where most are now answered in milliseconds. What is left is an overload, refused at the door, and it ends sooner only with a quicker read. A saved skeleton and a saved halo now survive a new schema, so it needs a node with no usable file.
 
+**A second fix.** In a region with other nodes, a [warming node keeps gRPC clients away](../warming-nodes.md).
+
 **What was measured.** At 20 million, with 100,000 checks/s from the first moment of health, three starts failed none, none and 0.17% of the first ten seconds' checks. 0d57b4c failed none, none and 0.27% ([the runs](../cost-of-the-fixes.md)).
 The runs at 500 million, and the join at the peak, were not repeated, so these causes are not proved for them.
 

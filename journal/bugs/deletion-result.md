@@ -26,5 +26,5 @@ A key that was stored by a commit between the two fixes has the first one's flag
 **Cost.** A new version of the proposal, under format 3, with 8 bytes for each such row. Without a key, such a deletion reads its record back. If that fails, it returns UNAVAILABLE and says that it was saved.
 
 **Tests.** `TestADeletionCountsWhatIsLiveAtItsCommit`, `TestADeletionCountsOnlyWhatHadNotExpiredAtItsOwnRevision`, `TestARepeatAfterTheHistoryHasTheFirstCount` and `TestDeletionIsPartialOnlyIfAMatchIsLeftAtItsCommit` fail with the fix taken out.
-So does `TestAKeyedDeletionCountsNothingExpiredDuringAnUpgrade`, which tries every format.
+So does `TestAKeyedDeletionCountsNothingExpired`.
 The simulation required the count to be the number of the record's updates, which was this bug. It now requires that number less the expired.

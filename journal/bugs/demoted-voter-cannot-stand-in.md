@@ -14,4 +14,6 @@ If A and C could go on, then A could restart with an old disk beside B, which wa
 The argument was read again for ways round it. Letting C stand in only beside the last leader would have that voter's restart wait instead. Letting A's word lapse after some time would rest safety on clocks. Demoting only on request would leave every unplanned restart in a long outage to an override.
 Without demotion, 4 cases of three voters and 38 of five would wait, in place of 1 and 2.
 
+[Watermarks](../watermark.md#why-demotion-stays) let most restarts do without demotion, so deleting it was weighed again. It stays, since restarts that lose the watermark are likelier than this.
+
 **Test.** `TestADemotedVoterThatWasOnlyCutOffStandsInForALostOne` is expected to fail.

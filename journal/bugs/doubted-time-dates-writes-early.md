@@ -1,6 +1,6 @@
 # A write that was made while the time was in doubt was selected by its early time
 
-State: fixed from format 5 on. Earlier records have no mark, and nothing can supply one. No check was answered wrongly.
+State: fixed. No check was answered wrongly.
 
 **Found by** an independent tester (a model), whose checker compared the audit trail's times with the true ones.
 
@@ -19,4 +19,6 @@ State: fixed from format 5 on. Earlier records have no mark, and nothing can sup
 
 **Limits.** A base has no mark of its own, so a backup's first base is judged by the record after it. Undo's five minutes between the rounds of a deletion still go by the times that they bear.
 
-**Tests.** `TestNoTimeMisplacesAWriteFromBeforeAStepWasAccepted`, `TestNoTimeMisplacesAWriteFromWhileAClockWasSetBack`, `TestABaseThatWasTakenInDoubtDoesNotPassForAnEarlierMoment` and `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` fail without the mark. `TestNoTimeMisplacesADoubtedWriteFromBeforeFormat5` is expected to fail.
+**Records from before format 5** have no mark, so a time from then is refused unless the operator gives `--accept-times`. A node knows the format of a revision by its placement. A backup's changes do not say theirs, but a base has idempotency keys only from format 5 on, and the follower takes such a base as soon as it can. So a restore refuses a time whose base has none, and marks the changes until the first that has. `TestATimeFromBeforeFormat5IsRefused` and `TestNoTimeMisplacesADoubtedWriteFromBeforeFormat5` fail without that.
+
+**Tests.** `TestNoTimeMisplacesAWriteFromBeforeAStepWasAccepted`, `TestNoTimeMisplacesAWriteFromWhileAClockWasSetBack`, `TestABaseThatWasTakenInDoubtDoesNotPassForAnEarlierMoment` and `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` fail without the mark.

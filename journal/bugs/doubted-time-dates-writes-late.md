@@ -1,6 +1,6 @@
 # A write that is made while the log's time is ahead is selected by its late time
 
-State: open. No check is answered wrongly.
+State: fixed wherever the log, or a backup's follower, has seen that its time was ahead. No check was answered wrongly.
 
 **Found by** an independent tester (a model), trying to break [the fix for early times](doubted-time-dates-writes-early.md).
 
@@ -15,8 +15,26 @@ State: open. No check is answered wrongly.
 - Every such call reads the rest of the trail, also in a cluster whose clocks were never wrong.
 - It refuses the manual's way out of a log that is ahead, which is a backup or a restore as of the true time.
 
-So the next commit reverts it. What is left to try is to keep such spans in the log's checkpoints, which would save the reading. That needs a new format, and a backup by token.
+So the next commit reverted it.
 
-`pemba audit` now says that a doubted time may be wrong, and not only early.
+**Fix.** A rule in place of an estimate: once the log's time has been found ahead of the clocks, every earlier time is refused, and `--accept-times` overrides any such refusal. That answers three of the four objections.
 
-**Test.** `TestNoTimeMisplacesAWriteFromWhileTheLogWasAhead` is expected to fail.
+- The times while the clocks were wrong are refused too, since the rule does not try to find when they went wrong.
+- The operator who knows that a clock was only set back by mistake, or who wants the manual's way out, gives the flag.
+- The evidence was already on every node: such a record has `Latest` set to `Forever`, and the timeline keeps that. So a selection searches the node's timeline, with one comparison of bytes for each batch, and reads the log only where the timeline does not reach. A dispute now gives another value, `change.Unbounded`, so that it casts no doubt on earlier times. The old value keeps the wider meaning, so version 6's records and backups are judged safely with no new format.
+
+A restore reads the backup's files past its moment for the same mark, and takes a change that is in the future by its own machine's clock for one. It puts the mark on every earlier change that the new cluster inherits, since that trail has no ticks.
+
+**Rejected.** To trust the earlier times again when the clocks jump back to the log's. A cluster that was stopped while its clocks caught up looks the same, and so do clocks that were set wrong again, as the manual advises for a backup.
+To record how far ahead the log was, and refuse only if a change lies within that: in a busy cluster one always does.
+
+**Cost.** After most clocks, or a lone voter's, have gone back by over 5 s, every earlier time needs the flag, for as long as the trail or the backup reaches. A selection by time reads the timeline from then to the present, and `restore --until` reads the rest of the backup.
+
+**What remains.** Clocks that are wrong alike, and are never seen behind the log, leave the same records as right clocks would. That is so while they are still wrong, when they are slow, and when they are put right gradually or during a stop.
+
+A backup that ends before the clocks are put right lacks the mark, though the log has it. An independent tester (a model) showed that on real processes: with three clocks 20 s fast, `restore --until` left out the writes of 20 s, and the inherited trail did too.
+That is now fixed. The follower has a clock too, and notes in the backup's progress file the last change that was over 5 s in its future. A restore takes that for the log's mark. The files of changes keep their format, and earlier releases ignore the field.
+A follower whose own clock is slow has sound times refused, which `--accept-times` overrides, and it warns of that. One that shares the wrong clock sees what a right clock would show it.
+`TestNoTimeMisplacesAWriteInABackupThatEndedWhileTheLogWasAhead` was an expected failure. `TestNoTimeMisplacesAWriteFromBeforeAStepWasAccepted` takes a stepped clock for the true one, so its follower now has that clock too.
+
+**Tests.** `TestNoTimeMisplacesAWriteFromWhileTheLogWasAhead` was an expected failure, and `TestNoTimeMisplacesAWriteFromBeforeThreeClocksWerePutRight` fails without the fix. Three tests asked for the true answer at a time before a clock went back. They now ask for that answer under `--accept-times`, and allow the refusal without it.

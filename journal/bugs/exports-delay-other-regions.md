@@ -1,9 +1,16 @@
 # Many unread exports at one node make other regions' reads miss their deadlines
 
-State: open. It has no attempt, and no expected failure, since only a long run has shown it.
+State: its likely cause is fixed. Only long runs have shown it, and none has been made since.
 
-**Found by** `pemba chaos --seed 21`, in both of two runs.
+**Found by** `pemba chaos --seed 21`, in both of two runs, and again by seed 8701.
 
 **How it showed.** About 666 s in, during the fault `hoard` at a node of eu-north, reads and lookups at two nodes of eu-west took over 8 s. Those of two nodes of us-east followed. The time and the nodes were the same in both runs. No answer was wrong.
 
-**Cause.** It is not traced. All processes shared five cores, so starvation was the first guess. But the nearest region suffered first, and only in one of its cells, which suggests that the exports' reads are handed on to other regions and crowd them too.
+**Cause, by reading.** The exports queue at their own node, which makes each one's page late. A late page is asked of the next cell too, and then of each other region. So all 500 exports reached every region.
+All processes shared a few cores, so starvation may have had a part.
+
+**Fix.** A node asks a node of another region for at most four large pages at once. Small reads, and reads of one object, do not wait for those.
+
+**Cost.** While a region lacks some slots, all the exports of one node share four pages for each round trip to each holder.
+
+**Test.** `TestAFloodOfExportsReachesOtherRegionsOnlyAFewPagesAtATime` fails without the fix. Short runs of `hoard` on real processes, with up to a million relationships, passed both with it and without, so they show nothing.

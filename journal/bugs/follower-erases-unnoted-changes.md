@@ -1,6 +1,6 @@
 # A restarted backup erased changes that the cluster had lost
 
-State: fixed, but for the case under "Not covered". It was never released.
+State: fixed. Its script is `follower-drops-unnoted-frames`.
 
 Found by an independent tester (a model), working on the fix of [follower-trusts-failed-sync](follower-trusts-failed-sync.md).
 
@@ -8,8 +8,14 @@ Found by an independent tester (a model), working on the fix of [follower-trusts
 
 **Cause.** It went on from `continuous.json`, so the cluster never judged the file's last token.
 
-**Fix.** The cluster judges that token before anything is cut.
+**First fix.** The cluster judges that token before anything is cut.
 
-**Not covered.** If the cluster has those writes but no longer their records, the frames are dropped before the new base. The gap then begins at `continuous.json`. The base has their rows and keys. This has no test.
+**What that missed.** If the cluster had those writes but no longer their records, the frames were dropped before the new base, so moments that the copy could restore were lost. A tester showed that on real processes. Writing its test showed a second case: all the frames were dropped when the first chunk arrived, so a cluster that was lost just then took the rest with it.
 
-**Test.** `TestFramesPastTheNoteAreKeptIfTheClusterHasLostThem`.
+**Fix.** No whole change is ever dropped. A run that finds any past `continuous.json` copies the file, syncs the copy, renames it, reads it again and goes on from its end. That also serves for [a failed sync](follower-trusts-failed-sync.md), since the copy is written afresh. The cluster judges the last token in the first ordinary poll. The state `unsure`, the extra call and the refetch are gone.
+
+**Rejected.** To copy only before a new base, which leaves the second case. To move the frames into a file of their own, since a crash between that and the cut would leave two files that overlap.
+
+**Cost.** After a kill between a write and its note, the last file is copied once. That is at most 16 MiB and the changes of one poll, which may hold a large import.
+
+**Tests.** `TestFramesPastTheNoteAreKeptIfTheClusterHasLostThem`, and `TestFramesPastTheNoteAreKeptIfTheClusterCannotSendThemAgain`, both of whose cases fail without the fix.

@@ -15,4 +15,6 @@ The cut waits for the first chunk from a node, so a service that restarts the fo
 
 **Cost.** After a kill, the changes of one request are fetched again.
 
-**Test.** `TestFramesWhoseSyncMayHaveFailedAreFetchedAgain`.
+**Since then.** The cut [lost changes that could not be fetched again](follower-erases-unnoted-changes.md), so the file is now copied after all.
+
+**Test.** `TestFramesWhoseSyncMayHaveFailedAreWrittenAgain`. It took any file that still began with the same bytes for the unsynced one, and now also asks whether it is the same file.

@@ -35,6 +35,19 @@ The rule is not sound for more voters: after a power cut, all of them can lack t
 `TestAWholeMembershipThatIsPutBackAndCutOffLeadsUntilItReachesTheLog` holds the assumed case to what the promises say of it, and `TestAWholeMembershipThatIsPutBackAcknowledgesNothing` is expected to fail.
 With this fix taken out, the simulation's `TestVoterSeeds` finds the loss in its first four seeds. The script now passes.
 
+## One current config file is enough
+
+The manual listed the ways in which old snapshots could still lead: cut off, far away, after a power cut, all replaced, or interrupted. Each is a race that listening can lose. The one thing that no race changes is a config file, so the question was whether a current file always stops them.
+
+The exhaustive search now has worlds in which a whole earlier membership is put back, and its one remaining member has the present file. It found a case: four voters shrink to two, and three of the four are put back. Three of four are enough for a cold start, and the file named nobody outside the disk's membership, so nobody was awaited.
+A voter whose file lists only some of its disk's members now waits, in a cold start, for all that the file lists (`listsFewerThan` in `voter/life/survey.go`). The other voters wait with it.
+
+It costs a wait if a file is older than a growth of the log, and one of its voters is down at a cold start. To wait whenever the file differs at all was rejected: an operator puts the new voter in the file before a swap, which is just when others may be down.
+
+`TestOldDisksOfAShrunkLogWaitForEveryVoterInACurrentConfig` failed before the fix, as did the shrunk case of `TestOneCurrentConfigKeepsAnEarlierMembershipFromLeading`. Each case of that search also finds the loss when all the files are old.
+
+What remains is exact: enough voters of an earlier membership for a cold start are put back, none of them has a current file, and no voter that knows better is heard in time.
+
 ## Why no fix is possible
 
 The disks of a whole membership start with their config files, and nothing that knows of a later membership reaches them.

@@ -21,3 +21,5 @@ If not, the two majorities share a voter that hears X, so more than a bare major
 `--can-stop` now refuses if a voter of that release would reach a majority, but none that works. `TestNoVoterCanStopIfAnOldOneMightThenLeadInVain` fails without that.
 
 **Test.** `TestANewLeaderDemotesNoVoterThatOnlyItCannotHear` failed before the fix.
+
+**Later.** de224f49 can no longer be a member, so the rule for upgrades and its test [were removed](../old-programs.md).

@@ -18,7 +18,7 @@ The test also showed that a small voter's bound on keys in memory never applied:
 
 **Cost.** `BenchmarkIndex`, 8 million keys at 20,000 a second of the log's time, on four shared cores: 33 bytes a key, 20 µs a lookup, and 0.23 of a core on each of five voters. It holds 16 MiB more memory.
 A run of 36 million keys did not end within its 200 s, so the cost grows with the index, and we have not measured a whole day at that rate, nor the effect on a real cluster's peak.
-A day at 20,000 writes/s is 60 GB. At first one generation could take only a tenth of the disk, and keys then went early. [That bound is gone](small-disk-forgets-keys.md).
+[The database has since been replaced](../key-index.md). A day at 20,000 writes/s is 60 GB. At first one generation could take only a tenth of the disk, and keys then went early. [That bound is gone](small-disk-forgets-keys.md).
 
 **Tests.** `TestAKeyThatMemoryHasNoRoomForOutlastsRestarts` and `TestARefilledVoterCopiesTheKeysThatTheLogNoLongerHas` fail with the lookup taken out. `TestEveryKeyIsKeptForADayAndThenItsSpaceIsFreed` covers the day itself. There is no script.
 

@@ -1,6 +1,6 @@
 # A lone voter's clock was set ahead and corrected, and a banned user was allowed
 
-State: fixed for steps, for many short steps, and for a restart of the process. It is open for a clock that is wrong at the first start after a boot, unless a time service soon sets it, or that drifts by under 0.1%, or steps under 5 s ahead, and no fix is possible for those.
+State: fixed for steps, for many short steps, for a restart of the process, and for a boot on a machine that has had a time service. It is open for a clock that is wrong after the boot of any other machine, that a wrong time service sets, that drifts by under 0.1%, or that steps under 5 s ahead, and no fix is possible for those.
 
 Found by an independent tester (a model), working on the log's time.
 
@@ -38,9 +38,20 @@ Once the log has followed, the service refuses until the true time catches up. I
 `TestALoneVoterThatRestartsFollowsNoStepOfItsClock` and `TestALoneVoterFollowsNoClockThatCreepsAhead` fail without the later fix, and `TestALoneVoterFollowsOrdinaryCorrections` bounds its cost.
 
 **A boot on a machine with a time service.** The likeliest wrong clock is the hardware's, as when it holds local time, in the seconds before the time service sets it. A voter that started in those seconds followed it for good.
-Asking the kernel had been rejected, since a machine without a time service is never synchronized. But the file `clock` can say whether this one was. If so, a lone voter waits until it is again, or until the machine has been up for a minute (`voter/timeservice.go`).
-The minute counts from the boot, so a supervisor that kills a slow start cannot prolong it. It costs up to that minute after a boot, in which the process also ignores a request to stop. macOS does not wait.
-`TestALoneVoterGivesItsMachinesTimeServiceAMinuteAfterABoot` fails without the wait. Its kernel is a stand-in: no machine was booted, and no real time service was run.
+Asking the kernel had been rejected, since a machine without a time service is never synchronized. But the file `clock` can say whether this one was.
+
+The first fix had such a voter put off its start until the clock was synchronized, or until the machine had been up for a minute. That minute was a guess: a time server that stayed out of reach for longer gave the old fault. It also kept the whole service down for the minute, even under a schema with no expiry.
+
+Now the voter starts at once, and has no timeout. Until the kernel reports the clock as synchronized, the log's time runs on from where it stopped, which cannot be too late, and has the offset `Unset`. Nodes treat that like any other doubt: they refuse what depends on expiry, and records are marked.
+No anchor is saved meanwhile, so a restart of the process changes nothing. `pemba accept-clock` ends the doubt for one boot, and so do other voters that vouch for the time. A clock does not count as synchronized while its service admits an error of over 5 s. The wait and its file, `voter/timeservice.go`, are gone.
+
+It costs a command after each boot without the time server, under a schema with expiry. To have `accept-clock` forget the service would spare that, but then a second boot in the same outage would follow a wrong clock. The operator deletes the file `clock` if the service is gone for good.
+Several voters do not use the rule: their clocks are independent, and a majority that agrees is assumed to be right.
+
+`TestALoneVoterJudgesNoExpiryAfterABootUntilItsClockIsSet`, `TestALoneVoterTakesWritesAtOnceThoughItsClockIsNotSet` and `TestAnUnsetClockIsAcceptedUntilTheNextBoot` failed with the minute's wait, whose test they replace. Their kernel is a stand-in.
+
+The real `pemba serve` was also booted twice in a QEMU guest, the second time with a hardware clock that was an hour ahead, and no time service for 75 s. A small program stood in for the service, by telling the guest's kernel that its clock was synchronized.
+179c1c54 answered nothing at first, and then allowed a user who was banned for 30 minutes. Now the check was refused both times, and denied once the clock had been set.
 
 ## Why no fix is possible for the rest
 
@@ -53,5 +64,5 @@ Every time service corrects a clock by drift or by steps, so to refuse them all 
 | Design | How it fails |
 |---|---|
 | Refuse after every boot until the operator accepts the clock | No power cut would end by itself. A threshold only moves the two histories below it |
-| Ask the kernel whether the clock is synchronized | Built, as a wait of at most a minute. A machine without a time service never is, and one with a wrong server is |
+| Ask the kernel whether the clock is synchronized | Built, for machines that have had a time service. A machine without a time service never is, and one with a wrong server is |
 | Compare with the nodes' or the clients' clocks | `pemba serve` has one machine, and standard clients send no time. Three voters are the form of this that works |

@@ -16,4 +16,4 @@ Found by earlier tests and a reading of the journal and documents.
 
 **Later pages.** A page of LookupResources at a later snapshot than the first could not use what the walk knew, and checked each folder in full. It now [retraces the walk's paths](../lookups.md#retracing-a-later-page). `TestALaterPageOfATangledLookupTakesNoCheckForEachResult` failed before. `TestALaterPageDownAChainWorksInProportionToItsLength` adds chains, groups, moves and bans, and `TestRetracedPagesAgreeWithTheReference` compares each path with the reference.
 
-**Still open.** A result takes a whole check if its subject is under a condition, if its page follows a change of schema, or if a folder above it has been revoked since the first page. The last two stop at what the page has already decided, so only a schema that also inherits upwards makes them long.
+**Still open.** A result takes a whole check if its subject is under a condition that lacks context, if its page follows a change of schema, or if a folder above it has been revoked since the first page. The last two stop at what the page has already decided, so only a schema that also inherits upwards makes them long.

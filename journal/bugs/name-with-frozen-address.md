@@ -1,6 +1,6 @@
 # A client does not get past the frozen first address of a name
 
-State: open. No fix has been built.
+State: fixed.
 
 **Found by** a test of endpoints whose names change their addresses.
 
@@ -15,6 +15,8 @@ State: open. No fix has been built.
 
 **Cause.** Each connection resolves the name afresh, and takes the first address that accepts it. The kernel accepts for a frozen process.
 
-**What is left to try.** A dialer that deals the addresses in turn. But gRPC ignores `HTTPS_PROXY` once it is given a dialer, so that would have to be done again by hand. A client that has learned its nodes' own addresses, and can reach them, has those to turn to.
+**Fix.** A client already began further connections to an endpoint while the first was silent. Those now take the name's other addresses in turn, for gRPC and for HTTP, and certificates are still judged by the name.
 
-**Tests.** `TestARouterTriesTheSecondAddressOfANameWhoseFirstIsFrozen` is expected to fail. `TestARouterFollowsAnEndpointsNameToAnotherAddress` shows the first row.
+**Rejected.** A dialer for gRPC, which then ignores `HTTPS_PROXY`. And gRPC's own resolver for every connection, which would break callers whose dialers take names that DNS does not know.
+
+**Tests.** `TestARouterTriesTheSecondAddressOfANameWhoseFirstIsFrozen` holds the fix. `TestARouterFollowsAnEndpointsNameToAnotherAddress` shows the first row.

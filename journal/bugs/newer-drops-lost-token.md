@@ -1,6 +1,6 @@
 # `client.Newer` drops the token of a lost write after 24 later leaders
 
-State: fixed for restores. Narrowed for disks that are put back, and open for the rest.
+State: fixed. The last section has the fix, which replaced the first one.
 
 **Found by** a reading of the promises that the fifth version had weakened. This file then argued that no fix is possible, and a second reader (a model) saw that the argument failed for its own example.
 
@@ -18,9 +18,9 @@ A first form put all 24 ahead of the epochs. An independent tester (a model) the
 **Tests.** `TestNewerNeverDropsTheTokenOfAWriteThatARestoreLost` and `TestNewerKeepsTheTokenOfAWriteThatOldDisksLostThroughElections` fail without the fix.
 On three regions of real processes, a revocation was lost by a restore, and in another run by putting back all the disks. After 30 elections the old `Newer`'s token allowed the user in both, and the new one's was refused. After a restore that lost nothing, both were answered.
 
-## What is left
+## What the first fix left
 
-The part is still dropped in three cases. In each, every check with the token has been refused until then, and nobody has replaced it.
+The part was still dropped in three cases. In each, every check with the token has been refused until then, and nobody has replaced it.
 
 - Disks were put back, and the token has since been joined with those of about 24 later epochs. Every 256 elections count as one more, and so does each earlier cluster. `TestNewerKeepsALostWritesTokenThroughAnyColdStarts` is expected to fail.
 - The lost epoch passes for a later one, as one pair in 1,024 does, and 5 to 24 terms have followed.
@@ -35,3 +35,14 @@ The part is still dropped in three cases. In each, every check with the token ha
 | Fold the old parts into their revisions and one hash of their names | Not built. It holds about six times as many, and then has the same choice. The fifth version's nodes and clients could not read it |
 | Drop first whichever part looks most like a later one's epoch, however recent | Not built. It would drop at once the token that voters forgot with their memory, which at least five terms now protect |
 | Ask a node which parts it has | A `Session` does so with each check, and keeps few. It cannot mend programs that call `Newer` |
+
+## The second fix: a node reduces the token
+
+The last design in that table is the right one, once programs have a call for it. `Newer` now merges the tokens of one term, joins the rest and drops nothing. `Reduce` has a node judge every part, and returns the newest. That loses nothing, since any history that has the newest part has the others. The guess at which tokens share an epoch, and the ranking of parts, are deleted.
+
+Sessions reduce their token when it has over four parts. `Reduce` returns the newest part and not the node's head, since a later restore could lose the head while it kept every write that the token stood for.
+
+**Cost.** A program that stores the result of `Newer` and never reduces it passes 1,024 characters at 30 terms. Its checks are still answered up to 117 terms, and then get an error that names the call. So does a token that a column has cut at 1,024. `Reduce` takes any length, so a token that is whole can always be saved.
+A refusal at 1,024 would warn sooner. But two stored tokens may be joined to twice that length, which the manual allows, and a node cannot tell the two cases apart.
+
+**Tests.** The two expected failures now pass. Two older tests no longer require `Newer` to keep within 1,024 characters. `TestATokenOfManyHistoriesIsReducedToOne` holds sessions to 200, and `TestNoReductionDropsAPartThatANodeWouldRefuse` covers lost, garbled and foreign parts.

@@ -1,6 +1,6 @@
 # The status page does not ask again after a key that lacks `status`
 
-State: open, with no attempt yet.
+State: fixed, but for a prompt that stays open for 15 s.
 
 **Found by** an independent tester (a model), working on the page in a browser.
 
@@ -8,6 +8,6 @@ State: open, with no attempt yet.
 
 **Cause.** The console answers such a key with 403, and a browser asks again only after 401. The page also goes on polling after a 401, and its timeout counts the time of the prompt.
 
-**A fix to try.** Challenge a request for the page itself, and stop polling after a 401. Scrapers should still get 403.
+**Fix.** A browser that opens the page with such a key gets 401, and the page stops polling after a 401. Scrapers still get 403.
 
-**Test.** `TestABrowserIsAskedAgainAfterAKeyThatLacksStatus` is expected to fail.
+**Test.** `TestABrowserIsAskedAgainAfterAKeyThatLacksStatus` and `console/testdata/status.js` hold the fix.

@@ -11,8 +11,18 @@ State: fixed.
 **Fix.** A disk that starts from a checkpoint records that it lacks the names, and only a whole copy that began after that clears the record. Until then the node refuses to commit a load, offers its timeline to nobody, and copies no slot.
 So the names are in every region whose copy is counted, and a node cannot leave with the last of them. The node asks every other member, where it asked one in each cell.
 
-**What is left.** A disk on which de224f49 had already swept past the hole looks whole. One whose hole is still there is recognized at the upgrade.
+**A hole that de224f49 left.** A disk on which that version had already swept past the hole looked whole, and so did every timeline copied from it. One whose hole was still there is recognized at the upgrade.
+So in a cluster that was founded before version 6, which its lack of a slot key shows, a store now counts its names as complete only once it has merged those of every other member, or of one that has done so. It records that on disk until its next reset.
+From format 6, a node merges by itself within seconds, and before it commits a load. While a member that it needs is silent, it refuses the load and names that member, and a backup through it says that it lacks names.
+
+| Considered | Why not |
+|---|---|
+| Copy every other node's timeline, which version 6 can already send | That has the time of every kept revision, and each node would fetch it from each |
+| Ask the other nodes at each commit | Every import would then depend on every node, for good |
+| Leave out members that are taken for dead | One of them may have the only copy of a name |
+
+**What is left.** A name that every node had lost before this version is gone, and nothing shows that. Until the upgrade has ended, a node with such a hole still answers from it.
 
 **Cost.** A start reads the timeline's keys before the node serves, where it did so just after.
 
-**Tests.** `TestARefilledNodeNeverTakesACommittedLoadForANewOne` and `TestLoadsAreUnknownFromAResetUntilAWholeTimelineHasCome` fail without the fix.
+**Tests.** `TestARefilledNodeNeverTakesACommittedLoadForANewOne` and `TestLoadsAreUnknownFromAResetUntilAWholeTimelineHasCome` fail without the fix. So does `TestAHoleThatAnEarlierVersionLeftInTheNamesIsFilledFromTheOtherNodes`.

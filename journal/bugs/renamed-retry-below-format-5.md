@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** A restore into a new cluster that still has a process of the fifth release may have to wait for it.
 
 **Test.** `TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade` fails without the fix.
+
+**Later.** No restore is served below format 5 any more, so the refusal and that part of its test [were removed](../old-programs.md).

@@ -1,6 +1,6 @@
 # With a bare majority left, one voter's restart stops the log
 
-State: fixed once the outage has lasted for 30 s, by [demotion](../demotion.md). Before that the wait remains. X30.
+State: fixed for a restart that keeps its [watermark](../watermark.md), and for any other once the outage has lasted for 30 s, by [demotion](../demotion.md). Before that, the wait remains after a reboot or in a new pod. X30.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -23,4 +23,4 @@ The log then resumes at once. But a filesystem's snapshot can be put back in jus
 
 **How to avoid it.** Restart a voter only when `pemba status --can-stop` allows it. Replace a lost voter soon, or remove it, and prefer five voters to three.
 
-**Test.** `TestABareMajorityResumesAfterEachRestart` and `TestOutageSeeds` hold the fix to 5 s. `TestBareMajorityResumesAfterARestart` restarts a voter at once, and is marked as expected to fail. `TestWhetherAVoterCanStop` checks that status foretells it and names the override, and `TestForgetfulVoterCannotHelpLoseAWrite` that the wait keeps a write.
+**Test.** `TestABareMajorityResumesAfterEachRestart` and `TestOutageSeeds` hold the fix to 5 s. `TestBareMajorityResumesAfterARestart` restarts a voter at once without a watermark, and is marked as expected to fail. `TestABareMajorityResumesWhicheverOfItsProcessesCrash` and `TestResumptionSeeds` do so with one. `TestWhetherAVoterCanStop` checks that status foretells it and names the override, and `TestForgetfulVoterCannotHelpLoseAWrite` that the wait keeps a write.

@@ -13,3 +13,5 @@ State: fixed. It is what [another fix](stray-taken-for-successor.md) left.
 **Cost.** Up to 900 bytes in each greeting, for the last 100 epochs. A copy is met as a new one if it restarts more often than that between two meetings, or if it runs an earlier version.
 
 **Test.** `TestAStrayCopyIsStillKnownAfterItHasRestarted` fails without the fix.
+
+[Declared succession](../succession.md) has since replaced this code, and renamed its tests.

@@ -15,3 +15,5 @@ State: fixed.
 **Cost.** A backup that was taken at format 5 cannot be restored into the fifth release. Its schema and its lines can still be imported.
 
 **Tests.** `TestARestoreWithNamesWaitsForTheUpgrade` and `TestNoEarlierReleaseReadsABackupThatHasKeys` fail without the fix.
+
+**Later.** No restore is served below format 5 any more, so the refusal at such a format and its test [were removed](../old-programs.md).

@@ -1,6 +1,6 @@
 # A removed key could write for as long as it kept a call open
 
-State: fixed, but for a write that has already left its node, for which no fix is possible. X82.
+State: fixed, but for a write that has already left its node, for which no fix is possible. The operator can wait until none is left. X82.
 
 **Found by** an independent tester (a model), working on the clients and keys.
 
@@ -31,3 +31,21 @@ The write was sent, and permitted, before the removal, and its call had not ende
 | Send a message that takes the copy back | It races with the copy, and a node that is cut off cannot send it |
 | Have the leader ask the node again before it commits | The answer is then the last message, and each write takes another trip |
 | Keep the keys in the log | A removal would then have a revision, but it is an edit of a file on each node, which nothing acknowledges. The write could still be ordered between the edit and that revision. And no key could be removed while the log is down |
+
+## Confirming a revocation
+
+The operator could not tell when that last minute had begun or ended: nothing said that every node had read its new file, and a paused node reads it only when it wakes. `pemba confirm-revoked NAME` now does.
+
+It asks every member of the placement, dead or not, whether it accepts the key. Once none does, it reads the log's head. A node picks a proposal's snapshot before it last looks at the key, so every proposal of that key has a snapshot at or below that head.
+The command then asks the log, by an inquiry at that snapshot, until the answer is "too old". The log's horizon never goes back, so no such proposal can commit afterwards. No clock is consulted, and the log's format does not change.
+
+| Considered | Why not |
+|---|---|
+| Sleep for a minute | The minute is counted by the leaders, and does not pass while the log is down |
+| A record that raises the horizon at once | It saves the operator a minute, but needs a new format, and makes every client's writes in flight start again |
+| Have each node wait for its own proposals | A node that has crashed or given up no longer knows of the copies that voters hold |
+| Name the old secret on the command line | A mistyped secret would be confirmed. `--keep` names what may stay instead, so a mistake only makes the command wait |
+
+A [node that had left](left-node-writes-after-confirm.md) escaped this at first.
+
+**Tests.** `TestNoWriteOfAKeyIsSavedOnceItsRevocationIsConfirmed` fails if the command does not wait for the log. `TestARevocationIsConfirmedOnlyByEveryNode` covers nodes that were missed or are down.

@@ -1,6 +1,6 @@
 # A proxy took its own cluster for a stray after the disks were put back
 
-State: open, and no fix has been built. It came with [the fix of a loss](restarted-copy-is-followed.md), which is kept.
+State: fixed. [Declared succession](../succession.md) deleted the memory of other histories that caused it.
 
 **Found by** an independent tester (a model), working on that fix.
 
@@ -10,4 +10,4 @@ State: open, and no fix has been built. It came with [the fix of a loss](restart
 
 **Considered.** Never condemning an epoch of the client's own past. But an original that was left for its copy is in such an epoch too. If it ran on behind the balancer and then restarted, a client would follow it, and lose writes.
 
-**Test.** `TestARollbackIsNotTakenForAStrayBecauseANodeOnceLagged` is expected to fail.
+**Test.** The expected failure called that code, and went with it. `TestARollbackToAnEarlierEpochIsFollowedOnceItIsPromoted` takes its place.

@@ -1,6 +1,6 @@
 # A routing key reveals the cluster's hash key for life
 
-State: the crowding and the collisions are fixed for new clusters. Piling ids on one node has no fix, and nor has a cluster that exists.
+State: the crowding and the collisions are fixed for new clusters. An older cluster now refuses a routing key by default. Piling ids on one node has no fix, and nor has a secret that was given out.
 
 **Found by** a reading of the documents. [The design](../client-routing.md#knowing-every-owner) had accepted it.
 
@@ -17,7 +17,8 @@ So the record, the checkpoint and the store each take a form that the fifth vers
 **Cost.** In a new cluster an ID takes 104 to 123 ns in place of 60 (three runs each of `BenchmarkOf`, for a name of 45 bytes). A check needs at least two, and so does each imported row. The effect on whole checks and imports was not measured.
 A cluster can no longer be founded by a mix of versions.
 
-Refusing every routing key would close the rest for clusters that have not yet used one. An administrator gets the same by giving no key `route`, which neither `read-only` nor `read-write` includes. It puts a round into about a quarter of checks.
+**Older clusters.** A cluster with no slot key refuses a key that has only `route`, and names the access `hash-key`, by which an administrator accepts the risk. The choice is on the key and not in the config file, since it is about whom one trusts.
+The router goes on without a routing key, which puts a round into about a quarter of checks.
 
 ## Why no fix is possible
 
@@ -28,4 +29,4 @@ Even with no routing key, the answer to a check names its resource's slot.
 
 A secret that has been sent cannot be taken back. It stops mattering only when the IDs change, which rewrites and moves every row. A [restore into a new cluster](../../docs/backup.md) does that.
 
-**Tests.** `TestARoutingKeyDoesNotGiveWholeIDs` fails without the fix. `TestARoutingKeyDoesNotGiveTheWholeIDsOfAnOlderCluster` is expected to fail.
+**Tests.** `TestARoutingKeyDoesNotGiveWholeIDs` fails without the fix. So does `TestAnOlderClusterGivesItsHashKeyOnlyToAKeyThatNamesIt`, which replaced an expected failure.

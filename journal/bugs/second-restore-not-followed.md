@@ -11,3 +11,5 @@ State: fixed in the manual. The refusal itself is meant.
 **Fix.** They now do.
 
 **Test.** `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` shows the refusal. No test covers the wording.
+
+[Declared succession](../succession.md) has since replaced this code, and renamed its tests.

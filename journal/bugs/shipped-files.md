@@ -12,4 +12,4 @@ State: fixed. X43.
 
 **Cost.** The manifests need the namespace filled in, unless it is `default`.
 
-**Test.** `TestALocalClusterStartsAgainAfterALeave`, `TestAUserWithNoHomeCanImport` and `TestManifestsFitTheProgram` fail without the fix. The image and the manifests themselves have still never been run.
+**Test.** `TestALocalClusterStartsAgainAfterALeave`, `TestAUserWithNoHomeCanImport` and `TestTheChartFitsTheProgram` fail without the fix. The image and the manifests themselves have still never been run.

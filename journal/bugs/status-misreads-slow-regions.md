@@ -15,8 +15,20 @@ State: fixed.
 | A bad context was quoted with `\u003c` | The encoder escaped HTML | It does not |
 | "Nothing is wrong" while three of the shipped alerts would fire | Status knew nothing of certificates, of a disk's share that is free, or of lasting slow checks | It lists them under "What needs a look" |
 
+A second tester, in a real browser, found these. Silence towards the node that asks was still taken for an outage, unless a majority of the voters called the region's voter slow.
+
+| How it showed | Fix |
+|---|---|
+| With one link between two regions 3 s slow, each end called the other "down or cut off" | If any voter is in touch with the region's voter, status names the link |
+| So it did if only the links to a region's nodes were slow | If the region's voter answers, its nodes are "down, or slow to reach" |
+| So it did for 3 s, as all of a region's links became slow | Voters say how long each other has been silent. A region is down only after 5 s of that, which is when it stops serving |
+| "Lag 0" and "Refusals 0" while a silent region refused everything | A chart's figure is marked as partial while any node is silent |
+| With one voter dead and another slow, a healthy node was blamed first | An outage comes before the distance of the node that asks |
+| A warning about refusals came back 80 s after an outage, which was still in its window | The warning needs a refusal in the last 15 s |
+| The table lost a selection at each refresh, and its names scrolled away | Only cells that differ are changed, and the column of names stays |
+
 **Rejected.** Making those three problems. An upgrade waits for an exit code of 0, and a cluster of fully consistent checks would then never be clean.
 
 **Cost.** Each node reads its disk's free space once a second.
 
-**Tests.** `TestARegionBehindSlowLinksIsNeitherUpToDateNorDown`, `TestVotersThatAreCutFromEachOtherAreToldToMendTheLink`, `TestACertificateThatEndsSoonIsNamedAndFailsNothing`, `TestABadArgumentIsQuotedAsItWasTyped` and `console/testdata/status.js` fail without the fixes. `TestThePageWorksOnAPhoneThroughAnOutage` takes the page through its password prompt, its form and an outage in Chromium.
+**Tests.** `TestARegionBehindSlowLinksIsNeitherUpToDateNorDown`, `TestARegionThatServesIsNeverCalledDown`, `TestRefusalsAreAWarningOnlyWhileTheyGoOn`, `TestVotersThatAreCutFromEachOtherAreToldToMendTheLink`, `TestACertificateThatEndsSoonIsNamedAndFailsNothing`, `TestABadArgumentIsQuotedAsItWasTyped` and `console/testdata/status.js` fail without the fixes. `TestThePageWorksOnAPhoneThroughAnOutage` takes the page through its password prompt, its form and an outage in Chromium.

@@ -1,6 +1,6 @@
 # A node whose clock stops or runs slow answers from old data
 
-State: narrowed to about 50 ms where the hardware clock runs on through a freeze. The rest is open, and `TestANodeThatHasJustWokenIsNotFresh` is expected to fail. No whole fix is possible while a check is answered within its region. The Go client and the proxy are not affected.
+State: fixed where the hardware clock runs on through a freeze. It is open where there is no such clock, or the hypervisor stops it too, and `TestANodeThatHasJustWokenIsNotFresh` is expected to fail. No fix is possible for that while a check is answered within its region. The Go client and the proxy are not affected, but for calls other than single checks behind a balancer that deals each gRPC call.
 
 Found by earlier tests and a reading of the journal and documents.
 
@@ -24,22 +24,44 @@ They speed up the voters' clocks, which a node cannot tell from its own being sl
 
 A second reader (a model) saw that the argument below holds only if every clock stops, and that voters [already read one](reused-revisions.md) which most hypervisors keep at the present.
 
-**Fix.** A node reads the hardware clock every 50 ms. If that has gained over 3 s on the node's own since the last reading, every call waits for a probe of its own, as a fully consistent one does, until the node has a proof that was asked for after the gap.
-That includes a proof whose probe was under way during the freeze. The code is in `fresh/freeze.go`, and package `proved` applies it.
+**The first fix** read the hardware clock every 50 ms, and had calls wait for a probe after a gain of over 3 s between two readings. It was a guess in three ways. The calls that had queued during a freeze were answered before the next reading. Several short freezes passed unseen. And a clock that kept jumping was believed only once in ten minutes.
 
-The plain design, to end the proofs as a jump of the wall clock does, was not built. A hardware clock that only jumped would then refuse checks and fail health checks, on a machine where nothing else uses it.
+**The rule.** The hardware clock is a third term of every proof, beside the monotonic and the wall clock. A proof notes the least that the hardware clock can have shown when its probe was sent. The node reads the clock again after a call has arrived, and uses the proof only if at most 4.8 s can have passed.
+Otherwise the call waits for a probe, so a clock that merely jumped refuses nothing and fails no health check. `fresh/freeze.go`, with its threshold and its allowance of jumps, is gone.
+
+One goroutine reads the device, and callers share a reading that has not yet begun, as they share probes. A worker of the client port takes one reading for its whole slice, once it has read all of the slice's sockets.
+Unary checks have been admitted at a snapshot by then, so one whose snapshot the reading puts in doubt goes to a goroutine, and waits there. To read at admission would have taken a reading for each connection.
 
 | The hardware clock | Effect |
 |---|---|
-| Is missing, stuck, wrong by any amount, set back, slow to read, or never answers | None |
-| Jumps ahead | For about a quarter of a second and a trip, checks take a trip to a majority. If the node is cut off just then, it loses the rest of its proof |
-| Keeps jumping | That happens nine times, and then once in ten minutes. A true freeze may then go unnoticed, as before |
+| Is missing, stuck, wrong by any amount, or set back | None |
+| Jumps ahead by over about 4 s | For a quarter of a second and a trip, checks take a trip to a majority. If the node is cut off just then, it loses the rest of its proof |
+| Fails, or takes over 100 ms | Every check takes that trip, until a reading succeeds in time |
 
-A check that is answered before the next reading still sees old data. To read the clock for each check would take a system call and several exits from the guest, and a device that hangs would stop all checks.
+**The cost,** measured before the rule was applied. The test machine is a guest with no hardware clock, so the real device could be read only in an emulated machine, whose times mean little. The exits were counted there, and timed on the test machine.
 
-**Tests.** `TestANodeWhoseHardwareClockShowsAFreezeCatchesUpBeforeItAnswers` and `TestAFrozenNodeThatIsCutOffRefuses` fail without it. `TestOnlyTimeThatTheNodeMissedIsAFreeze` and `TestAHardwareClockThatKeepsJumpingRefusesNoCheckAndSoonDelaysNone` cover the table.
-All use a mock clock. So did a run of real processes, built to read a file in place of the device: a node that was cut off allowed a revoked user for 4.1 s with no gap, and for 41 and 39 ms after gaps of 60 and 4 s. With three jumps a second, none of 2,566 checks or health checks failed, and the slowest took 71 ms.
-No virtual machine was frozen, and no node has read a real device.
+| Part | Cost |
+|---|---|
+| A machine with no hardware clock | 4 ns for each slice |
+| Handing a reading to the goroutine, with a device that takes no time (`BenchmarkRefresh`) | 2.4 µs, and no allocation |
+| One reading of `rtc_cmos` under Linux 6.1, by QEMU's trace of 1,000 | 22 accesses to the device's ports, each of which leaves a guest |
+| One exit (`cpuid`) on the test machine, while it was busy | 5.2 µs, so 115 µs for a reading. An exit that the hypervisor's process must serve takes longer |
+| A whole reading under QEMU's emulation | 155 µs, against 26 with no device |
+
+So in a virtual machine, expect about 0.1 ms more for a lone check, and about an eighth of a worker's time at full load, where a slice holds 750 µs of work. Calls that have handlers of their own, as over HTTP, share readings, and at over 8,000 a second can keep one core reading. Those are estimates: no node was timed under a real hypervisor with a hardware clock.
+Whole seconds cost something too: a proof that is 3.8 s old may already need a probe, where it used to last 4.7 s. That delays checks late in a long election, and refuses none that would have got a probe's answer within 5 s.
+
+| Other design | Why not |
+|---|---|
+| Read the device on the worker's own thread | It saves 2 µs, and a device that hangs would stop that worker's connections for good |
+| End the proofs, as a jump of the wall clock does | A hardware clock that only jumped would refuse checks and fail health checks |
+| The hypervisor's PTP clock (`ptp_kvm`, `ptp_hyperv`) | Not built. It should take one exit and has no whole seconds, but only root may open it by default, and the test machine has none. It is the thing to try if the eighth matters |
+
+**Tests.** `TestTheFirstCallAfterAFreezeSeesARevocation`, `TestANodeWhoseHardwareClockShowsAFreezeCatchesUpBeforeItAnswers`, `TestAFrozenNodeThatIsCutOffRefuses` and `TestANodeWhoseHardwareClockHangsAsksTheVotersForEachCall` fail in every case if calls take no reading of their own.
+`TestNoProofOutlastsFiveSecondsOfFreezes` covers short freezes and a slow clock, and `TestADeadlineThatHasPassedIsNeverMissed` holds the arithmetic to 2,000 random freezes and steps.
+
+The real program also ran as a node in a QEMU guest under emulation, with the real driver, beside voters on the host. The guest was stopped for 12 s, a user was revoked meanwhile, and a check was sent just before it resumed.
+179c1c54 allowed that user in 2 of 4 tries over gRPC, and in none of 4 over HTTP. With the rule, all 8 were denied.
 
 ## Why no whole fix is possible
 
@@ -56,5 +78,5 @@ Any machines may be frozen together, as the guests of one host or zone are. The 
 | Hold each acknowledgement until every node has the write or its proof has lapsed | The frozen node's proof lapses by every clock but its own |
 | Drop the proofs when a connection to the voter is found closed | The check can come first, a node that is also cut off is told nothing, and every voter's crash would refuse checks |
 | Take the time from the caller | Built, for the Go client and the proxy. Standard gRPC and HTTP requests carry none |
-| Read a clock of the host | Built, as above, for every 50 ms. It depends on the hypervisor |
+| Read a clock of the host | Built, as above. It depends on the hypervisor |
 | Probe before the first check of each new connection | Not built. A check that waited in an old connection is still answered, and a client that keeps no connections would pay a trip to a majority for each |

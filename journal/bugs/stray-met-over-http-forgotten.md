@@ -13,3 +13,5 @@ State: fixed. It is what [another fix](stray-taken-for-successor.md) first left.
 **Cost.** One more connection for each such meeting. These meetings do not show whether the other cluster is a restore yet. So one that shares the endpoint while it is still empty is not followed later.
 
 **Test.** `TestAStrayIsRememberedHoweverItWasMet` fails without the fix. It has no case for the standard call.
+
+[Declared succession](../succession.md) has since replaced this code, and renamed its tests.

@@ -1,6 +1,6 @@
 # A restore or a copy behind the original's balancer was taken for its successor
 
-State: fixed while the original can be reached, after both have been met at one endpoint, and for a stray that has run beside the original. It is open if a stray that has only just begun to serve is first met in an outage.
+State: fixed by [declared succession](../succession.md), which replaced all that follows here. What is left is a copy that holds every token which the client has seen, and that entry says why.
 
 **Found by** the author of [another fix](proxy-moves-back-behind-balancer.md), as what that left. A second reader (a model) rejected the argument that it had no fix.
 

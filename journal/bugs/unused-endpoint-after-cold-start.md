@@ -1,6 +1,6 @@
 # After a cold start, the Go client refuses an endpoint that it had never reached
 
-State: fixed for an endpoint that is a node's own `api` address. For any other, no safe fix is possible. It is a cost of the fix of X80.
+State: fixed by [declared succession](../succession.md). The argument below overlooked the client's newest token, which an older copy lacks. Both of the tests that it sets against each other now pass.
 
 **Found by** an independent tester (a model), working on the clients.
 
@@ -20,4 +20,4 @@ Nor does one in another network whose voters have the same names there. The clie
 
 **Cost.** With other endpoints, the application must be restarted, unless an endpoint that it has used returns.
 
-**Tests.** `TestAnEndpointThatTheClusterHasNamedIsUsedAfterAColdStart` fails without the fix. `TestAnEndpointThatIsFirstReachedAfterAColdStartIsUsed` is expected to fail.
+**Tests.** `TestAnEndpointThatTheClusterHasNamedIsUsedAfterAColdStart` fails without the fix. `TestAnEndpointThatIsFirstReachedAfterAColdStartIsUsed` was expected to fail.

@@ -1,6 +1,6 @@
 # Behind a balancer that ends HTTP/2, 100 watches hung every write
 
-State: fixed for as long as watches stay open. A burst of new ones can still delay calls for 30 s.
+State: fixed for watches. Other streams are not counted, since they end.
 
 **Found by** an independent tester (a model), working on the proxy.
 
@@ -10,9 +10,9 @@ State: fixed for as long as watches stay open. A burst of new ones can still del
 
 **Fix.** A link to an endpoint is renewed once it has 50 watches, as it is when it has aged. Its watches go on, and later calls take the new one. The tester's case now fails no write through the proxy.
 
-**What remains.** Renewal takes 50 ms and a greeting. If the connection fills in that time, the calls past its limit wait until the old link is given up, after 30 s, and are then tried again. With 400 watches opened at once, one write of 90 missed its deadline of 5 s.
-gRPC does not reveal the limit. Making every watch past the 50th wait for a new link would slow each burst of watches, even straight to a node, so that was not built. Other long streams are not counted, since they end.
+**Again.** Renewal takes 50 ms and a greeting. If the connection filled in that time, the calls past its limit waited 30 s, until the old link was given up. With 400 watches opened at once, one write of 90 missed its deadline of 5 s.
+gRPC does not reveal the limit, so every watch past the 50th now waits for a new link. That was first rejected, since it would slow a burst straight to a node too. A link whose address is its node's own is now left out.
 
-**Cost.** One more connection to an endpoint for every 50 watches there.
+**Cost.** One more connection to a balancer for every 50 watches there. A burst of watches begins 50 at a time, even if the balancer only passes TCP through. One that has waited 10 s gets `UNAVAILABLE`.
 
-**Tests.** `TestWatchesDoNotFillTheConnectionThatWritesNeed` fails without the fix. `TestAllOfABurstOfWatchesBeginBehindABalancer` is expected to fail.
+**Test.** Both cases of `TestWatchesDoNotFillTheConnectionThatWritesNeed` fail without the fixes.
