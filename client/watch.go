@@ -31,7 +31,9 @@ type Watcher struct {
 	sending sync.Mutex // guards added, and is held for each send
 	added   int
 
-	mu sync.Mutex // guards unread
+	mu sync.Mutex // guards watched and unread
+	// watched has the indexes that were added and not removed. The node may answer others until it reads their removal.
+	watched map[int]bool
 	// unread has each check's newest answer, until Next takes it. So a slow reader is never given old news.
 	unread map[int]Answer
 }
@@ -47,7 +49,7 @@ type Answer struct {
 
 // WatchChecks returns a watcher with no checks. It lasts until ctx ends, Close is called, or Next fails.
 func (c *Client) WatchChecks(ctx context.Context) (*Watcher, error) {
-	w := &Watcher{arrived: make(chan struct{}, 1), unread: map[int]Answer{}}
+	w := &Watcher{arrived: make(chan struct{}, 1), watched: map[int]bool{}, unread: map[int]Answer{}}
 	w.ctx, w.end = context.WithCancelCause(ctx)
 	var err error
 	if w.stream, err = watching.NewWatchedCheckServiceClient(c).WatchChecksBidi(w.ctx); err != nil {
@@ -81,7 +83,9 @@ func (w *Watcher) receive() {
 				allowed := change.GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION
 				answer.Result = Result{allowed, change.GetMissingRequiredContext(), Token(response.GetCheckedAt().GetToken())}
 			}
-			w.unread[answer.Index] = answer
+			if w.watched[answer.Index] {
+				w.unread[answer.Index] = answer
+			}
 		}
 		w.mu.Unlock()
 		pause.Wake(w.arrived)
@@ -139,10 +143,15 @@ func (w *Watcher) Add(checks ...Check) (first int, _ error) {
 	w.sending.Lock()
 	defer w.sending.Unlock()
 	first, w.added = w.added, w.added+len(checks)
+	w.mu.Lock()
+	for index := first; index < w.added; index++ {
+		w.watched[index] = true
+	}
+	w.mu.Unlock()
 	return first, w.send(requests...)
 }
 
-// Remove stops watching some checks. Next may still return an answer that was on its way.
+// Remove stops watching some checks. No call of Next that begins after Remove has returned gives an answer for them.
 func (w *Watcher) Remove(indexes ...int) error {
 	w.sending.Lock()
 	defer w.sending.Unlock()
@@ -153,6 +162,12 @@ func (w *Watcher) Remove(indexes ...int) error {
 		}
 		request.Remove = append(request.Remove, uint32(index))
 	}
+	w.mu.Lock()
+	for _, index := range indexes {
+		delete(w.watched, index)
+		delete(w.unread, index)
+	}
+	w.mu.Unlock()
 	return w.send(request)
 }
 

@@ -233,3 +233,20 @@ func TestTheGoClientsWatcherFailsWhenItsNodeFallsSilent(t *testing.T) {
 		}
 	})
 }
+
+func TestTheGoClientsWatcherGivesNoAnswerForARemovedCheck(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
+		w := must.Get(goClientOf(t, cluster.Nodes[0], testcluster.Key).WatchChecks(t.Context()))
+		defer w.Close()
+		check := client.Check{Resource: client.Object{Type: "doc", ID: "plan"}, Permission: "view", Subject: client.Object{Type: "user", ID: "ana"}}
+		unread := must.Get(w.Add(check))
+		time.Sleep(time.Second)
+		must.Do(w.Remove(unread))
+		must.Do(w.Remove(must.Get(w.Add(check)))) // Its answer is on its way.
+		kept := must.Get(w.Add(check))
+		time.Sleep(time.Second)
+		if got := must.Get(w.Next()); len(got) != 1 || got[0].Index != kept {
+			t.Errorf("the answers are %v, want one for the check %d", got, kept)
+		}
+	})
+}
