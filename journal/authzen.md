@@ -23,3 +23,7 @@ We built only the first, so there are no figures for the others.
 - `{"type": "user", "id": "*"}` among the results would read as everybody, bans included. The wildcard goes in the context, with its exceptions.
 
 `/openapi.json` is made from the descriptors that route the calls. The file that authzed-go ships describes services that we do not serve, and lacks ours.
+
+## Details that the manual leaves out
+
+- A misplaced token of SpiceDB's is noticed only in a field with `token` or `zookie` in its name.

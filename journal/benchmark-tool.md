@@ -54,3 +54,17 @@ each group as holding the user or not. A test compares the two on small data wit
 tuples took 15.6 s on 8 cores, nearly all cache misses, and 7.4 s once the checks were sorted by user.
 
 **SpiceDB on a mesh** had grown to 83 GB after four lookups that timed out, with `GOGC=1600`, when the kernel ended it. `spicedb.sh` now bounds it.
+
+## Details that the manual leaves out
+
+For runs with faults, `--failover` follows the nodes' health, and `--retry` sends a refused check to another node once. A check that is retried still counts as failed.
+
+In the meshes and `bindings`, the verifier finds the user's groups and grants by a plain climb through every edge, and gives the reference those.
+
+Each generator writes to every region, so its write latencies include the trip there. Verification never compares two machines' clocks. Give `merge` an `--endpoint`, so that it reads the commits that no record holds, such as an earlier run's writes that were held up. Without one, merge every run in order, with one state directory.
+
+| Command | Cores | Judged | What runs |
+|---|---|---|---|
+| `region.sh` | 12 | 6 of 12 minutes | Four nodes, 40 million tuples, 400,000 checks and 20,000 writes a second |
+| `region.sh compare` | 12 | 3 of 5 minutes | The same with 20 million tuples and a smaller delta, to compare two commits |
+| `region.sh small` | 4 | 30 of 80 seconds | Two nodes, 2 million tuples, 100,000 checks and 10,000 writes a second, to try a change |

@@ -57,3 +57,9 @@ A new schema ends such a save, and now a new track does too. That was found by r
 - A node with no room for subjects, as in a wide cell, does not climb beyond groups.
 - A check whose subject is a userset is walked.
 - Edits are folded after about 5 s. Until then a check passes over all of a record's edits, so writing 30,000 shares at once slows that folder's checks for that long.
+
+## Details that the manual leaves out
+
+- The climb ignores conditions and bans, and follows a quarter as many links as the descent has. Once the climb is complete, the descent keeps to the sets that the climb reached.
+- That climb needs a link from each table to its catalogue, which a tree of ordinary folders would never use. So a node reads those links the first time that a check has to go down through a thousand objects.
+- It keeps them with the subjects' memberships, and only if there is room for both.

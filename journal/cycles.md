@@ -31,3 +31,8 @@ These were weighed by argument and small cases. Only the last was built, since t
 
 The first statement of the semantics had every arrow skip subjects whose type lacks the target. SpiceDB's source shows that
 `.all()` is false then, and also when a relationship's caveat is false. Skipping would have allowed more than SpiceDB does.
+
+## Details that the manual leaves out
+
+- The error for a cycle through an exclusion names only its types and relations if the cycle is over 1,000 levels away.
+- Two exclusions cancel, so a dead arrow as the `c` of `a - (b - c)` does not widen access, and is accepted.

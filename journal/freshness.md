@@ -76,3 +76,25 @@ How long a relay's child lacks an acknowledged write, with 40 nodes in the regio
 
 A dead relay costs nothing because its connection closes, and the switch fits inside the held acknowledgement. The
 others wait for the next probe, or for the node's next write, whose answer is a witness too.
+
+## Details that the manual leaves out
+
+A cursor that does not suit its request gets `FAILED_PRECONDITION`.
+
+| The request has | Its cursor must come from |
+|---|---|
+| Nothing | For a read or export, any request. For a lookup, one with nothing or `minimize_latency` |
+| `minimize_latency` | A request with the same, or with nothing |
+| `fully_consistent` | A request with the same |
+| `at_least_as_fresh` | A request with the same. For a read or export, its snapshot must hold this request's token |
+| `at_exact_snapshot` | Any request that was answered at that snapshot |
+
+`fully_consistent` waits for a revision whose time is at most a second old.
+
+| Event | Effect on checks |
+|---|---|
+| An election | None, if it takes under about 4 s |
+| The region's voter is killed, freezes or is cut off | Its nodes turn to the next nearest voter within about 2 s. For a second, a check with a new token may wait about 100 ms |
+| A node is paused for over 5 s, or its wall clock jumps forward by over 4 s | It refuses checks until its next proof |
+| A node's clock stops or runs slow | The answer to the next probe shows the loss, and the node dates its proofs back. Until then it trusts its old proof |
+| On Linux, a node's virtual machine is frozen | The node reads the hardware clock after each batch of calls has arrived. If by that clock the proof may have lapsed, or if that clock fails, the calls wait for a probe |

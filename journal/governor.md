@@ -181,3 +181,7 @@ In the first and third runs the host withheld 3 to 4% of the 32 cores' time, and
 
 **These runs have no figures from before the governor beside a crowd.** By mistake, 6c22bb9 was run with its own script, which knows no crowds. Beside nothing, and so on an emptier machine, it had a p99 of 2.46, 2.30 and 2.07 ms,
 and 51,405, 52,380 and 60,033 checks a CPU-second against 42,320, 53,077 and 48,795. That neither shows nor rules out a cost to plain checks.
+
+## Details that the manual leaves out
+
+- A merge that has plenty of time takes at most an eighth of a busy node's cores, even if more are idle. That leaves the rest to other processes on the machine, such as a voter.

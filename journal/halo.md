@@ -88,3 +88,7 @@ Each was planted alone, and `TestSubproblemSeeds` ran at its default seed. The t
 
 - A large import that outweighs the halo, or a log that no longer reaches the file, has every list read again. Checks take more rounds meanwhile.
 - Only 63 types can be in a halo.
+
+## Details that the manual leaves out
+
+- A node saves the whole halo again after a new schema or an import, and once there has been a change for every 16 lists. You may delete the file and the directory at any time.

@@ -82,3 +82,7 @@ later try was refused, if its precondition comes true again. It is still saved a
 
 Keys belong to the name of the client key. With one namespace, two services that both count from 1 would have a revocation taken for a repeat and dropped,
 and could probe each other's keys. The secret would be the wrong owner, because replacing it would forget the keys.
+
+## Details that the manual leaves out
+
+- `"k"`, as the IETF draft writes it, and `k` are the same key. An empty key is refused.

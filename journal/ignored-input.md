@@ -51,3 +51,10 @@ An arrow whose target exists on only some of the types is left alone: that is ho
 The rule is not in `Compile`, which also opens stored schemas. For restores there were three ways: refuse, though a backup's checksum
 forbids mending it; rewrite the arrow to `nil`, which hides the mistake from `pemba validate`; or mark the write with the header `pemba-restore`.
 The last restores exactly what was saved. It also lets the random schemas of the property tests stay as they were.
+
+## Details that the manual leaves out
+
+- Over HTTP, text after a call's only message and a change with no body give status 400. An unset value is written as `null`.
+- In a Watch, metadata that an earlier release stored past the limit on nesting has `null` in place of what lies deeper.
+
+- A number from 2^53 up is refused wherever the caveat can read it, except as a `double`. As in SpiceDB, the number 2^63 means the largest `int`, and 2^64 the largest `uint`. JSON is refused if it has an integer that a floating-point number would round, whatever the parameter's type.

@@ -55,3 +55,13 @@ A leader hands over to a voter whose cost is 20 ms lower for 3 s, and costs came
 include queues. us-east and eu-west cost exactly the same, so 20 ms of steady queueing on the leader's machine hands the lead over; then the new leader's machine is the busy one. That
 would give changes in pairs. `TestABusyLeaderKeepsTheLead` fails on 96acf78. Costs now use the least round trip of five to ten minutes. A voter that cannot reach the others still yields in seconds.
 Voters now log why they stand or hand over, so that the next such run can tell.
+
+## Details that the manual leaves out
+
+A proposal's weight is its bytes, and 128 more for each update.
+
+| Lane | Weight | A write waits at most |
+|---|---|---|
+| Small | Up to 8 KiB, or about 35 updates | 15 s |
+| Medium | Up to 1 MiB | 15 s |
+| Large | Any. A proposal may take 48 MiB | 1 min |

@@ -45,3 +45,21 @@ So a tight limit costs latency. We did not find how that divides between the sma
 
 Still open: one large call of each kind may overdraw the budget for requests by up to 1 GiB, and the ids and keys that the log has promised to keep grow with
 the rate of writes, whatever the voter's size. Neither is in the sum.
+
+## Details that the manual leaves out
+
+| Share of `--memory` | Use |
+|---|---|
+| A sixteenth, up to 8 MiB | Pebble's block cache and write buffers |
+| A sixteenth, and as much again up to 128 MiB, or twice that under heavy writes | The delta, which holds the writes that have not been merged |
+| Seven eighths of the rest | The skeleton, any halo, and then the node's own lists |
+| What those leave | Copies of lists |
+
+| In that limit | Gets |
+|---|---|
+| The program itself | 80 MiB |
+| A voter | Half, or an eighth in `pemba serve`, up to 480 MiB |
+| `--memory` | By default half of a machine, or all that fits under a cgroup's limit. A value that does not fit is lowered with a warning |
+| Requests | All that is left |
+
+If the cgroup's limit cannot be read, a node needs `--memory`, and a voter takes the least that it can.

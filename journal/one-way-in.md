@@ -75,3 +75,7 @@ We expected the code to shrink, and it did not. These counts leave out tests.
 | All | 1,335 | 1,189 |
 
 The split's 147 further lines are the declarations of its types, and their assembly. The rest comes out even: the copies of admission were short, because each left something out.
+
+## Details that the manual leaves out
+
+- A handler decodes its request only after admission. A fast path scans the request first. A call that a peer hands over has already been judged and charged by that peer.

@@ -51,3 +51,7 @@ With memory and page cache capped, one node with 100 million tuples answered abo
 (`--memory 45MiB`, page cache free) showed why. A check needed 4.3 lists from disk, because a tenth of the memory does not hold even the groups and upper folders. Each read then cost over 100 µs,
 since the store's index did not fit its cache either, and each block that it loaded was garbage for the collector. Tuning will not close a factor of 25. It needs the lists themselves in
 a flat file with one read each, and a far denser form for groups with no subgroups, which cost 48 bytes each to say nothing.
+
+## Details that the manual leaves out
+
+- Once no holder of a slot has answered for 4 s, a node refuses the checks that need it within about 1 s. A refusal that took longer has the reason `HOLDERS_UNREACHABLE`.

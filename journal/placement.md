@@ -42,3 +42,7 @@ record makes the target current once its owners report everything on disk. So:
 - the rule that a source drops a slot only after the destination has it is checked in one place.
 
 The cost is that a cell's sources free no space, and shed no load, until the whole move is complete.
+
+## Details that the manual leaves out
+
+- A connection in use is closed after about 5 s of silence. One node of each region surveys the others every 2 s, and proposes the moves of slots and the trimming of the log.

@@ -266,3 +266,13 @@ With no relay, three alternate runs had medians of 2.23, 2.15 and 2.11 ms before
 
 We then gave each packet a random delay, of 0.5 ms plus a log-normal part with a median of 0.75, and kept each connection in order. That looked like the real machines: a median of 6.4 ms, 16 checks in a packet, and 11% hedged.
 The proxy's own waits stayed as above. Its p99 was 17 ms and the floor's 22, so with such a network the tail is the network's.
+
+## Details that the manual leaves out
+
+- A gRPC header that is not printable ASCII cannot be passed on. It is left out, or the call is refused if a node would act on it.
+- `pemba local` accepts whatever routing key is in `PEMBA_ROUTING_KEY`, unless you give it a key file.
+- A key that has just been added to the nodes may be refused for a second longer through the proxy.
+- A read over HTTP is tried on another node if it states a length of at most 256 KiB. Behind a balancer, it leaves a frozen node in a second or two. A method or a path that the proxy does not know is sent only once.
+- A response over HTTP that breaks off is reset, and never ends as a success. All keys move to another cluster together, and `/healthz` fails while the proxy refuses the cluster that answers.
+- Each key has its own connections, which close after an idle hour unless it is the last key.
+- With `hash-key`, matching an existing id takes about 2¹²⁸ hashes, divided by the number of objects.

@@ -69,3 +69,15 @@ warning in the manual. But revisions are dense, so the log would give the lost o
 ones would follow on and answer wrongly for ever. Skipping ahead would not help, since that node would still hold writes that others lack.
 Now the log marks the break and changes the name by which nodes know it, so running nodes stop. A starting node compares the time
 of its last record with the log's. `TestNodesThatHoldALostWriteStop` covers both.
+
+## Details that the manual leaves out
+
+| Voters | Can be down while the rest run | Must be up for one to restart | Must be up after all have stopped | Disks that may be old or empty |
+|---|---|---|---|---|
+| 1 | 0 | 1 | 1 | 0 |
+| 2 | 0 | 2 | 2 | 1 |
+| 3 | 1 | 3 | 3 | 1 |
+| 4 | 1 | 3 | 3 | 1 |
+| 5 | 2 | 4 | 5 | 2 |
+
+The table is for restarts that lose the watermark, such as reboots. It counts voters that have a vote, so three count as two, and five as four, while one is demoted. Two disks of five may be old even then, so all four must be up after all have stopped.

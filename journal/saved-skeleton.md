@@ -42,3 +42,10 @@ Each was planted alone. The package's own tests caught all seven.
 | Labels are not tested; the second stamp is not confirmed | Not run: a save takes no simulated time there |
 
 We first took some edges that broke the labels' rule after a restore for a bug. They had all expired, and had been dropped in one direction only, which no search can see.
+
+## Details that the manual leaves out
+
+- Saves average at most 16 MB a second.
+- A node that has no usable file, and would have to read over a million groups and folders, first asks up to four other nodes for a copy of their files. It judges a copy as it would its own.
+- The node reads the skeleton from its peers again if the files are damaged or belong to another history, if `--memory` has grown or no longer holds the skeleton, or if an upgrade has changed their format.
+- A `log_tail` of under 20 minutes or a nearly full disk can have the same effect.

@@ -56,3 +56,11 @@ Most of the time is every node's preparing of the new schema. The merge alone to
 It now does, under one idempotency key, and in two further rounds all twenty survived. Preparing only what a change touches would remove the cause, and was not built.
 
 We also stored a whole schema in its mended form, which the simulator's comparison of the log with each request caught. It is stored as it was sent again.
+
+## Details that the manual leaves out
+
+- The text of every other declaration stays as it is, byte for byte. The team's declarations are kept together, where its first declaration was.
+- Calls that only read ignore the header. Any other change refuses it with `INVALID_ARGUMENT`.
+- A node of version 6 ignores `Pemba-Schema-Read-At`. So until `pemba status` shows format 6, upgraded nodes refuse the header with `UNIMPLEMENTED`. `pemba schema write`, an upgraded proxy and the Go client ask a node first, and refuse in the same way without sending the write.
+- Another client that calls a node of version 6 directly has its write made unconditionally. It can tell, because only a response that heeded the header has `Pemba-Schema-Checked: true` (over HTTP, `Grpc-Metadata-Pemba-Schema-Checked`).
+- A write of the same text may count as a change for a conditional write.

@@ -27,3 +27,9 @@ An answer that is conditional under both schemas may be so on different conditio
 One run on a busy machine, with a million `quillhouse` tuples, dropped `parent->view` from `doc#view`. In its minute it examined 46,453 documents, for 550 CPU-seconds and 1.1 GB. That is 12 ms a document,
 where we had guessed under one. We did not profile it. The likely cause is that a user is in 18 groups, so few users share a class, and each class grounds the whole circuit twice.
 Grounding once for an object and solving for 64 classes at a time would be the next step.
+
+## Details that the manual leaves out
+
+- `user:*` stands for the users whom only a wildcard reaches. A set such as `team:eng#member` is compared only where a relationship names it. An answer that depends on a request's context "may" change, which counts as a change.
+- Exit status 3 includes the removal of a form of subject that could be assumed.
+- In a validation file, a subject that no grant names, as with `self` or an exemption from a ban, is listed with the key itself.

@@ -88,3 +88,10 @@ Flipping bits in each file found two more:
 - A damaged manifest is read as one torn by a crash, and the database may open with tables missing. Rows would be absent below the
   applied revision, and an absent ban allows. A seal now records how much of the manifest was synced.
 - With a damaged table that the write-ahead log names, `Open` never returned. Ingested tables now bypass that log.
+
+## Details that the manual leaves out
+
+- Repeated reads by an id's prefix make the node sort a type's ids into an index in memory, which lasts until the next merge or restart.
+- A busy node stages and commits four imports at a time, and further imports wait.
+- Once other deletions are refused, revocations are rationed to about 20 small ones a second, after a first 8 MiB.
+- If the voters are that full, any other request with an `Idempotency-Key` gets `UNAVAILABLE`, since the log has no room to say whether it was saved before.

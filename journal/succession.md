@@ -54,3 +54,11 @@ The three adapted scripts are as strict as their originals, and two are stricter
 The same tester ran real processes. A proxy followed no old copy after 13 kinds of call that gave it a token. Proxies of both versions resumed after a rolling upgrade, a full stop, and a power cut amid an upgrade.
 Four runs of three voters, 30 minutes in all, had swaps, rival swaps, removals, wrong clocks, kills, pauses and power cuts under load. They recorded 67,000 writes and 372,000 answers, and a checker found none lost or wrong.
 It found [a pin that accepted a replaced restore](bugs/pin-accepts-replaced-restore.md), and [a power cut that was taken for a move](bugs/power-cut-taken-for-move.md).
+
+## Details that the manual leaves out
+
+- A client goes on with its own cluster after a restart once no node from before the restart answers. It refuses a cluster after `pemba restore`, `pemba voter move` or `--accept-loss`, and copied folders after `pemba voter rollback` or an override, even if they have every write.
+- A promotion needs `--replaces` for the original of a promoted restore, for `pemba serve` on an emptied folder, for a second restore of one backup, and for a backup or a copy from before the original's own last promotion.
+- If a pin does not end in `-00000000`, a restore counts only if its promotion named the pin with `--replaces`, since its backup may be older than that ID.
+
+- A move, a rollback or an accepted loss also ends any promotion before it, so a staging copy does not inherit one.

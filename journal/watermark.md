@@ -115,3 +115,14 @@ For each voter that is left in an outage, a rule can survive its restart *withou
 | The silent voter was only cut off, and returns after another is lost | Waits | Resumes |
 
 The last row needs a long partition, a second site lost during it, and the first to return sooner. Each of the others needs one outage and one ordinary event, and the manual promises them. So [that wait](bugs/demoted-voter-cannot-stand-in.md) remains.
+
+## Details that the manual leaves out
+
+A snapshot of a running machine does bring the watermark back. So the voter still listens for 1.5 s, and takes the word of every voter that answers. It loses its proof if:
+
+- another voter has seen a longer log on its disk, or a later process under its name;
+- the wall clock or the hardware clock has jumped by over 3 s since the last process started;
+- anything but the voter has written the file, or its folder is a copy;
+- its process was gone or paused for 15 s. An override waits that out, since the voters that it passes over may never hear of a replacement.
+
+- If you must restart another voter meanwhile, and it would lose its watermark, first wait about 30 s, until status says that a voter is demoted. The cluster then resumes by itself after the restart, unless you reboot or move that voter's machine.
