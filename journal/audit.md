@@ -69,9 +69,8 @@ So the count is taken afterwards, from the record and the snapshot before it, an
   - A change that was made while the voters' clocks were in doubt may lie on either side of the time. `pemba audit` marks such a change, and sets `time_in_doubt` in its JSON.
   - The log's time was ahead of the clocks at some later moment, or was over 5 s ahead of the machine that took the backup, or a backup ends in the future.
   - The time is from before the cluster or its continuous backup reached format 5, since older changes do not show a doubt. Once that upgrade is older than the history, a time between it and the voters' next election may be refused too.
-- An undo applies only what it showed. So `--apply` refuses a period that is given by its age or has no end, unless the period can have had only one write, which is not itself an undo. Do this instead:
+- An undo applies only what it showed. So `--apply` refuses a period that is given by its age or has no end, unless the period can have had only one write, which is not itself an undo.
 - An `--until` time that has yet to come is refused, even in a preview.
-- So the undo refuses, unless you pass `--in-parts`, wherever one check could read both a part that would give access and such a part that is left out. You can always bring back Ana without Bob, unless a wildcard, a group or a parent is involved.
-- It also refuses a selection that begins after the first round of a partial deletion.
+- An undo of a part of a change refuses, unless you pass `--in-parts`, wherever one check could read both a part that would give access and such a part that is left out. You can always bring back Ana without Bob, unless a wildcard, a group or a parent is involved. It also refuses a selection that begins after the first round of a partial deletion.
 - A voter that is new or has lost its disk copies the trail from the others, newest first, as far as it has room. Until then it fails `/healthz`, and a new voter gets no vote unless it replaces a voter that is down.
-- A voter that you are removing does not leave while it may have the only copy. If a copy keeps failing, see A voter cannot finish a copy.
+- A voter that you are removing does not leave while it may have the only copy.

@@ -62,9 +62,3 @@ For runs with faults, `--failover` follows the nodes' health, and `--retry` send
 In the meshes and `bindings`, the verifier finds the user's groups and grants by a plain climb through every edge, and gives the reference those.
 
 Each generator writes to every region, so its write latencies include the trip there. Verification never compares two machines' clocks. Give `merge` an `--endpoint`, so that it reads the commits that no record holds, such as an earlier run's writes that were held up. Without one, merge every run in order, with one state directory.
-
-| Command | Cores | Judged | What runs |
-|---|---|---|---|
-| `region.sh` | 12 | 6 of 12 minutes | Four nodes, 40 million tuples, 400,000 checks and 20,000 writes a second |
-| `region.sh compare` | 12 | 3 of 5 minutes | The same with 20 million tuples and a smaller delta, to compare two commits |
-| `region.sh small` | 4 | 30 of 80 seconds | Two nodes, 2 million tuples, 100,000 checks and 10,000 writes a second, to try a change |

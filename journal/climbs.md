@@ -61,5 +61,4 @@ A new schema ends such a save, and now a new track does too. That was found by r
 ## Details that the manual leaves out
 
 - The climb ignores conditions and bans, and follows a quarter as many links as the descent has. Once the climb is complete, the descent keeps to the sets that the climb reached.
-- That climb needs a link from each table to its catalogue, which a tree of ordinary folders would never use. So a node reads those links the first time that a check has to go down through a thousand objects.
-- It keeps them with the subjects' memberships, and only if there is room for both.
+- With `see = reader + child->see` over catalogues of tables, the climb needs a link from each table to its catalogue, which a tree of ordinary folders would never use. So a node reads those links the first time that a check has to go down through a thousand objects. It keeps them with the subjects' memberships, and only if there is room for both.

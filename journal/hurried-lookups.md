@@ -52,6 +52,6 @@ That the walk in depth could share the end of one queue with the walk in breadth
 
 ## Details that the manual leaves out
 
-- Once a lookup has read about a thousand groups and folders more than its results account for, it stops keeping to that order. It then also goes straight down to some resources, and counts the objects of the type.
+- Once a lookup has read about a thousand groups and folders more than its results account for, it stops listing the nearest first. It then also goes straight down to some resources, and counts the objects of the type.
 - If the type has few objects, the lookup checks each of them and reads no further. The order still depends only on the snapshot, so cursors work on any node.
 - If LookupSubjects would read many groups and folders, and the relations behind the permission name few subjects of the type, it checks each of those subjects instead.

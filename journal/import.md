@@ -91,13 +91,13 @@ their slots for it. An import also empties every node's cache, where it could sp
 
 ## Details that the manual leaves out
 
-- It may be UTF-8, or UTF-16 with a byte order mark. A name that ends in `.gz` is unzipped, and `-` is standard input. Blank lines are skipped, and so are `//` comments outside tables.
-- Files are sent in *parts* of about 500,000 rows, which the nodes keep until the commit. That is called *staging*. A resumed run sends only the parts that are missing, provided that its key has the same types as before.
+- Blank lines are skipped, and so are `//` comments outside tables.
+- A resumed run sends only the missing parts, provided that its key has the same types as before.
 - A row that exists already, or that repeats a row of another part, is found only once all the parts are staged.
 - Each run keeps a *note* of its progress in `pemba/` in your cache directory, or in `.pemba/` if you have none. `--resume` takes up the note of the last run with the same file names.
 - A name cannot be given to a run that began without a name. So with `--resume` and no note, a new name is refused if a run with no name has imported the same rows.
-- An import that does not fit on some node is refused with `RESOURCE_EXHAUSTED`, and nothing is imported. If a commit is refused while space is short, the next run may have to send all its parts again.
-- While other parts of the same load remain, the space comes back only on Linux, with a file system that can make holes in files, as ext4 and XFS can.
+- If a commit is refused while space is short, the next run may have to send all its parts again.
+- While other parts of the same load remain, the space of removed parts comes back only on Linux, with a file system that can make holes in files, as ext4 and XFS can.
 - A stream that is never committed is removed at once if possible, and otherwise after 30 minutes.
 - A stream that loses a race with another CREATE gives `ALREADY_EXISTS`. Rows that cannot be stored in enough regions give `UNAVAILABLE`, or `FAILED_PRECONDITION` if too few regions have nodes at all. Retry it as any write.
 - If a node was down while some parts of a divided import were staged, the commands send those parts again if they can all read their files again. Otherwise the node fetches its share after the commit.

@@ -55,7 +55,7 @@ the rate of writes, whatever the voter's size. Neither is in the sum.
 | Seven eighths of the rest | The skeleton, any halo, and then the node's own lists |
 | What those leave | Copies of lists |
 
-| In that limit | Gets |
+| In a process's limit | Gets |
 |---|---|
 | The program itself | 80 MiB |
 | A voter | Half, or an eighth in `pemba serve`, up to 480 MiB |

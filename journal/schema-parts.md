@@ -59,8 +59,8 @@ We also stored a whole schema in its mended form, which the simulator's comparis
 
 ## Details that the manual leaves out
 
-- The text of every other declaration stays as it is, byte for byte. The team's declarations are kept together, where its first declaration was.
-- Calls that only read ignore the header. Any other change refuses it with `INVALID_ARGUMENT`.
+- In the write of a part, the text of every other declaration stays as it is, byte for byte. The team's declarations are kept together, where its first declaration was.
+- Calls that only read ignore `Pemba-Schema-Read-At`. Any other change refuses it with `INVALID_ARGUMENT`.
 - A node of version 6 ignores `Pemba-Schema-Read-At`. So until `pemba status` shows format 6, upgraded nodes refuse the header with `UNIMPLEMENTED`. `pemba schema write`, an upgraded proxy and the Go client ask a node first, and refuse in the same way without sending the write.
 - Another client that calls a node of version 6 directly has its write made unconditionally. It can tell, because only a response that heeded the header has `Pemba-Schema-Checked: true` (over HTTP, `Grpc-Metadata-Pemba-Schema-Checked`).
 - A write of the same text may count as a change for a conditional write.

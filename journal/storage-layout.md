@@ -93,5 +93,5 @@ Flipping bits in each file found two more:
 
 - Repeated reads by an id's prefix make the node sort a type's ids into an index in memory, which lasts until the next merge or restart.
 - A busy node stages and commits four imports at a time, and further imports wait.
-- Once other deletions are refused, revocations are rationed to about 20 small ones a second, after a first 8 MiB.
+- Once a disk is so full that other deletions are refused, revocations are rationed to about 20 small ones a second, after a first 8 MiB.
 - If the voters are that full, any other request with an `Idempotency-Key` gets `UNAVAILABLE`, since the log has no room to say whether it was saved before.

@@ -124,5 +124,3 @@ A snapshot of a running machine does bring the watermark back. So the voter stil
 - the wall clock or the hardware clock has jumped by over 3 s since the last process started;
 - anything but the voter has written the file, or its folder is a copy;
 - its process was gone or paused for 15 s. An override waits that out, since the voters that it passes over may never hear of a replacement.
-
-- If you must restart another voter meanwhile, and it would lose its watermark, first wait about 30 s, until status says that a voter is demoted. The cluster then resumes by itself after the restart, unless you reboot or move that voter's machine.

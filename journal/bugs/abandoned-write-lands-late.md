@@ -75,5 +75,5 @@ HTTP has no standard deadline, and the gateway's `Grpc-Timeout` counts from the 
 ## Details that the manual leaves out
 
 - A node or proxy passes on no write whose caller it can see has gone, because the connection was closed or the call was cancelled. Nor does the log save a write after its gRPC deadline. That includes the time for which the write waited in a paused node or proxy, to within 50 ms, so a write that is sent to a process as it wakes may time out early.
-- But gRPC sends a deadline as a length of time, which cannot include the time before the request reached the machine that you called. The Go client and the proxy add that time themselves. And a caller with no deadline looks like one that still waits, if a balancer keeps its connection open.
-- Of several values, the earliest counts. The Go client adds a value to each try, a minute ahead of the log's own time, and begins it with `+` so that it counts even while the time is in doubt.
+- gRPC sends a deadline as a length of time, which cannot include the time before the request reached the machine that you called. The Go client and the proxy add that time themselves. And a caller with no deadline looks like one that still waits, if a balancer keeps its connection open.
+- The Go client adds a value of `Pemba-Not-After` to each try, a minute ahead of the log's own time, and begins it with `+` so that it counts even while the time is in doubt.

@@ -49,7 +49,3 @@ The command then asks the log, by an inquiry at that snapshot, until the answer 
 A [node that had left](left-node-writes-after-confirm.md) escaped this at first.
 
 **Tests.** `TestNoWriteOfAKeyIsSavedOnceItsRevocationIsConfirmed` fails if the command does not wait for the log. `TestARevocationIsConfirmedOnlyByEveryNode` covers nodes that were missed or are down.
-
-## Details that the manual leaves out
-
-- A node that you have removed is not asked. It makes no change from 15 s after its removal, and the command waits for that. If it was paused, it may still answer reads for 10 s after it wakes.
