@@ -119,3 +119,23 @@ All were put back. No known issue that is still true had been dropped. Of the ei
 
 The manual went from 65,100 words to 57,400, of which 10,100 are internals. **That still misses 40,000.** We found no further large repeats.
 Recovery, known issues, limits and promises alone take 10,000 words, and a user can meet each line of them.
+
+## A third cut
+
+With the changelog and the pages of version 7's features, the manual had grown to 75,100 words, by `git grep -h '' HEAD -- README.md CHANGELOG.md 'docs/*.md' | wc -w`.
+
+The test for each sentence was whether a reader must know it before acting. If the program explains a refusal when it arises, the page keeps one example, and the exact conditions go.
+
+| Step | Words |
+|---|---|
+| The changelog gives each old version a few lines of gains, and only the steps that still need doing. The faults of version 6 remain only where a user has something to repair | −5,700 |
+| Rulings of undo, imports, keys, paging, promotion, schema parts and the proxy, and the guide's repeats of other pages | −3,300 |
+| Thresholds and lists of packages in the internals | −1,700 |
+| Recovery became a page of its own, and it and Operating were reworded | −400 |
+
+About 3,000 of those words were moved, and not deleted. They are in the entries of their designs, under the heading "Details that the manual leaves out".
+
+That left 64,000 words, **which still misses 40,000.** A comparison of every pair of sentences found no further large repeat: nearly all close pairs were a glossary's definition, or a step that two procedures share.
+We did not move the workloads' tables or the internals out of `docs/`, since that would only change the count.
+
+Shortening the changelog had a cost. An independent tester (a model) then compared version 7 with version 6, and found eight upgrade steps to be missing or incomplete. Several had been stated only among the gains and the fixed faults, which had just been cut. So a change of behaviour must be written as a step.
