@@ -65,19 +65,15 @@ func Start(t testing.TB) *Server {
 	args := strings.Fields("server -dir . -ip 127.0.0.1 -ip.bind 127.0.0.1 -master.telemetry=false -master.volumeSizeLimitMB 256 -volume.max 64 " +
 		"-volume.minFreeSpace 0 -master.peers none -s3 -s3.config s3.json -s3.port.iceberg 0")
 	s := new(Server)
-	var held []net.Listener
+	var ports []string
 	for _, flag := range strings.Fields("master.port master.port.grpc volume.port volume.port.grpc filer.port filer.port.grpc s3.port.grpc s3.port") {
-		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
-		held, s.address = append(held, listener), &url.URL{Scheme: "http", Host: listener.Addr().String()}
-		args = append(args, "-"+flag, s.address.Port())
+		s.address = &url.URL{Scheme: "http", Host: reserve(t)}
+		ports, args = append(ports, s.address.Port()), append(args, "-"+flag, s.address.Port())
 	}
 	log := must.Get(os.Create(filepath.Join(dir, "log")))
 	defer log.Close()
 	cmd := exec.Command("weed", args...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.Env = dir, log, log, []string{"HOME=" + dir, "TMPDIR=" + dir}
-	for _, listener := range held {
-		listener.Close()
-	}
 	must.Do(cmd.Start())
 	ended := make(chan struct{})
 	go func() {
@@ -87,8 +83,8 @@ func Start(t testing.TB) *Server {
 	t.Cleanup(func() {
 		_ = cmd.Process.Kill()
 		<-ended
-		for _, listener := range held { // No flag moves these.
-			for _, socket := range must.Get(filepath.Glob(fmt.Sprintf("/tmp/seaweedfs-*-%d.sock", listener.Addr().(*net.TCPAddr).Port))) {
+		for _, port := range ports { // No flag moves these.
+			for _, socket := range must.Get(filepath.Glob("/tmp/seaweedfs-*-" + port + ".sock")) {
 				_ = os.Remove(socket)
 			}
 		}
@@ -101,6 +97,16 @@ func Start(t testing.TB) *Server {
 		}
 	}
 	return s
+}
+
+// reserve returns an address that SeaweedFS can listen on, which it does only after some seconds.
+// An open connection stays on the port, so the kernel gives it to no other process that asks for any free one.
+func reserve(t testing.TB) string {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	dialed, accepted := must.Get(net.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())
+	t.Cleanup(func() { _, _ = dialed.Close(), accepted.Close() })
+	return listener.Addr().String()
 }
 
 func (s *Server) takesWrites() bool {
