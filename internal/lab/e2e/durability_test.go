@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -35,11 +34,15 @@ func TestAcknowledgedWritesSurviveKillingEveryProcess(t *testing.T) {
 	second, manifest := startLocal(t, dir, "--base-port", base)
 	w.verify(t)
 
+	ended := map[string]func() bool{}
+	for _, p := range manifest.Nodes {
+		ended[p.Name] = watchExit(t, p.PID)
+	}
 	if output, code := second.signal(syscall.SIGINT); code != 0 {
 		t.Errorf("stopping gave exit code %d:\n%s", code, output)
 	}
 	for _, p := range manifest.Nodes {
-		if err := syscall.Kill(p.PID, 0); !errors.Is(err, syscall.ESRCH) {
+		if !ended[p.Name]() {
 			t.Errorf("%s outlived the cluster", p.Name)
 		}
 	}

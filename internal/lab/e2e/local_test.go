@@ -78,8 +78,9 @@ func TestOfficialClientsCrossRegions(t *testing.T) {
 	t.Run("a killed node restarts from its command", func(t *testing.T) {
 		victim := manifest.Nodes[len(manifest.Nodes)-1]
 		client := testcluster.Connect(t, victim.API, testcluster.Key)
+		ended := watchExit(t, victim.PID)
 		must(t, syscall.Kill(victim.PID, syscall.SIGKILL))
-		running.await("the node was gone", func() bool { return syscall.Kill(victim.PID, 0) != nil })
+		running.await("the node was gone", ended)
 		token := testcluster.Connect(t, here, testcluster.Key).MustWrite(testcluster.Touch(viewer(2, 2)))
 		startCommand(t, victim.Command).awaitServing(client)
 		if !client.MustAllow(wire.AtLeast(token), viewer(2, 2)) {

@@ -138,11 +138,13 @@ func (u *upgrade) stop(these ...local.Process) {
 		}
 		return p.PID
 	}
+	ended := map[string]func() bool{}
 	for _, p := range these {
+		ended[p.Name] = watchExit(u.T, pid(p))
 		must(u.T, syscall.Kill(pid(p), syscall.SIGTERM))
 	}
 	for _, p := range these {
-		u.await(p.Name+" to stop", func() bool { return syscall.Kill(pid(p), 0) != nil })
+		u.await(p.Name+" to stop", ended[p.Name])
 	}
 }
 

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -126,6 +127,16 @@ func (p *program) awaitServing(client *testcluster.Client) {
 		reply, _ := health.NewHealthClient(client.Conn).Check(p.t.Context(), &health.HealthCheckRequest{})
 		return reply.GetStatus() == health.HealthCheckResponse_SERVING
 	})
+}
+
+// watchExit returns a function that reports whether a running process has ended.
+// It follows the process and not its number, which a busy machine soon gives to another.
+func watchExit(t *testing.T, pid int) (ended func() bool) {
+	t.Helper()
+	process, err := os.FindProcess(pid)
+	must(t, err)
+	must(t, process.Signal(syscall.Signal(0)))
+	return func() bool { return errors.Is(process.Signal(syscall.Signal(0)), os.ErrProcessDone) }
 }
 
 // startLocal runs `pemba local` until it has written a manifest.

@@ -51,9 +51,9 @@ func TestRollingRestartFailsNoCheck(t *testing.T) {
 		if p.Role == local.RoleNode && p.Region != "us-east" {
 			continue // Such a node does nothing for this client.
 		}
-		before := answered.Load()
+		before, ended := answered.Load(), watchExit(t, p.PID)
 		must(t, syscall.Kill(p.PID, syscall.SIGTERM))
-		running.await(p.Name+" had stopped", func() bool { return syscall.Kill(p.PID, 0) != nil })
+		running.await(p.Name+" had stopped", ended)
 		startCommand(t, p.Command).await("the status was clean", func() bool {
 			_, code := start(t, "status", "--endpoint", home[0], "--key", testcluster.Key).wait()
 			return code == 0
