@@ -15,6 +15,7 @@ const (
 	// and otherwise by linkGain, or by firstLinkGain until the first cut.
 	echoInterval                     = 10 * time.Millisecond
 	linkCut, linkGain, firstLinkGain = 0.6, 1.04, 1.5
+	standingTime                     = 16 * time.Millisecond
 	// A sleep takes at least a millisecond, so a link may send what it has saved up in burstTime, and always one frame.
 	burstTime       = 2 * time.Millisecond
 	leastBurstBytes = 32 << 10
@@ -33,6 +34,7 @@ type Link struct {
 	echoing bool
 	// shortest is the round trip with no queue.
 	shortest time.Duration
+	late     time.Duration
 	// limited is set if the rate has held a sender back since the last echo. Otherwise there is no reason to raise it.
 	limited bool
 	gain    float64
@@ -69,11 +71,16 @@ func (l *Link) measure(ctx context.Context) {
 	if l.shortest == 0 || took < l.shortest {
 		l.shortest = max(took, 1)
 	}
+	if extra := took - l.shortest; extra > max(lateDelay, l.shortest/4) { // Between regions, the round trip varies by itself.
+		l.late, l.echoAt, l.gain = l.late+extra, began, linkGain
+	} else {
+		l.late = 0
+	}
 	bytesPerSecond := float64(l.limiter.Limit())
 	switch {
-	case took > l.shortest+max(lateDelay, l.shortest/4): // Between regions, the round trip varies by itself.
-		bytesPerSecond, l.gain = max(bytesPerSecond*linkCut, leastLinkRate), linkGain
-	case l.limited:
+	case l.late >= standingTime:
+		bytesPerSecond, l.late = max(bytesPerSecond*linkCut, leastLinkRate), 0
+	case l.late == 0 && l.limited:
 		bytesPerSecond *= l.gain
 	}
 	l.limited = false
