@@ -14,8 +14,11 @@ const (
 	// A link's round trip is taken once in each echoInterval. Its rate is then multiplied by linkCut if that was late,
 	// and otherwise by linkGain, or by firstLinkGain until the first cut.
 	echoInterval                     = 10 * time.Millisecond
-	linkCut, linkGain, firstLinkGain = 0.6, 1.04, 1.5
-	standingTime                     = 16 * time.Millisecond
+	linkCut, linkGain, firstLinkGain = 0.7, 1.04, 1.15
+	// That round trip is the shortest of up to echoCount echoes, which begin echoGap apart. It is late if all are
+	// delayed by over queueDelay. A queue or a long stall does that, and jitter seldom does (journal/refill-jitter.md).
+	echoCount, echoGap = 8, time.Millisecond
+	queueDelay         = 2 * time.Millisecond
 	// A sleep takes at least a millisecond, so a link may send what it has saved up in burstTime, and always one frame.
 	burstTime       = 2 * time.Millisecond
 	leastBurstBytes = 32 << 10
@@ -34,7 +37,6 @@ type Link struct {
 	echoing bool
 	// shortest is the round trip with no queue.
 	shortest time.Duration
-	late     time.Duration
 	// limited is set if the rate has held a sender back since the last echo. Otherwise there is no reason to raise it.
 	limited bool
 	gain    float64
@@ -52,16 +54,45 @@ func (l *Link) Sent(ctx context.Context, sizeBytes int) error {
 	l.limited = l.limited || l.limiter.Tokens() < float64(sizeBytes)
 	if !l.echoing && !time.Now().Before(l.echoAt) {
 		l.echoing = true
-		go l.measure(ctx)
+		go l.measure(ctx, l.prompt())
 	}
 	l.mu.Unlock()
 	return l.limiter.WaitN(ctx, sizeBytes)
 }
 
-func (l *Link) measure(ctx context.Context) {
+// prompt returns the longest round trip that shows no queue. The caller holds mu.
+func (l *Link) prompt() time.Duration {
+	return l.shortest + max(queueDelay, l.shortest/4) // Between regions, the round trip varies by itself.
+}
+
+// shortestEcho returns the shortest round trip of echoCount echoes, or the first that is prompt. The echoes overlap,
+// since a queue would grow while each waited for the last.
+func (l *Link) shortestEcho(ctx context.Context, prompt time.Duration) (time.Duration, error) {
+	type reply struct {
+		took time.Duration
+		err  error
+	}
+	replies := make(chan reply, echoCount)
+	for i := range time.Duration(echoCount) {
+		timer := time.AfterFunc(i*echoGap, func() {
+			began := time.Now()
+			err := l.echo(ctx)
+			replies <- reply{time.Since(began), err}
+		})
+		defer timer.Stop()
+	}
+	shortest := <-replies
+	for left := echoCount - 1; left > 0 && shortest.err == nil && shortest.took > prompt; left-- {
+		if next := <-replies; next.took < shortest.took {
+			shortest = next
+		}
+	}
+	return shortest.took, shortest.err
+}
+
+func (l *Link) measure(ctx context.Context, prompt time.Duration) {
 	began := time.Now()
-	err := l.echo(ctx)
-	took := time.Since(began)
+	took, err := l.shortestEcho(ctx, prompt)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.echoing, l.echoAt = false, began.Add(echoInterval)
@@ -71,16 +102,11 @@ func (l *Link) measure(ctx context.Context) {
 	if l.shortest == 0 || took < l.shortest {
 		l.shortest = max(took, 1)
 	}
-	if extra := took - l.shortest; extra > max(lateDelay, l.shortest/4) { // Between regions, the round trip varies by itself.
-		l.late, l.echoAt, l.gain = l.late+extra, began, linkGain
-	} else {
-		l.late = 0
-	}
 	bytesPerSecond := float64(l.limiter.Limit())
 	switch {
-	case l.late >= standingTime:
-		bytesPerSecond, l.late = max(bytesPerSecond*linkCut, leastLinkRate), 0
-	case l.late == 0 && l.limited:
+	case took > l.prompt():
+		bytesPerSecond, l.gain = max(bytesPerSecond*linkCut, leastLinkRate), linkGain
+	case l.limited:
 		bytesPerSecond *= l.gain
 	}
 	l.limited = false

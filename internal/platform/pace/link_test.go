@@ -2,6 +2,8 @@ package pace
 
 import (
 	"context"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -29,26 +31,55 @@ func (w *wire) send(sizeBytes int) time.Duration {
 	return queued
 }
 
-func TestALinkFillsAWireOfAnySpeedWithoutALongQueue(t *testing.T) {
-	const frameBytes, seconds = 16 << 10, 5
-	for _, bytesPerSecond := range []int{6 << 20, 100 << 20} {
-		synctest.Test(t, func(t *testing.T) {
-			w := &wire{bytesPerSecond: bytesPerSecond, roundTrip: 300 * time.Microsecond}
-			link := NewLink(func(context.Context) error {
-				time.Sleep(w.roundTrip + w.send(0))
-				return nil
-			})
-			var waits []time.Duration
-			for end := time.Now().Add(seconds * time.Second); time.Now().Before(end); {
-				waits = append(waits, w.send(frameBytes))
-				must.Do(link.Sent(t.Context(), frameBytes))
-			}
-			slices.Sort(waits)
-			used, wait := float64(len(waits)*frameBytes)/seconds/float64(bytesPerSecond), waits[len(waits)*98/100]
-			if used < 0.7 || wait > 8*time.Millisecond {
-				t.Errorf("at %d bytes a second it used %.2f of the wire, and queued for %v", bytesPerSecond, used, wait)
-			}
-			time.Sleep(time.Second)
+// fill sends through a link for five seconds. Each echo is also delayed by what extra returns for the time since the start.
+// It returns the share of the wire that was used, and how long the frames queued at the 98th percentile.
+func fill(t *testing.T, bytesPerSecond int, extra func(elapsed time.Duration) time.Duration) (used float64, wait time.Duration) {
+	const frameBytes, echoBytes, seconds = 16 << 10, 64, 5
+	synctest.Test(t, func(t *testing.T) {
+		w, began := &wire{bytesPerSecond: bytesPerSecond, roundTrip: 300 * time.Microsecond}, time.Now()
+		link := NewLink(func(context.Context) error {
+			time.Sleep(w.roundTrip + w.send(echoBytes) + extra(time.Since(began)))
+			return nil
 		})
+		var waits []time.Duration
+		for time.Since(began) < seconds*time.Second {
+			waits = append(waits, w.send(frameBytes))
+			must.Do(link.Sent(t.Context(), frameBytes))
+			time.Sleep(time.Nanosecond) // An echo and a frame never race, so every run is the same.
+		}
+		slices.Sort(waits)
+		used, wait = float64(len(waits)*frameBytes)/seconds/float64(bytesPerSecond), waits[len(waits)*98/100]
+		time.Sleep(time.Second)
+	})
+	return used, wait
+}
+
+// stalls holds everything for the first part of each period.
+func stalls(length, period time.Duration) func(time.Duration) time.Duration {
+	return func(elapsed time.Duration) time.Duration { return max(length-elapsed%period, 0) }
+}
+
+func TestALinkFillsAWireOfAnySpeedWithoutALongQueue(t *testing.T) {
+	for name, jitter := range map[string]func(time.Duration) time.Duration{
+		"no jitter":    func(time.Duration) time.Duration { return 0 },
+		"short stalls": stalls(5*time.Millisecond, 13*time.Millisecond),
+		// A round trip has a median of 2 ms and a p99 of 7.8, as it had between virtual machines.
+		"random jitter": func(elapsed time.Duration) time.Duration {
+			random := rand.New(rand.NewPCG(1, uint64(elapsed)))
+			return time.Duration(float64(1700*time.Microsecond) * math.Exp(0.64*random.NormFloat64()))
+		},
+	} {
+		for _, bytesPerSecond := range []int{6 << 20, 100 << 20} {
+			used, wait := fill(t, bytesPerSecond, jitter)
+			if used < 0.7 || wait > 8*time.Millisecond {
+				t.Errorf("with %s, at %d bytes a second it used %.2f of the wire, and queued for %v", name, bytesPerSecond, used, wait)
+			}
+		}
+	}
+}
+
+func TestALinkYieldsToLongStalls(t *testing.T) {
+	if used, _ := fill(t, 100<<20, stalls(30*time.Millisecond, 100*time.Millisecond)); used > 0.1 {
+		t.Errorf("it used %.2f of the wire", used)
 	}
 }
