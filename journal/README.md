@@ -196,6 +196,7 @@ Programs that served one entry, such as `tools/blame`, `tools/hoard`, `tools/lar
 | [Scans of rows that are often rewritten](rewritten-rows.md) | Current |
 | [How long records wait for the disk](disk-batches.md) | Current |
 | [Refilling a slot while the log goes on](refill.md) | Current, but [import-rows](import-rows.md) changed what a missed import costs |
+| [Telling a queue from jitter](refill-jitter.md) | Current |
 | [The layout of the store, and the cost of a cold read](storage-layout.md) | Superseded by [segments](segments.md) |
 | [Compaction under steady writes](compaction-under-writes.md) | Superseded by [delta](delta.md) |
 | [Copying slots beside checks](gentle-copying.md) | Superseded in its pacing by [governor](governor.md) |

@@ -83,7 +83,7 @@ They sent 400,000 checks and 20,000 keyed writes a second for ten minutes, with 
 | The refill | Its slots took 474 s, and it was at rest after 531, which is 50 s after the run's end. **So no check was measured on the refilled node** |
 
 The refill averaged about 21 MB a second. Dumps of the sender's goroutines showed nearly all of them waiting for `pace.Link`, which slows a copy whenever an echo is 3 ms late. This network does that by itself: the floor's p99 was 5.8 ms above its median.
-At that rate 30 billion would take 15 hours. A link should compare echoes with those of a time when it sends nothing. That was not built, since only another run could judge it.
+At that rate 30 billion would take 15 hours. A link has since learnt to [tell a queue from jitter](refill-jitter.md), but this run has not been repeated.
 
 The run found [a bug](bugs/copy-outlasted-by-a-save.md): the new node threw away the skeleton that it had copied.
 
