@@ -73,8 +73,8 @@ func (l *Link) shortestEcho(ctx context.Context, prompt time.Duration) (time.Dur
 		err  error
 	}
 	replies := make(chan reply, echoCount)
-	for i := range time.Duration(echoCount) {
-		timer := time.AfterFunc(i*echoGap, func() {
+	for i := range echoCount {
+		timer := time.AfterFunc(time.Duration(i)*echoGap, func() {
 			began := time.Now()
 			err := l.echo(ctx)
 			replies <- reply{time.Since(began), err}
