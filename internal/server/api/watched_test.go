@@ -178,6 +178,7 @@ func TestNoCheckpointIsSentWhileAWatchedCheckCannotBeAnswered(t *testing.T) {
 
 func TestWatchedChecksAreHeldToTheirKeyAsThatIsNow(t *testing.T) {
 	withKeyFile(t, testcluster.Options{}, "app check,rate=10:doc,note secret", func(r rekeyed) {
+		r.admin.MustAllow(wire.Latest(), "note:a#viewer@user:ana") // The node then has the schema, and the checks below need no token.
 		c := r.as("secret")
 		wantError(r.T, watchChecks(r.Context(), c, "user:ana#self@user:ana").end(), codes.PermissionDenied, "", `"user"`)
 		wantError(r.T, watchChecks(r.Context(), c, "doc:plan#view@user:*").end(), codes.InvalidArgument, "WILDCARD_NOT_ALLOWED", "items[0]")
