@@ -10,27 +10,36 @@ import (
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/chaos"
+	"quillhouse.example/pemba/internal/model/invariants"
 )
 
 // TestChaos asserts only safety and convergence, which hold however slow the machine is.
 func TestChaos(t *testing.T) {
+	shareALargeMachine(t)
 	runChaos(t, "empty-leader,rollback-node,cut-region-leader")
 }
 
 // Each of these faults goes on until it has caught its victim at that work.
 func TestChaosOnSegments(t *testing.T) {
+	if !invariants.Enabled { // Under the race detector it needs over four cores, and more with each minute that it lacks them.
+		shareALargeMachine(t)
+	}
 	runChaos(t, "kill-merging,kill-staging,kill-layering,kill-copying,kill-migrating,kill-saving,kill-archiving,kill-joining,rot-segments,lose-segments,swap-segments")
 }
 
 // What these faults cost is judged on the simulated clock, by TestSlowSeeds.
 func TestChaosWithSlowParts(t *testing.T) {
+	shareALargeMachine(t)
 	runChaos(t, "narrow-voter,slow-disk-node")
 }
 
-func runChaos(t *testing.T, faults string) {
+func shareALargeMachine(t *testing.T) {
 	if runtime.NumCPU() >= 16 { // With fewer cores, each of these clusters needs the machine to itself.
 		t.Parallel()
 	}
+}
+
+func runChaos(t *testing.T, faults string) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, "report.json")
 	output, code := start(t, "chaos", "--seed", "1", "--for", "20s", "--fault", faults, "--safety-only",
