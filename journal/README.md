@@ -323,6 +323,7 @@ These entries decide nothing by themselves, so they have no status. [Performance
 
 ### Measurements
 
+- [Version 7's targets for size, failures and keys](targets-of-version-7.md)
 - [The peak on one machine](peak-on-one-machine.md)
 - [The whole peak on real machines](peak-on-real-machines.md)
 - [One cell of small machines, at the real share](thirty-billion.md)

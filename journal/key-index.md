@@ -45,7 +45,7 @@ Each table and each merge is then as large as in the whole index, for 48 hours o
 | 26 to 37 | 1.8 | 349 | 5.0 | 57; 19 | 46 and 18 |
 | 37 to 48 | 2.1 | 350 | 5.3 | 68; 23 | 46 and 18 |
 
-With all 128 shards, for 36 million keys, adding took 0.3 to 0.4 µs and a cached lookup 5.8. That is probably nearer the truth for a cached lookup, since four shards share the processor's caches. With both tables uncached it took 110 to 140 alone.
+With all 128 shards, for 36 million keys, adding took 0.3 to 0.4 µs and a cached lookup 5.8. That is probably nearer the truth for a cached lookup, since four shards share the processor's caches. With both tables uncached it took 110 to 140 alone. A [later run](targets-of-version-7.md#the-whole-index-of-keys) reached 144 million keys.
 
 **So the second day is not as cheap as the first minute, but the cost stops growing when keys begin to expire.** For one voter of five the index takes about 0.02 cores at first, and 0.06 on the second day if the machine caches 18 GB.
 If it caches only the recent tables, which are 0.4 GB, that is 0.13 to 0.3 cores here, depending on how many keys arrive together. A lone voter makes five times the lookups, and would need 0.5 cores or more, and 20,000 reads a second of its disk.
