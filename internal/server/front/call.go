@@ -326,6 +326,9 @@ func (call *Call) offerInline(request []byte) (taken bool) {
 	if call.method.inline(call, messageIn(request)) {
 		return true
 	}
+	if call.method.kind == budget.Checks {
+		c.declinedChecks++
+	}
 	c.mu.Lock()
 	call.leaveToHandler(request)
 	return false

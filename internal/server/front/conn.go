@@ -71,6 +71,8 @@ type conn struct {
 	lastReadBytes int
 	inlined       arrivals
 	overdue       bool
+	// declinedChecks counts the last read's checks that their inline handlers left to ordinary ones.
+	declinedChecks int
 	// gathers is set once a stream's message has been served inline. Such a client keeps a tick of its own.
 	gathers bool
 	// work is what the connection added to its last slice. expectedWork is that of a read, and falls only slowly, since pings come between calls.
@@ -212,7 +214,7 @@ func (c *conn) flushEarly() {
 // beginRead prepares for the frames of one read.
 func (c *conn) beginRead(batch Batch, now time.Time, sizeBytes int, overdue bool) {
 	c.batch, c.readAt, c.inlined, c.overdue = batch, now, arrivals{}, overdue
-	c.lastReadBytes = sizeBytes
+	c.lastReadBytes, c.declinedChecks = sizeBytes, 0
 	c.reads++
 	if ping := c.backlog.read(c.readAt, sizeBytes >= readBytes/2, c.limit.current()); ping {
 		c.mu.Lock()

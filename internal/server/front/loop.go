@@ -235,7 +235,7 @@ func (l *loop) sleepLimit(delay time.Duration) time.Duration {
 
 func (l *loop) serveSlice(w *worker) {
 	began := time.Now()
-	w.ticking, w.gathered = l.ticker.on, false
+	w.ticking, w.gathered, w.declinedChecks = l.ticker.on, false, 0
 	l.superviseSoon()
 	spare := l.hasSpareWorker()
 	helped := false
@@ -257,6 +257,9 @@ func (l *loop) serveSlice(w *worker) {
 		l.recruit()
 	}
 	l.mu.Unlock()
+	if l.maxWorkers == 1 {
+		w.startDeclined()
+	}
 	w.finishSlice()
 	l.mu.Lock()
 	l.release(w, true)

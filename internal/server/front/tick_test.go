@@ -1,6 +1,11 @@
 package front
 
 import (
+	"context"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,5 +112,47 @@ func TestAHandlersReplyWaitsForNoTickIfItsConnectionHasNoOtherCall(t *testing.T)
 		p.open(1, chatMethod)
 		<-entered
 		p.expect(tick/4, "grpc-status: 0")
+	})
+}
+
+func TestOnOneProcessorAFewDeclinedChecksBeginBeforeTheirBatchAndManyDoNot(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		server := newEchoServer()
+		server.loop.ticker = ticker{on: true, since: time.Now().Add(time.Hour)}
+		var begun, early atomic.Int32
+		server.methods[echoMethod].unary = func(any, context.Context, func(any) error, grpc.UnaryServerInterceptor) (any, error) {
+			begun.Add(1)
+			return new(text), nil
+		}
+		server.RegisterInline(echoMethod, func(call *Call, message string) bool {
+			if !strings.HasSuffix(message, "now") {
+				return false
+			}
+			batch := call.Batch().(*replies)
+			*batch = append(*batch, func() {
+				early.Add(min(begun.Load(), 1))
+				call.Reply(nil)
+			})
+			return true
+		})
+		p, stream := driver{polled: true, simulated: true}.servePeers(t, server)(), uint32(1)
+		const ticks = 100
+		time.Sleep(tick / 2)
+		for declined, wantEarly := range map[int]bool{1: true, fewDeclined: true, fewDeclined + 1: false} {
+			for range ticks {
+				begun.Store(0)
+				for _, word := range append(make([]string, declined), "now") {
+					p.open(stream, echoMethod)
+					p.say(stream, word, true)
+					stream += 2
+				}
+				p.expect(2*tick, slices.Repeat([]string{"grpc-status: 0"}, declined+1)...)
+			}
+			// Go now and then takes a goroutine out of its turn.
+			if n := early.Swap(0); (n > ticks/2) != wantEarly {
+				t.Errorf("with %d declined, a handler came first in %d ticks of %d", declined, n, ticks)
+			}
+		}
 	})
 }

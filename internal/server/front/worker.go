@@ -1,6 +1,7 @@
 package front
 
 import (
+	"runtime"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/invariants"
@@ -15,6 +16,8 @@ const (
 	writeTime = 8 * time.Microsecond
 	// Only a connection that brings a few calls each tick gains by peeking: see socket.take.
 	peekBytes = 4 << 10
+	// The handlers of up to fewDeclined checks add little to the wait of their slice's other calls: see startDeclined.
+	fewDeclined = 4
 )
 
 // worker is what one of the loop's goroutines owns.
@@ -24,6 +27,8 @@ type worker struct {
 	ticking bool
 	// gathered is set if the slice has a connection whose client gathers its calls.
 	gathered bool
+	// declinedChecks is the sum of the slice's connections'.
+	declinedChecks int
 	// raw takes a read from a socket, and plain a connection's frames if they are not whole in raw.
 	raw, plain []byte
 	// slice holds the connections that have been read and not yet written, and work their cost.
@@ -73,6 +78,7 @@ func (w *worker) read(c *conn, e events, quietAt time.Time, overdue bool) (left 
 		c.caughtUp(c.socket.taken)
 	}
 	c.endRead(err)
+	w.declinedChecks += c.declinedChecks
 	invariants.Poison(data)
 	invariants.Poison(w.plain)
 	if fed && err == nil {
@@ -94,6 +100,14 @@ func (w *worker) add(p portion, work time.Duration) {
 	p.conn.work = work
 	w.slice = append(w.slice, p)
 	w.work += work
+}
+
+// startDeclined is for a worker that has the only processor. A check that could not start at once usually waits for a
+// peer or for the log. So its handler runs before the batch, and the peer works on it meanwhile.
+func (w *worker) startDeclined() {
+	if 0 < w.declinedChecks && w.declinedChecks <= fewDeclined {
+		runtime.Gosched()
+	}
 }
 
 // finishSlice answers the calls that were read.
