@@ -10,7 +10,7 @@ const (
 	// longestTick: each leaves restTime for the log, the peers and upkeep. journal/longer-ticks.md has the figures.
 	// The Go client takes a node for stalled if it reads a message much later than longestTick.
 	tick, longestTick = time.Millisecond, 2 * time.Millisecond
-	restTime          = 700 * time.Microsecond
+	restTime          = 400 * time.Microsecond
 	// Below minTickRate calls a second, a tick would gather too few to pay for their wait.
 	minTickRate = 4000
 	// Below minMessageRate, a tick finds hardly more than one message, and so saves nothing. One client that gathers its own calls stays below it.

@@ -90,7 +90,7 @@ func TestABusyLoopServesTheSameCallsInFewerTicks(t *testing.T) {
 		for _, c := range []struct {
 			load        float64
 			least, most int32
-		}{{0.2, 195, 205}, {0.5, 135, 150}, {0.8, 95, 105}, {0.2, 195, 205}} {
+		}{{0.5, 195, 205}, {0.7, 142, 158}, {0.85, 95, 105}, {0.2, 195, 205}} {
 			if ticks := ticksAt(c.load); ticks < c.least || ticks > c.most {
 				t.Errorf("at a load of %v, 200 ms had %d ticks, want %d to %d", c.load, ticks, c.least, c.most)
 			}
