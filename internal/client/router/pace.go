@@ -12,7 +12,7 @@ import (
 const (
 	// A link sends one message in each gatherTime, or two after a lull. It is just under a millisecond,
 	// so that checks which arrive on a port's tick never wait twice.
-	gatherTime = 600 * time.Microsecond
+	gatherTime = 900 * time.Microsecond
 	// While no more than fewChecks are in flight, they are never held back.
 	fewChecks = 8
 	// peakWindow is how many checks a peak is taken over.

@@ -116,11 +116,9 @@ func (s *checkService) askPeers(ctx context.Context, peers []*placement.Member, 
 	ticks := time.NewTicker(tokenPatience)
 	defer ticks.Stop()
 	for open+len(peers) > 0 && call.Revision > s.Replica.Head().Revision {
-		isDue := time.Since(askedAt) >= hedgeAfter || (open == 1 && s.helpers.hedges.Tokens() > hedgeBurst/2)
-		if len(peers) > 0 && (open == 0 || (mayHedge && isDue && s.helpers.hedges.Allow())) {
+		if len(peers) > 0 && (open == 0 || (mayHedge && time.Since(askedAt) >= hedgeAfter && s.helpers.hedges.Allow())) {
 			go ask(peers[0])
 			peers, open, askedAt = peers[1:], open+1, time.Now()
-			continue
 		}
 		select {
 		case r := <-responses:
