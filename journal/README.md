@@ -233,6 +233,7 @@ Programs that served one entry, such as `tools/blame`, `tools/hoard`, `tools/lar
 | [A batch that spans connections](event-loop.md) | Current |
 | [One tick for a process](one-tick.md) | Current |
 | [What one tick costs, and longer ticks for a busy node](longer-ticks.md) | Current |
+| [What a `new-enemy` check waits for](handed-over-checks.md) | Current |
 | [What a node spends beside evaluation, and the peak's tail](peak-tail.md) | Current |
 | [What stops a node's only thread](peak-stalls.md) | Current |
 | [A check's way through a node: garbage, the tick and hand-overs](check-path.md) | Current |

@@ -114,7 +114,7 @@ In each round it was restarted, and judged for 15 s at 400,000 checks a second a
 | 06cfcbfe | 16, 24, 12% | 3.95 to 3.97 |
 
 **Twice the peak is missed, and the two changes may make an overload worse.** They failed twice as many checks in the two rounds with the busier host, and as many in the third. We did not find out whether that was the ticks, the shared helper or the cores.
-All three builds were slower here than two had been side by side in the section above. For the peak's 7.7 µs a check with its writes, twice the peak allows about 4.5.
+[Neither change was the cause](handed-over-checks.md#neither-suspected-regression-is-real). All three builds were slower here than two had been side by side in the section above. For the peak's 7.7 µs a check with its writes, twice the peak allows about 4.5.
 
 ## Ten minutes of the whole peak
 

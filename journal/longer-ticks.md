@@ -59,6 +59,7 @@ These are alternate runs of 14 s, on a machine whose load was about 50, with tic
 
 At 300,000 checks a second, with the final rule, ticks fell from 900 a second to 540. The nodes took 1.49 and 1.58 cores against 1.55 and 1.60, and the median was 3.0 ms against 2.2.
 [With cores of their own](holding-the-peak.md#longer-ticks-in-one-region), this and the shared helper below saved 4 to 6% at the peak's rate. They did not reach twice that rate, and may have failed more of its checks.
+[Later runs](handed-over-checks.md) cleared them of that, and cut the 0.7 ms to 0.4, so that a node at the peak has ticks of 1 ms again.
 
 ## The checks that avoid a lagging node
 

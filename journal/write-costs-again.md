@@ -66,7 +66,7 @@ The runs are short, and the deltas were still filling. So they have no merges bu
 | | With | 0.41, 0.40, 0.44 | 2.62, 2.56, 2.79 | 3.8, 3.7, 4.6 | 7.3, 6.7, 12.2 | 10.9, 10.6, 11.6 |
 
 The five regions' nodes show no gain beyond their spread. **`new-enemy`'s p99 was higher in all six pairs, and we have not found out why.** In five regions that figure is the slowest of a few hundred checks, and the earlier pair gave 26 ms without and 16 with.
-A lone voter holds no acknowledgement, so a larger batch does lengthen the time in which a node lacks a write whose token is out. Longer runs must settle it.
+A lone voter holds no acknowledgement, so a larger batch does lengthen the time in which a node lacks a write whose token is out. [Longer runs](handed-over-checks.md#neither-suspected-regression-is-real) found no such loss.
 
 A node's garbage was 5.2 to 6.1 MB a second in these runs, against 5.9 to 7.8. In the earlier pair, whose deltas were fuller, it was 3.0 against 3.4. **The aim of 1 is missed.** What is left is the delta itself, and the lists of merges.
 
