@@ -304,6 +304,7 @@ These entries decide nothing by themselves, so they have no status. [Performance
 - [Fault tests: an independent, model-made check](fault-tests.md)
 - [An independent, model-made review](review.md)
 - [A platform team's trial, repeated from the manual](users-trial.md)
+- [A second reading of the manual](second-reading.md)
 - [The manual's exceptions and contradictions](exceptions.md)
 - [Faults that are argued to have no fix](faults-without-a-fix.md)
 - [The limits, tried at their values and past them](limits-tried.md)

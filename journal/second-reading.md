@@ -1,0 +1,28 @@
+# A second reading of the manual
+
+An independent reader (a model), who had seen none of the code, worked from the manual and the program's own messages. It ran real processes on loopback, with TLS and a config folder for each, and without systemd. Each task was done once.
+
+## What worked
+
+- **Deploying.** Three zones, with three voters and six nodes, started as [Deploying](../docs/deploying.md) says. A schema, an import and checks in each zone worked.
+- **A lost voter.** The leader was killed, its folder deleted, and a new process started under its name at a new address. A second voter was replaced with `pemba voter add --replace`. One client wrote through a proxy meanwhile, a few times a second, and none of its 457 recorded writes failed.
+- **A restore.** A continuous backup was restored into a new cluster, which had all 457 writes. The running proxy refused that cluster until it was promoted, and then moved to it.
+
+## What stopped or misled the reader
+
+These describe the manual as it was read, and were passed to its writer.
+
+- **The steps of a restore lost a revocation.** No step stopped writes to the old cluster before step 6. A revocation that it acknowledged after step 4 was missing from the promoted cluster, which allowed the user again.
+- The restore said to keep the keys' names, but not their secrets or the TLS certificate. With new ones, the proxy could not reach the new cluster, and then the application's key was refused.
+- The reader had to guess how to move a proxy that lists bare addresses, and which machines need a lost voter's new address.
+- On loopback the commands use no TLS unless they are told to, and one then failed with only "error reading server preface: EOF".
+- The manual speaks of versions 6 and 7, while status shows `0.1.0-dev`.
+
+## Twenty sentences
+
+A seeded script drew 20 of 2,460 sentences from the README, the changelog and the pages outside `docs/internals`. The reader **restated 17**, two more only in part, and one not at all.
+The two were about wildcards behind usersets, and about `float32` in a context. The one was a condition in the known issue about old snapshots of an earlier membership.
+
+## Five minutes as a security reviewer
+
+The README and [Known issues](../docs/known-issues.md) did tell the reader what can lose data or answer wrongly. The README left out that an override can lose writes, and the nested conditions of three issues could not be judged in that time.
