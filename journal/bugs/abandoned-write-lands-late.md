@@ -1,6 +1,6 @@
 # A paused node or proxy saved a write after its caller had given up
 
-State: fixed for a write with the header `Pemba-Not-After`, and for one with a gRPC deadline [from the moment that it reaches the machine](#a-deadline-without-the-header).
+State: fixed for a write with the header `Pemba-Not-After`, and for one with a gRPC deadline [from the moment that it reaches the machine](#a-deadline-without-the-header). For the time before that, `TestAWriteThatIsHeldUpInTheNetworkUndoesNoLaterRevocation` is expected to fail.
 
 **Found by** an independent tester (a model).
 

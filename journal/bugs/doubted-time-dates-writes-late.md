@@ -1,6 +1,6 @@
 # A write that is made while the log's time is ahead is selected by its late time
 
-State: fixed wherever the log, or a backup's follower, has seen that its time was ahead. No check was answered wrongly.
+State: fixed wherever the log, or a backup's follower, has seen that its time was ahead. No check was answered wrongly. For the rest, `TestNoTimeMisplacesAWriteWhileAllClocksAreWrongAlike` is expected to fail.
 
 **Found by** an independent tester (a model), trying to break [the fix for early times](doubted-time-dates-writes-early.md).
 

@@ -42,7 +42,7 @@ On real processes, five forms allowed the revoked user before the fix and none a
 | Excuse nobody if there is no note | A full disk, or an upgrade by a full stop, would stop nodes. The note is written in place with a checksum, so a failed write leaves none, and never a stale one |
 | Judge each voter by itself | A file that has lost a voter since the note is newer than the disk, which is the evidence that we want |
 
-After a cold start, a node now waits if its list both names a removed voter and has changed in a way that the node has not seen while fresh: in the last second, during an outage, under an earlier release, or in its flags. Taking that voter out ends the wait. A list with no removed voter is not affected.
+After a cold start, a node now waits if its list both names a removed voter and has changed in a way that the node has not seen while fresh: in the last second, during an outage, under an earlier release, or in its flags. Taking that voter out ends the wait. A list with no removed voter is not affected. A joined node waits for its seed in the same way, and `TestAJoinedNodeServesAfterAPowerCutWithoutItsSeed` is expected to fail.
 With no note, the first one holds the whole list, so it excuses a voter that was put back before then.
 
 **Tests.** `TestAStartingNodeDoesNotFollowTheOldDiskOfALoneVoter` fails without the fix, in all four cases. `TestANodeWhoseConfigListsRemovedVotersServesAfterAPowerCut` fails without the list of former members. It used to empty the node's disk, and now keeps it. It now gives the node a file that it can read again, or a seed that it can ask, as the real commands do. Four cases of `TestAStartingNodeDoesNotFollowAnOldDiskThatKnowsItsVotersAsRemoved` fail without the note. `TestAnEmptyNodeWhoseConfigListsRemovedVotersServesOnceThatIsCorrected` has the other case.

@@ -1,6 +1,6 @@
 # A route that lengthened at once was taken for a flood
 
-State: fixed.
+State: fixed, but for the case at the end, which has an expected failure.
 
 Found in runs of the `new-enemy` scenario, whose delay of 300 ms begins with the run.
 

@@ -1,6 +1,6 @@
 # A routing key reveals the cluster's hash key for life
 
-State: the crowding and the collisions are fixed for new clusters. An older cluster now refuses a routing key by default. Piling ids on one node has no fix, and nor has a secret that was given out.
+State: the crowding and the collisions are fixed for new clusters. An older cluster now refuses a routing key by default. Piling ids on one node has no fix, and nor has a secret that was given out, for which `TestTheHashKeyOfAnOlderClusterDoesNotGiveWholeIDs` is expected to fail.
 
 **Found by** a reading of the documents. [The design](../client-routing.md#knowing-every-owner) had accepted it.
 

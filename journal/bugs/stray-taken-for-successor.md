@@ -1,6 +1,6 @@
 # A restore or a copy behind the original's balancer was taken for its successor
 
-State: fixed by [declared succession](../succession.md), which replaced all that follows here. What is left is a copy that holds every token which the client has seen, and that entry says why.
+State: fixed by [declared succession](../succession.md), which replaced all that follows here. What is left is a copy that holds every token which the client has seen, and that entry says why. `TestACopyWithAllThatWasSeenIsNotFollowedInAnOutage` is expected to fail.
 
 **Found by** the author of [another fix](proxy-moves-back-behind-balancer.md), as what that left. A second reader (a model) rejected the argument that it had no fix.
 

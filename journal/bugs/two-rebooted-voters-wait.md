@@ -1,6 +1,6 @@
 # Both voters of two were rebooted, and the log still waited
 
-State: fixed, but for the time in which one of the two still runs de224f49. It came with [seats](two-voters-at-one-address.md).
+State: fixed. What stayed needed a voter of de224f49, which can no longer be a peer. It came with [seats](two-voters-at-one-address.md).
 
 **Found by** an independent tester (a model), working on the log.
 
@@ -19,6 +19,6 @@ A restart keeps the pledge, so the run that follows it is as good as the first. 
 **Cost.** One more sync and round trip after a power cut, and 40 bytes in the note meanwhile.
 
 **What stays.** A voter of de224f49 keeps no seats, so it cannot say that it was rebooted, and the other is a stranger alone. To go on without the other's pledge was tried in the search, which then split the log in ten moves.
-`TestTwoStrangersGoOnThoughOneKeepsNoSeats` is expected to fail.
+An expected failure showed that, and was deleted once no such voter could connect.
 
 **Tests.** `TestTwoStrangersGoOnThoughOneRestartsAsTheOtherJoinsIt` was expected to fail, and `TestTwoVotersResumeThoughOneCrashesAsTheyMeetAfterAPowerCut` fails without the fix. `TestAStrangerTellsOfNoPledgeThatIsNotOnItsDisk` fails if a pledge is told before it is synced.

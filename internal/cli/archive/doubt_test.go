@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -235,6 +236,29 @@ func TestNoTimeMisplacesAWriteFromBeforeThreeClocksWerePutRight(t *testing.T) {
 		d.write()
 		d.wantRefusalsOnlyAt(0, 1, 2)
 		d.wantAccepted(2)
+	})
+}
+
+// Nothing has contradicted these clocks yet.
+func TestNoTimeMisplacesAWriteWhileAllClocksAreWrongAlike(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "doubted-time-dates-writes-late", "leaves out a write that was made by then", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+			f := through(t, cluster.Nodes[0], timelessSchema)
+			for _, voter := range cluster.Voters {
+				voter.Skew.Store(int64(30 * time.Second))
+			}
+			time.Sleep(5 * time.Second)
+			f.client.MustWrite(testcluster.Touch("doc:dated#viewer@user:ana"))
+			time.Sleep(2 * time.Second)
+			lines, err := f.trail(trail.ListMethod, trail.Request{Object: "doc:dated", Until: time.Now()})
+			if isDoubt(err) {
+				return
+			}
+			if must.Do(err); !strings.Contains(fmt.Sprint(lines), "doc:dated#") {
+				t.Error("the audit leaves out a write that was made by then")
+			}
+		})
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/succession"
@@ -396,6 +397,19 @@ func TestACopyWithAllThatWasSeenIsNotFollowedWhileTheOriginalAnswers(t *testing.
 		d.deal(named(copyOf(t, cluster), "copy"))
 		d.expect(d.open(), "that cluster still answers")
 		d.expect(d.router, "definition live")
+	})
+}
+
+// The router cannot tell this copy from the original after a power cut.
+func TestACopyWithAllThatWasSeenIsNotFollowedInAnOutage(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "stray-taken-for-successor", "definition copy", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+			d := newDrill(t, cluster, restoreOf)
+			d.deal(named(copyOf(t, cluster), "copy"))
+			cluster.CrashAll()
+			d.expect(d.router, unpromoted)
+		})
 	})
 }
 

@@ -46,6 +46,19 @@ func TestAWholeMembershipThatIsPutBackAcknowledgesNothing(t *testing.T) {
 	})
 }
 
+// The machine's clocks are put back too, so the voter's watermark is still good.
+func TestAVoterThatIsPutBackWithItsMemoryAndRestartedAtOnceAcknowledgesNothing(t *testing.T) {
+	knownbug.Expect(t, "reused-revisions", "acknowledged a write", func(t *testing.T) {
+		withWatermarks(t, 3, func(g *group) {
+			forgetful, holder, ignorant, _ := g.putBack(true)
+			g.crash(holder)
+			g.start(forgetful)
+			time.Sleep(10 * time.Second)
+			g.mustNotWrite(ignorant)
+		})
+	})
+}
+
 func TestACopyThatIsGivenTheRealAddressesStopsNoRealVoter(t *testing.T) {
 	knownbug.Expect(t, "staging-copy-reaches-real-voters", "has taken its place", func(t *testing.T) {
 		withGroup(t, 3, func(g *group) {

@@ -69,3 +69,13 @@ func TestAnOlderClusterGivesItsHashKeyOnlyToAKeyThatNamesIt(t *testing.T) {
 		}
 	})
 }
+
+func TestTheHashKeyOfAnOlderClusterDoesNotGiveWholeIDs(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "routing-key-gives-hash-key", "its holder can work out", func(t *testing.T) {
+		withKeyFile(t, testcluster.Options{Format: format.Level4}, "proxies hash-key proxies\n", func(r rekeyed) {
+			r.RaiseFormat()
+			expectRoutingKeyToGiveOnlySlots(r)
+		})
+	})
+}

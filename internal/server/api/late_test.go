@@ -74,6 +74,26 @@ func TestAWriteThatReachesTheLogAfterItsDeadlineIsNotSaved(t *testing.T) {
 	})
 }
 
+func TestAWriteThatIsHeldUpInTheNetworkUndoesNoLaterRevocation(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "abandoned-write-lands-late", "the abandoned grant has undone the revocation", func(t *testing.T) {
+		simulate(t, testcluster.Options{Nodes: 2, Cells: 2}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+			c.MustWrite(testcluster.Touch(anaViews))
+			time.Sleep(time.Second)
+			cluster.Network.Delay(testcluster.ClientHost, cluster.Nodes[0].Name, 3*time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			wantError(t, errorOf(c.Write(ctx, testcluster.Touch(anaViews))), codes.DeadlineExceeded, "", "")
+			other := cluster.Nodes[1].Client()
+			other.MustWrite(testcluster.Delete(anaViews))
+			time.Sleep(5 * time.Second)
+			if other.MustAllow(wire.Latest(), anaViews) {
+				t.Error("the abandoned grant has undone the revocation")
+			}
+		})
+	})
+}
+
 func TestAWriteThatIsHeldUpBehindAProxyIsNotSavedAfterItsDeadline(t *testing.T) {
 	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		const kept = "doc:plan#banned@user:bo"

@@ -176,6 +176,23 @@ func TestANodeWhoseConfigListsRemovedVotersServesAfterAPowerCut(t *testing.T) {
 	}
 }
 
+// The seed last named the voters that have been removed, and it does not return.
+func TestAJoinedNodeServesAfterAPowerCutWithoutItsSeed(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "empty-node-follows-old-lone-voter", "the node waits for its seed", func(t *testing.T) {
+		afterShrinking(t, true, func(t *testing.T, cluster *testcluster.Cluster, _ *editedConfig) {
+			n, first := cluster.Nodes[0], cluster.Voters[0]
+			cluster.CrashAll()
+			first.Start()
+			n.Start()
+			cluster.Await("the voter serves", func() bool { return first.Voter.Log.Status().Serving })
+			if time.Sleep(time.Minute); n.Node == nil || !n.Node.API.Serving() {
+				t.Error("the node waits for its seed")
+			}
+		})
+	})
+}
+
 // reuse is a history in which a shrunk log grows again under the same names, and its lone voter's disk is then put back.
 type reuse struct {
 	// disk is the node's at the end: "empty", "present" or "as old".

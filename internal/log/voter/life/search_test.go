@@ -229,6 +229,15 @@ func TestAReplacedVoterHarmsAnOverrideOnlyIfItRunsMeanwhile(t *testing.T) {
 	}
 }
 
+func TestAnOverrideLosesNothingThoughTheReplacedVoterLivesOn(t *testing.T) {
+	knownbug.Expect(t, "watermark-outlives-override", "the search finds a loss", func(t *testing.T) {
+		s := search{voters: 3, coarse: true, oneAddress: true, budget: budget{Writes: 1, Elections: 2, Forgetful: 2}}
+		if s.first = "b doubles 2 2, d hears c, d overrides c"; s.run(t, nil) != "" {
+			t.Error("the search finds a loss")
+		}
+	})
+}
+
 // Each search may put back a whole earlier membership, of which one voter is still a member.
 func TestOneCurrentConfigKeepsAnEarlierMembershipFromLeading(t *testing.T) {
 	for _, s := range []search{
@@ -332,21 +341,6 @@ func TestAVoterThatHasJoinedAStrangerTrustsNoLocksetOfItsUntilItIsTold(t *testin
 			t.Error("those moves break a promise")
 		}
 	}
-}
-
-func TestTwoStrangersGoOnThoughOneKeepsNoLocksets(t *testing.T) {
-	knownbug.Expect(t, "two-rebooted-voters-wait", "has been rebooted or moved", func(t *testing.T) {
-		w := newWorld(2, 0)
-		w.play(parseMove("a reboots"))
-		earlier := w.edit(1)
-		earlier.lockset, earlier.note.Locksets = Lockset{}, nil
-		for line := range strings.SplitSeq("b restarts, a hears b, b hears a, a hears b, b hears a, a hears b", ",") {
-			w.play(parseMove(line))
-		}
-		if a := &w.hosts[0].machine; !a.phase.InRaft() {
-			t.Error(a.Problem())
-		}
-	})
 }
 
 func TestTwoStrangersGoOnThoughOneRestartsAsTheOtherJoinsIt(t *testing.T) {
