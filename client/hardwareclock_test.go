@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,14 +75,19 @@ func TestAHardwareClockThatKeepsJumpingRefusesNoCheck(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
 	var aheadSeconds atomic.Int64
 	simulate(t, withHardwareClock(&aheadSeconds), func(t *testing.T, cluster *testcluster.Cluster, c *client.Client) {
+		expectCheckWithin := func(limit time.Duration, when string) {
+			asked, serving := time.Now(), cluster.Nodes[0].Node.API.Serving()
+			if result, err := c.Check(t.Context(), view(0)); !result.Allowed || !serving || time.Since(asked) > limit {
+				t.Fatalf("%s: the node serves: %v, and a check gave %+v and %v after %v", when, serving, result, err, time.Since(asked))
+			}
+		}
 		for i := range 200 {
 			aheadSeconds.Add([]int64{3600, 1 << 40, -1 << 40}[i%3])
 			time.Sleep(hardwareclock.Interval)
-			serving := cluster.Nodes[0].Node.API.Serving()
-			if result, err := c.Check(t.Context(), view(0)); !result.Allowed || !serving {
-				t.Fatalf("jump %d: the node serves: %v, and a check gave %+v and %v", i, serving, result, err)
-			}
+			expectCheckWithin(time.Second, fmt.Sprint("jump ", i))
 		}
+		time.Sleep(time.Second)
+		expectCheckWithin(10*time.Millisecond, "after the jumps")
 	})
 }
 

@@ -26,6 +26,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -419,6 +420,18 @@ func TestARestoredClusterIsFollowedAndRestoredInItsTurn(t *testing.T) {
 				f.Errorf("a revocation in cluster %d was not honoured; its lost token gave %v", i, err)
 			}
 		}
+	})
+}
+
+func TestAFollowerMissesNothingAcrossAnUpgrade(t *testing.T) {
+	withFollower(t, testcluster.Options{Format: format.Oldest}, time.Hour, func(f *followed) {
+		before := f.client.MustWrite(testcluster.Delete(viewers(1)...))
+		f.cluster.RaiseFormat()
+		after := f.client.MustWrite(testcluster.Delete(viewers(2)[1:]...))
+		time.Sleep(30 * time.Second)
+		f.settle()
+		f.restored(Until{Token: before.GetToken()}).want(viewers(20)[1:])
+		f.restored(Until{Token: after.GetToken()}).want(viewers(20)[2:])
 	})
 }
 

@@ -166,6 +166,14 @@ func (k *Keeper) HasHubAbove(group ident.ID) bool {
 	return slices.ContainsFunc(g.hubs.all, func(h *hub) bool { return h.sides[Down].cell(g.Find(group)).centres.Load() != 0 })
 }
 
+// HasCentreAt reports whether one of some groups is a hub's centre.
+func (k *Keeper) HasCentreAt(groups ...ident.ID) bool {
+	g := k.published().graph
+	return slices.ContainsFunc(g.hubs.all, func(h *hub) bool {
+		return slices.ContainsFunc(groups, func(group ident.ID) bool { return h.centresAt(g.Find(group)) != 0 })
+	})
+}
+
 // Interleave has every user of the view's graph call a function between its steps, in a build that checks invariants.
 func (v *View) Interleave(step *func()) {
 	if v.Graph != nil {

@@ -139,6 +139,9 @@ func TestSearchesThatMustFindALoneLinkEarnAHubThere(t *testing.T) {
 		if w.earnHubs(queries, 1); !w.HasHubAbove(w.cluster.Of(tuple.MustParse(rows[1]).Resource)) {
 			t.Error("the hub has no centre above the subject's group")
 		}
+		if link := tuple.MustParse(lone); !w.HasCentreAt(w.cluster.Of(link.Resource), w.cluster.Of(link.Subject.Object)) {
+			t.Error("the hub has no centre at the lone link")
+		}
 		w.holdBatchTo([]string{"yes"}, w.head, queries, paths)
 		requirePaths(t, paths, "answer yes", "hubs")
 		w.expect(w.write(testcluster.Delete(lone)), check, "no", true)
