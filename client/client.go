@@ -27,7 +27,9 @@ type Config struct {
 	// KeyFile takes the place of Key, for a secret or an OIDC token that is replaced while the client runs.
 	KeyFile string
 	// RoutingKey, if set, is the secret of a key with route access. The client then knows the node that holds each
-	// resource, and need not learn that one resource at a time. See docs/proxy.md for who should have it.
+	// resource, and need not learn that one resource at a time. There is none by default, since its holder can choose
+	// ids that all land on one node. Set it on machines that you trust, if many checks are of resources that are new
+	// to the client. See docs/proxy.md, and journal/client-routing.md for the gain.
 	RoutingKey string
 	// Cluster, if set, is the ID that `pemba status` shows. The client then starts only with that cluster, or with one
 	// that has been promoted in its place. Otherwise it takes the first cluster that answers.

@@ -57,7 +57,8 @@ type Config struct {
 	Log      Log
 	// Self is the node as configured. Its Cell may be placement.AnyCell or OwnCell.
 	Self placement.Member
-	// Rejoin makes a node that left before this start join again.
+	// Rejoin makes a node that left before this start join again, with its old disk. It is off so that a node which
+	// an operator has removed stays out. Turn it on where an autoscaler reuses disks. See journal/replicas.md.
 	Rejoin bool
 	Format format.Limit
 	// Version is the program's, for Status.

@@ -57,7 +57,9 @@ type Clients struct {
 
 // DecisionLog says where each node records its decisions, and which. An empty list lets all pass.
 type DecisionLog struct {
-	// File may have {node} for the node's name. Without a File there is no log.
+	// File may have {node} for the node's name. Without a File there is no log, which is the default, since a log
+	// costs about 1 µs for each check and keeps ids that an erasure does not reach. Turn it on if you must show who
+	// was told what. See journal/decision-log.md.
 	File string `yaml:"file,omitempty"`
 	// Bucket, if set, is the s3://BUCKET/PREFIX to which the files are moved.
 	Bucket string `yaml:"bucket,omitempty"`
@@ -66,7 +68,9 @@ type DecisionLog struct {
 	Keys     []string `yaml:"keys,omitempty"`
 	Types    []string `yaml:"types,omitempty"`
 	Outcomes []string `yaml:"outcomes,omitempty"`
-	// Inputs adds each request's context and assumed relationships.
+	// Inputs adds each request's context and assumed relationships, so that `pemba explain` can repeat a check that
+	// needed them. It is off because they may hold personal data. Turn it on if the log's readers may see that.
+	// See journal/decision-log.md.
 	Inputs bool `yaml:"inputs,omitempty"`
 }
 
