@@ -311,7 +311,7 @@ These entries decide nothing by themselves, so they have no status. [Performance
 - [Leads on the log](leads-on-the-log.md)
 - [Leads on the store and on loads](leads-on-storage.md)
 - [Leads on checks, crashes and hangs](leads-on-checks.md)
-- [The tests of 0388a78 that were replaced](replaced-tests.md)
+- [The tests that were replaced](replaced-tests.md)
 - [The tests that version 5 loosened](loosened-tests.md)
 - [Verified runs while schemas change](verified-while-schemas-change.md)
 - [An hour of keyed writes and checks](soak.md)

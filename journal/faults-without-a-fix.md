@@ -74,3 +74,16 @@ A reader (a model) went through the harmful known issues, but for the two about 
 | [An inherited trail from before format 5](bugs/doubted-time-dates-writes-early.md) | Refuse a time in any inherited trail that is not known to bear marks. No argument has been written |
 | [The name of an import that only some nodes lost](bugs/refilled-node-forgets-names.md) | Refuse named imports, and the removal of a node, until the upgrade has ended |
 | [Names and keys that an old backup lacks](bugs/restore-forgets-names.md#why-no-fix-is-possible) | Nothing. That argument had not been checked. It holds, and covers idempotency keys too, since to refuse both histories is to refuse every new job |
+
+## Known issues with no expected failure
+
+A reader (a model) matched each known issue with its test, and added seven. These still have none.
+
+| Known issue | Why |
+|---|---|
+| An erased id in an entry that was never committed; an import's name that every node lost; a lone voter's clock in a pause that nothing shows; the times in a backup or an inherited trail | Feasible, and not written |
+| A key that may check can pile ids on one node; an unpinned client takes the first cluster; a hardware clock that fails costs a trip | They are the design, and ordinary tests rest on it |
+| A balancer's connection that exports have filled | Feasible, and not written. The simulated balancer has crashed the race detector before |
+| A write of over 3.5 s as the lead moves (seed 1401828) | It fails only in some runs |
+| A flood of exports that delays other regions; checks that slow at an import's commit; a refill on a jittery network; LookupSubjects without context | They are about speed on the real clock |
+| A cgroup's limit that changes; the status page's open prompt | They need a real cgroup, or a browser's prompt |

@@ -16,4 +16,4 @@ In the failed run, lookups slowed on all twelve nodes while imports were in flig
 ## A write that took over 3.5 s in `TestSlowSeeds`
 
 In seed 1401828, the leader's delay rises to 393 ms, the lead moves, and four regions take no write within 3.5 s. Nothing is lost or answered wrongly.
-It failed in 5 runs of 8, both before and after the fixes of [the listening](bugs/far-voters-unheard.md) and [the handover](bugs/leader-needing-slow-disk-stays.md). It has not been traced.
+It failed in 5 runs of 8, both before and after the fixes of [the listening](bugs/far-voters-unheard.md) and [the handover](bugs/leader-needing-slow-disk-stays.md). It has not been traced. With version 7 it still failed in 2 runs of 7, and the slowest write of a run that passed took 3.4 s.

@@ -1,6 +1,8 @@
-# The tests of 0388a78 that were replaced
+# The tests that were replaced
 
-38 of that release's Test functions are gone, and no Fuzz function. A reviewer (a model) that wrote none of the changes looked for each one's successor.
+Each section judges one set of changes, and the newest is last.
+
+38 of 0388a78's Test functions are gone, and no Fuzz function. A reviewer (a model) that wrote none of the changes looked for each one's successor.
 It compared the code where a row is marked *read*. The other rows rest on the commit's new tests, the author's account or an earlier review.
 
 | Test | Successor, or why there is none |
@@ -256,3 +258,110 @@ These were checked by an independent tester (a model), who wrote none of the cha
 - Those for late writes, lost keys, forgotten names and `confirm-revoked` only add to scripts that are unchanged, or keep their verdict.
 - The independent judge now requires each schema in a filtered audit. In a run with an upgrade it allows either, even after the upgrade, so only other runs check that.
 - The tester changed that judge in one line, which [another has checked](checking-keys-skeletons-and-merges.md#earlier-fixes-and-the-tools). It copied the disk of a node that had been killed before it made its folder, and so ended a run with no verdict. It now copies an empty folder.
+
+## Every test of 179c1c54 that is gone
+
+72 Test functions of that release are gone by name, and no Fuzz function. An independent tester (a model), who wrote none of the code, compared each with its successor, word by word. It broke no code to try them.
+
+These 36 were deleted, or changed in substance.
+
+| Test | Successor and verdict |
+|---|---|
+| `TestAHardwareClockThatKeepsJumpingRefusesNoCheckAndSoonDelaysNone` | `TestAHardwareClockThatKeepsJumpingRefusesNoCheck` had no bound on delay at all. The old bound rested on disbelieving such a clock, which could hide a real freeze. **Partly restored**: a check may take 1 s during the jumps, and 10 ms once they end. The delay is now a known issue |
+| `TestNewerLeavesRoomForATokenThatItCannotRead` | `TestNewerKeepsATokenThatItCannotRead`. **Weaker on purpose**: the bound of 1,024 characters was met by dropping parts, which gave wrong answers. `TestATokenOfManyHistoriesIsReducedToOne` bounds a reduced token |
+| `TestFramesWhoseSyncMayHaveFailedAreFetchedAgain` | `TestFramesWhoseSyncMayHaveFailedAreWrittenAgain`. As strict: it spares only a file that was written afresh |
+| `TestADoubtInWhichNothingWasWrittenRefusesNoTime` | `TestADoubtInWhichNothingWasWrittenRefusesNoTimeInIt`. As strict on wrong answers. **Weaker on availability on purpose**: the moment before the doubt needs `--accept-times`, and must then be right |
+| `TestAFollowerWaitsForAnUpgradeAndMissesNothing` | Its wait went with the gate. But no test then followed a cluster through a raise of its format. **Restored** as `TestAFollowerMissesNothingAcrossAnUpgrade`, from format 5 |
+| `TestAKeyHoldsUnderAnotherNameAfterARestoreDuringAnUpgrade` | `TestAKeyHoldsUnderAnotherNameAfterARestoreIntoAClusterOfTheOldestFormat`. The refusal at format 4 went with its gate, and the rest is the same |
+| `TestARestoreWithNamesWaitsForTheUpgrade` | Went with its gate, since no call is served below format 5 (`TestANodeServesNothingAtAnOldFormatButLetsAnotherLeave`). `TestANameIsCommittedOnceAcrossRestores` has its second half |
+| `TestARestoreWaitsForTheUpgrade` | Went with its gate, since no call is served below format 5 (`TestANodeServesNothingAtAnOldFormatButLetsAnotherLeave`) |
+| `TestAGroupGoesBackFromACopyOnlyOnceThatHasStopped` | `TestAGroupGoesBackFromACopyOnlyByAnotherPromotion`. Stricter: a stop is no longer enough |
+| `TestARollbackIsNotTakenForAStrayBecauseANodeOnceLagged` | An expected failure of the table of heirs, which is gone. A client now keeps no list of other histories, so a lagging node has nothing to spoil. `TestARollbackToAnEarlierEpochIsFollowedOnceItIsPromoted` has the same rollback on a whole cluster, without the lagging node |
+| `TestAClusterThatHasRunBesideTheOriginalIsFollowedOnceItsNodeHasRestarted` | `TestAClusterThatHasRunBesideTheOriginalIsFollowedOnlyOnceItIsPromoted`. Stricter: a restart is no longer enough |
+| `TestAGroupDoesNotFollowAStrayRestoreOfItsOwnCluster` | `TestAGroupDoesNotFollowADrillOfItsOwnCluster`. As strict: the same steps and waits, for a restore and for a copy, with the new text of the refusal |
+| `TestAStrayThatIsFirstMetInAnOutageIsNotFollowed` | An expected failure. `TestADrillThatIsFirstMetInAnOutageIsNotFollowed` has its steps, adds a copy, and must pass. Stricter |
+| `TestAllOfABurstOfWatchesBeginBehindABalancer` | An expected failure. It is now the case "opened at once" of `TestWatchesDoNotFillTheConnectionThatWritesNeed`, and must pass. Stricter |
+| `TestNoVoterCanStopIfAnOldOneMightThenLeadInVain` | Went with its code, since a process of de224f49 cannot connect (`TestAnOldProcessIsNotCalled`) |
+| `TestOnlyAnUpgradedVoterKnowsWhetherOneOfTheFifthReleaseIsFull` | Went with its code, since a process of de224f49 cannot connect (`TestAnOldProcessIsNotCalled`) |
+| `TestManifestsFitTheProgram` | `TestTheChartFitsTheProgram` has all its assertions and more. It needs Helm, which CI installs, and is skipped without it |
+| `TestNoSubproblemIsAskedBeforeEveryPeerCanSolveOne` | Its gate is gone. `TestSubproblemsAreSolvedAtASnapshotOfTheFirstFormat` compares the answers at an old snapshot with the reference |
+| `TestNoListIsWidenedBeforeEveryPeerCanServeOne` | Went with its gate, since no call is served below format 5 (`TestANodeServesNothingAtAnOldFormatButLetsAnotherLeave`). The test of widening keeps its bound of 8 requests |
+| `TestOnlyTimeThatTheNodeMissedIsAFreeze` | Went with the detector of freezes. `TestNoProofOutlastsFiveSecondsOfFreezes` and the tests of `hardwareclock` have its frozen, steady, stuck and set-back clocks. **Weaker on purpose** for a clock that fails or hangs, which now costs a trip to the voters |
+| `TestNoRecordBearsASpanThatAnEarlierReleaseCouldNotRead` | The condition is still in the sequencer, and is now untested. It protected only readers that can no longer connect |
+| `TestTwoStrangersGoOnThoughOneKeepsNoSeats` | An expected failure, which was first renamed. It needs a peer of de224f49, so it showed a fault that nobody can meet, and was deleted |
+| `TestASwapCanBeRepeatedUnderALeaderOfTheFifthRelease` | An expected failure. Went with its code, since a process of de224f49 cannot connect (`TestAnOldProcessIsNotCalled`) |
+| `TestALoneVoterGivesItsMachinesTimeServiceAMinuteAfterABoot` | It required that a wrong clock be believed after a minute, which was the fault. Its three cases are now `TestALoneVoterJudgesNoExpiryAfterABootUntilItsClockIsSet`, `TestALoneVoterTakesWritesAtOnceThoughItsClockIsNotSet` and `TestAMachineThatNeverHadATimeServiceWaitsForNone`. Stricter, except that the last does not time the start |
+| `TestACellGrowsPastWhatEarlierReleasesReadOnlyAfterAnUpgrade` | Went with its gate, since no call is served below format 5 (`TestANodeServesNothingAtAnOldFormatButLetsAnotherLeave`). Widths of 256 and 257 are still tested |
+| `TestEarlierEpochsLeaveOutTheLastAndTheCountsOfDoubts` | Went with `Epochs.Earlier`. `TestTheMarkOfAForkIsNoEpoch` tests the two functions that replaced it |
+| `TestAKeyedDeletionCountsNothingExpiredDuringAnUpgrade` | `TestAKeyedDeletionCountsNothingExpired`. The same assertions, without the loop over formats, which the code no longer reads |
+| `TestTheLastProtocolIsSpokenOnlyWhereTheFourthReleaseCannotBe` | Went with its code, since a process of de224f49 cannot connect (`TestAnOldProcessIsNotCalled`) |
+| `TestRequestsAreMarkedCostlyOnlyOnceEveryPeerReadsTheMark` | `TestACostlyRequestIsMarked`. The gate is gone, and both values of the mark must arrive |
+| `TestALongChainOfPermissionsHasNoShapes` | `TestTheEndOfALongChainOfPermissionsHasNoShape`, in `plan`, with the same two chains. As strict, and it also requires the exact shape of a near permission. `TestShapesStaySmallWhenManyPermissionsNameOneLargeUnion` adds a bound on memory |
+| `TestExtendedIDsWaitForTheUpgrade` | Went with its gate, since no call is served below format 5 (`TestANodeServesNothingAtAnOldFormatButLetsAnotherLeave`) |
+| `TestARoutingKeyDoesNotGiveTheWholeIDsOfAnOlderCluster` | An expected failure. `TestAnOlderClusterGivesItsHashKeyOnlyToAKeyThatNamesIt` asserts the new refusal, but what stays open had no test. **Restored** as `TestTheHashKeyOfAnOlderClusterDoesNotGiveWholeIDs` |
+| `TestAMessageIsOverwrittenOnlyIfNoCheckCouldKeepItsStrings` | Went with its rule: a message is now always reused, and whatever outlasts it takes a copy. By reading, a slow check, the report of one and the decision log all do. `TestAFlightOutlastsTheMemoryOfItsCheck` covers hedged requests, and builds with invariants overwrite each message at its release |
+| `TestMeetingsThatMustFindALoneLinkEarnAHubThere` | `TestSearchesThatMustFindALoneLinkEarnAHubThere` no longer required a centre at the link. **Restored**, with `HasCentreAt` |
+| `TestACopyIsSentInAFormatThatPeersReadAndTakenOnlyWhereItBelongs` | `TestACopyIsSentInTheNewestFormatAndTakenOnlyWhereItBelongs`. The old form of segments is no longer sent, and the rest is the same |
+| `TestAPileGoesAfterItsCommitThoughNobodySaysSo` | `TestASpillGoesAfterItsCommitThoughNobodySaysSo`. The same assertion, on the simulated clock |
+
+These 36 were renamed. Only names and the texts of refusals differ, and no number, wait or operator. All are as strict.
+
+| Test | New name |
+|---|---|
+| `TestAGroupDoesNotFollowAStrayOfAnUnrelatedCluster` | `TestAGroupDoesNotFollowANodeOfAnUnrelatedCluster` |
+| `TestAStrayOfAnEarlierVersionIsKnownForAnAncestor` | `TestAnAncestorOfAnEarlierVersionIsNotFollowed` |
+| `TestHTTPDoesNotStayWithAStrayBehindABalancer` | `TestHTTPDoesNotStayWithAnotherClusterBehindABalancer` |
+| `TestHTTPDoesNotStayWithAStrayThatLacksItsKey` | `TestHTTPDoesNotStayWithAnotherClusterThatLacksItsKey` |
+| `TestACensusDoesNotFallInStepWithAnotherClients` | `TestADrillThatGetsEveryFirstConnectionIsNotFollowed` |
+| `TestAColdStartBesideAStrayNeverLeadsToTheStray` | `TestAColdStartBesideADrillNeverLeadsToTheDrill` |
+| `TestAGroupWithNoLinkFindsItsClusterBesideAStray` | `TestAGroupWithNoLinkFindsItsClusterBesideADrill` |
+| `TestAStrayCopyIsStillKnownAfterItHasRestarted` | `TestACopyIsStillRefusedAfterItHasRestarted` |
+| `TestAStrayIsRememberedHoweverItWasMet` | `TestADrillIsRefusedHoweverItWasMet` |
+| `TestAStrayRestoreIsStillKnownAfterItHasRestarted` | `TestARestoreIsStillRefusedAfterItHasRestarted` |
+| `TestAStrayThatHasRunBesideTheOriginalIsNotFollowedInAnOutage` | `TestADrillThatHasRunBesideTheOriginalIsNotFollowedInAnOutage` |
+| `TestAStrayThatHasSharedAnEndpointIsNotFollowedInAnOutage` | `TestADrillThatHasSharedAnEndpointIsNotFollowedInAnOutage` |
+| `TestLongSearchesGoThroughAnExcerptAndFollowItsChanges` | `TestLongSearchesGoThroughASubgraphAndFollowItsChanges` |
+| `TestPileSeeds` | `TestSpillSeeds` |
+| `TestAVoterThatHasJoinedAStrangerTrustsNoSeatOfItsUntilItIsTold` | `TestAVoterThatHasJoinedAStrangerTrustsNoLocksetOfItsUntilItIsTold` |
+| `TestASeatOutlastsNeitherACopyNorABoot` | `TestALocksetOutlastsNeitherACopyNorABoot` |
+| `TestAnExcerptGivesOnlyListsThatHaveNotChanged` | `TestASubgraphGivesOnlyListsThatHaveNotChanged` |
+| `TestAnExcerptStaysWithinItsSize` | `TestASubgraphStaysWithinItsSize` |
+| `TestAnExcerptThatIsMadeDuringASweepNamesNoOtherObject` | `TestASubgraphThatIsMadeDuringASweepNamesNoOtherObject` |
+| `TestAPileIsFilledCommittedAndAbandonedOnlyWithItsKeysTypes` | `TestASpillIsFilledCommittedAndAbandonedOnlyWithItsKeysTypes` |
+| `TestACancelledImportLeavesNoShare` | `TestACancelledImportLeavesNoPartition` |
+| `TestASurveyCountsNoShareThatAPowerCutWouldLose` | `TestASurveyCountsNoPartitionThatAPowerCutWouldLose` |
+| `TestTheRemovalOfAShareSparesOneThatHasTakenItsPlace` | `TestTheRemovalOfAPartitionSparesOneThatHasTakenItsPlace` |
+| `TestAKeptShareOutlastsItsFirstExpiryAndACrash` | `TestAKeptPartitionOutlastsItsFirstExpiryAndACrash` |
+| `TestStagingsOfOneShareLeaveOneDurableFile` | `TestStagingsOfOnePartitionLeaveOneDurableFile` |
+| `TestAPileGoesWithItsLastPartOrAtItsExpiry` | `TestASpillGoesWithItsLastPartOrAtItsExpiry` |
+| `TestAPileOutlastsACrashAndDamageLosesOnlyItsParts` | `TestASpillOutlastsACrashAndDamageLosesOnlyItsParts` |
+| `TestAPileThatWasNotCompressedIsSorted` | `TestASpillThatWasNotCompressedIsSorted` |
+| `TestASortThatIsShortOfRoomFreesItsPileAndGoesOnAfterACrash` | `TestASortThatIsShortOfRoomFreesItsSpillAndGoesOnAfterACrash` |
+| `TestPiledLoadsMatchTheModel` | `TestSpilledLoadsMatchTheModel` |
+| `TestAShareThatHasLostAFileKeepsItsOtherSlots` | `TestAPartitionThatHasLostAFileKeepsItsOtherSlots` |
+| `TestAStrayFileAmongThePilesIsLeftAlone` | `TestAStrayFileAmongTheSpillsIsLeftAlone` |
+| `TestASyncThatFailsOnceStopsTheStoreAndCostsNoShare` | `TestASyncThatFailsOnceStopsTheStoreAndCostsNoPartition` |
+| `TestAnAbandonedShareGoesAtOnceUnlessACommitMayCountOnIt` | `TestAnAbandonedPartitionGoesAtOnceUnlessACommitMayCountOnIt` |
+| `TestAShareThatArrivesAfterItsUnstagingIsNotKept` | `TestAPartitionThatArrivesAfterItsUnstagingIsNotKept` |
+| `TestAnAbandonedShareIsUnseenAndExpires` | `TestAnAbandonedPartitionIsUnseenAndExpires` |
+
+These had been called looser. The same tester read them.
+
+| Test | Verdict |
+|---|---|
+| The seeded case of `TestANodeWhoseConfigListsRemovedVotersServesAfterAPowerCut` | It was looser: it had been given a seed that answers, and so missed a real wait. The form without one is **restored** as the expected failure `TestAJoinedNodeServesAfterAPowerCutWithoutItsSeed` |
+| `HasHubAbove` | It was looser, and is **restored**, as above |
+| The bound of `TestGrantsDoNotReadEveryDescendant` | The test is new since the release. It allows 2,000 steps for 20,000 descendants, so it shows that the cost does not grow with them. A resource with fewer than that may still have all read, which costs little. It stands |
+| "Cuts committed entries", in the model of `life` | Stricter for a search that must find nothing, since a move that the model used to carry out now breaks a promise. A search that must find a loss may end there sooner, but to cut a committed entry is such a loss. It stands |
+| `TestDamageToAnyFileOfAVoterCostsNoKeyAndNoWrite` | With the race detector it harms one table in 32. CI also runs it without, and it then harms every file, and looks up every key, which the release did not. It stands |
+| The ceiling of 48 MiB a second in `TestWritesAreLimitedButNotStoppedWhileChecksQueue` | The release's ceiling was a sixteenth of the cores' rate, and still is. That rate rose by half, so **the product lets more writes through beside a flood of checks**. The test is stricter, since it demands exact values, and the floor is the same. No promise names the figure, and no test shows that checks are unharmed by it |
+| `TestResumptionSeeds` | It is new, and `TestOutageSeeds` is unchanged. Its first form failed its 5 s by waiting for six records of an idle log, which no promise asks for. It now requires a saved write and a serving node within the same 5 s, which is the promise. It stands. By default it runs one seed |
+
+## Tests and scripts that changed last
+
+The same tester read these, and wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| The independent judge sends the new header, requires each schema in a filtered audit, and has new calls and faults | As strict, or stricter. Half of its writes of the schema are now conditional, so a run has fewer changes of schema unless the new calls are left out. It does not time a resumption with a watermark |
+| The two scripts of injected ids, and the four of plans and assumed checks | As strict. The first two send their old requests and four more forms, and the others only add the new header |
