@@ -77,11 +77,11 @@ A reader (a model) went through the harmful known issues, but for the two about 
 
 ## Known issues with no expected failure
 
-A reader (a model) matched each known issue with its test, and added seven. These still have none.
+A reader (a model) matched each known issue with its test, and added eight. These still have none.
 
 | Known issue | Why |
 |---|---|
-| An erased id in an entry that was never committed; an import's name that every node lost; a lone voter's clock in a pause that nothing shows; the times in a backup or an inherited trail | Feasible, and not written |
+| An erased id in an entry that was never committed; a lone voter's clock in a pause that nothing shows; the times in a backup or an inherited trail | Feasible, and not written |
 | A key that may check can pile ids on one node; an unpinned client takes the first cluster; a hardware clock that fails costs a trip | They are the design, and ordinary tests rest on it |
 | A balancer's connection that exports have filled | Feasible, and not written. The simulated balancer has crashed the race detector before |
 | A write of over 3.5 s as the lead moves (seed 1401828) | It fails only in some runs |

@@ -1,6 +1,6 @@
 # A refilled node forgot the names of past imports
 
-State: fixed.
+State: fixed, but for a name that every node had lost, for which `TestALoadIsNotCommittedAgainThoughAnEarlierVersionLostItsNameEverywhere` is expected to fail.
 
 **Found by** an independent tester (a model), working on imports.
 

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/storefault"
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -82,5 +83,31 @@ func TestAHoleThatAnEarlierVersionLeftInTheNamesIsFilledFromTheOtherNodes(t *tes
 		if at, err := forgetful[1].Node.Replica.Store().CommittedAt(store.ImportID(part)); at == 0 {
 			t.Errorf("a node that took no import still lacks the name (%v)", err)
 		}
+	})
+}
+
+func TestALoadIsNotCommittedAgainThoughAnEarlierVersionLostItsNameEverywhere(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "refilled-node-forgets-names", "was committed again", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{Format: format.Level4}, func(t *testing.T, c *testcluster.Cluster) {
+			n, ledger := c.Nodes[0], testcluster.NewLedger(c.Nodes[0])
+			commit := func() (loading.Outcome, error) {
+				part := must.Get(loadRows(t, n, "once", 1))
+				return loading.Client{Conn: n.Client().Conn}.Commit(t.Context(), loading.Commit{Load: part, Parts: []loading.ID{part}})
+			}
+			must.Get(commit())
+			ledger.Write(1)
+			n.Client().MustWrite(testcluster.Delete("doc:once0#viewer@user:0"))
+			c.RaiseFormat()
+			time.Sleep(time.Minute)
+			n.Stop()
+			must.Do(storefault.ForgetLoads(n.Disk, testcluster.Dir))
+			n.Start()
+			c.AwaitServing()
+			time.Sleep(30 * time.Second)
+			if again, err := commit(); err == nil && !again.Repeated {
+				t.Error("the load was committed again, which undid a revocation")
+			}
+		})
 	})
 }
