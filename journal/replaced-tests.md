@@ -366,3 +366,4 @@ The same tester read these, and wrote none of them.
 | The independent judge sends the new header, requires each schema in a filtered audit, and has new calls and faults | As strict, or stricter. Half of its writes of the schema are now conditional, so a run has fewer changes of schema unless the new calls are left out. It does not time a resumption with a watermark |
 | The two scripts of injected ids, and the four of plans and assumed checks | As strict. The first two send their old requests and four more forms, and the others only add the new header |
 | Four tests of real processes wait on the process itself, and not on its number | As strict. They also require that it was running before |
+| The judge removes a region's only node with `leave --region` | As strict. Other shapes are unchanged, and in that one the old step was refused by design |
