@@ -367,3 +367,4 @@ The same tester read these, and wrote none of them.
 | The two scripts of injected ids, and the four of plans and assumed checks | As strict. The first two send their old requests and four more forms, and the others only add the new header |
 | Four tests of real processes wait on the process itself, and not on its number | As strict. They also require that it was running before |
 | The judge removes a region's only node with `leave --region` | As strict. Other shapes are unchanged, and in that one the old step was refused by design |
+| `TestWatchedChecksAreHeldToTheirKeyAsThatIsNow` first makes a fully consistent check | As strict. The old form needed a call with no token to see the last write, which nothing promises |
