@@ -368,3 +368,4 @@ The same tester read these, and wrote none of them.
 | Four tests of real processes wait on the process itself, and not on its number | As strict. They also require that it was running before |
 | The judge removes a region's only node with `leave --region` | As strict. Other shapes are unchanged, and in that one the old step was refused by design |
 | `TestWatchedChecksAreHeldToTheirKeyAsThatIsNow` first makes a fully consistent check | As strict. The old form needed a call with no token to see the last write, which nothing promises |
+| `proxy-keys-split-clusters` promotes its restore, `damaged-key-index-forgets-keys` harms the new manifest, `swapped-table` seeks its twin for longer, and `short-voter-strands-swap` warms up with a deletion | As strict. Each keeps its trigger and its verdict. The last two failed in their set-up, and the author reports that the last does so at 179c1c54 too, and still finds its bug at 0388a78 |
