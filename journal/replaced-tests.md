@@ -369,3 +369,6 @@ The same tester read these, and wrote none of them.
 | The judge removes a region's only node with `leave --region` | As strict. Other shapes are unchanged, and in that one the old step was refused by design |
 | `TestWatchedChecksAreHeldToTheirKeyAsThatIsNow` first makes a fully consistent check | As strict. The old form needed a call with no token to see the last write, which nothing promises |
 | `proxy-keys-split-clusters` promotes its restore, `damaged-key-index-forgets-keys` harms the new manifest, `swapped-table` seeks its twin for longer, and `short-voter-strands-swap` warms up with a deletion | As strict. Each keeps its trigger and its verdict. The last two failed in their set-up, and the author reports that the last does so at 179c1c54 too, and still finds its bug at 0388a78 |
+| `TestChaosOnSegments` runs alone under the race detector, and CI runs the clusters and then the upgrades alone | The same faults, seed, load and limits. **It covers less**: with the detector it no longer meets starved cores, on which it did not finish. Without the detector it still shares the machine |
+| `TestALinkFillsAWireOfAnySpeedWithoutALongQueue` | Stricter: the same bounds, with two kinds of jitter added, and echoes that take room on the wire |
+| `TestABusyLoopServesTheSameCallsInFewerTicks` | It follows a new threshold for longer ticks, with ranges as narrow as before, to within one tick |

@@ -46,3 +46,14 @@ After a cold start, a node now waits if its list both names a removed voter and 
 With no note, the first one holds the whole list, so it excuses a voter that was put back before then.
 
 **Tests.** `TestAStartingNodeDoesNotFollowTheOldDiskOfALoneVoter` fails without the fix, in all four cases. `TestANodeWhoseConfigListsRemovedVotersServesAfterAPowerCut` fails without the list of former members. It used to empty the node's disk, and now keeps it. It now gives the node a file that it can read again, or a seed that it can ask, as the real commands do. Four cases of `TestAStartingNodeDoesNotFollowAnOldDiskThatKnowsItsVotersAsRemoved` fail without the note. `TestAnEmptyNodeWhoseConfigListsRemovedVotersServesOnceThatIsCorrected` has the other case.
+
+## Which nodes are fooled
+
+These cases were in the known issues, where a new reader could not follow them. A node serves from old snapshots of the voters if one of them holds.
+
+- It has run, cut off, since the snapshots were taken.
+- Its config file lists only voters that were members then, as a present file does if the log has only shrunk since.
+- Its own disk is as old as the snapshots, and its file also lists removed voters that were never taken out of it. The file must still have every member of that time, and every such voter, at the same address.
+- Its own disk is as old, and has no note of the listed voters, because version 6 or earlier last wrote it, or because it was full. The node then excuses any removed voter in its file.
+
+A node from `pemba join` compares only the number of voters that its seed names.
