@@ -26,3 +26,8 @@ The two were about wildcards behind usersets, and about `float32` in a context. 
 ## Five minutes as a security reviewer
 
 The README and [Known issues](../docs/known-issues.md) did tell the reader what can lose data or answer wrongly. The README left out that an override can lose writes, and the nested conditions of three issues could not be judged in that time.
+
+## What changed
+
+The steps of a restore now begin by stopping the old cluster's writes, and say which keys and certificate to reuse. Their writer ran the new steps 1, 2, 5 and 6 once between two `pemba serve`, and the last revocation survived. The new steps have had no independent trial.
+The other gaps in the pages, and the three sentences, were reworded. The program is unchanged: its error on loopback still names no flag, and it still prints no version number of the changelog.
