@@ -113,7 +113,11 @@ if ! loaded && [[ ${CAP:-} == memory && -n ${OWN_CORES:-} && -z ${PROXY_CORES:-}
 	taskset -apc "$LINK_CORES,$GENERATOR_CORES" "$links" >/dev/null
 	load "$LINK_CORES,$GENERATOR_CORES"
 	taskset -apc "$LINK_CORES" "$links" >/dev/null
-	for _ in {1..60}; do [[ $(report_caps) == *"and ${#names[@]} have subjects"* ]] && break || sleep 4; done
+	since=$SECONDS
+	until [[ $(report_caps) == *"and ${#names[@]} have subjects"* ]]; do
+		if ((SECONDS - since > 1200)); then echo "after 20 minutes, $(report_caps)" >&2 && exit 1; fi
+		sleep 4
+	done
 	settle
 elif ! loaded; then
 	start "${cluster[@]}"
