@@ -97,3 +97,12 @@ Each figure is from one run. The proxy refuses checks once a node's queue has gr
 
 One run at 92a7e977, with seed 8706, on four cores of a busy machine. No check failed, none of 149,511 answers was wrong, and writes paused for 115 ms at most. The control had 2 slow seconds of 20.
 Nine events held. The import missed, with 6 slow seconds of 50 and a worst p99 of 45 ms. So did the exports, with 19 of 25 and 85 ms, though other work had begun to fill the machine by then.
+
+## The full form again
+
+One run at fc1d5a7b, with seed 9003, on 32 quiet AMD EPYC cores. It had the mended generator and both fixes of the import's commit. None of 150,139 sampled answers was wrong, and [the manual](../docs/performance.md#failures-and-routine-changes) has its table.
+
+- **The control held for the first time**, with no slow second, and so did all seven failures and restarts.
+- **The import still failed 131,930 checks**, a third of a second's worth. That is fewer than the 325,297 before the fixes, and more than the 79,597 after the first, which ran through six proxies. So the second fix has no gain that this shows. The commit's time follows the import's size, and only an overlay for the inner links would end that.
+- The new arrow, the group and the exports failed nothing, but had 13, 9 and 20 slow seconds where two are allowed. They ran after the import, and were not profiled.
+- From 15 to 32 writes failed in each of the first four periods again, the control included, and none later. Those are the periods on either side of the kill, the pause and the emptying. A write is counted in the second in which it was due, and an event begins at its period's first instant, so the writes that a lost node held fall in both. In a small run with only a pause, the control's three failures were all in its last second.
