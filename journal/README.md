@@ -12,6 +12,9 @@ The [manual](../README.md#documentation) describes the product as it is now.
 [bugs/](bugs) has a file for each fault that was found. [unshipped/](unshipped/README.md) describes a line of work that was rejected as a whole, and says which parts were taken from it.
 Programs that served one entry, such as `tools/blame`, `tools/hoard`, `tools/largewrites`, `tools/tally` and `scripts/measure/filters.py`, are in commit 179c1c54.
 
+Most of version 7 is one commit, eabb0042, because the history of the several hundred that made it was lost. An entry may name such a commit by its hash or its subject, and Git will not find it.
+The code of the designs that lost in those commits is gone too, and only the entries describe it.
+
 ## Twenty to read first
 
 1. [Why a cluster](why-a-cluster.md). What the target needs, and why one machine is not enough.
@@ -293,6 +296,7 @@ Programs that served one entry, such as `tools/blame`, `tools/hoard`, `tools/lar
 | [Workloads meant to hurt](hostile-workloads.md) | Current |
 | [A benchmark that can last](sustained-benchmark.md) | Current |
 | [Holding the peak](holding-the-peak.md) | Current |
+| [Version 7's figures for the peak and the workloads](final-figures.md) | Current |
 | [What the whole peak's slow checks waited for](peak-neighbours.md) | Current |
 
 ## Records

@@ -1,6 +1,6 @@
 # Version 7's targets for size, failures and keys
 
-This entry sets each target beside what the journal shows. The targets for the peak and for the workloads are not here.
+This entry sets each target beside what the journal shows. The targets for the peak and for the workloads have [their own entry](final-figures.md).
 *Met* means that a run reached the figure, and most were single runs. *Not run* means that no run had the stated form. A limit is given only where an entry shows one.
 
 ## Large nodes
@@ -47,15 +47,15 @@ This entry sets each target beside what the journal shows. The targets for the p
 
 ## Failures and routine changes
 
-The first five rows are about [one script of events](events.md), through a proxy. Its full form ran once, on nodes that were 36% busy where the target says 40%.
+The first five rows are about [one script of events](events.md), through a proxy. Its full form ran twice. In the first run the nodes were 36% busy, where the target says 40%.
 
 | Target | Verdict | Figure | What stops it |
 |---|---|---|---|
 | No check fails when a node is killed, paused, emptied, added or removed, in a rolling restart, when the leader is killed, or beside a new arrow, a rewritten group, exports or a backup | Met | [None failed](events.md#the-full-form) | |
-| No check fails beside an import of 5 million | **Missed** | [325,297 failed, and 79,597 after a first change](events.md#the-imports-commit). The second change has not run in that form. The small form failed none | A commit of the skeleton takes time in proportion to the import |
+| No check fails beside an import of 5 million | **Missed** | [131,930 failed](events.md#the-full-form-again), from 325,297 | A commit of the skeleton takes time in proportion to the import |
 | No check fails in a rolling upgrade | **Not run** | It ran [only in the small form](events.md#the-half-form) | |
-| Each event has at most two more seconds over 10 ms than the control | **Not shown** | The full form's counts are void, since [its control was measuring the generator](events.md#the-control-was-measuring-the-generator). In [the small form](events.md#the-small-form-again) nine events held, and the import and the exports missed | That fault of the generator is mended, and the full form has not run since |
-| Writes pause for under a second | Met | [120 ms when the leader was killed, and 631 in the import](events.md#the-full-form). From 15 to 38 writes failed in each of four periods, the control among them, for no known reason | |
+| Each event has at most two more seconds over 10 ms than the control | **Met for seven events of eleven** | [The import, the new arrow, the group and the exports](events.md#the-full-form-again) had 6, 13, 9 and 20 slow seconds, and the control none | The import's commit. The other three were not profiled |
+| Writes pause for under a second | Met | [324 ms at most](events.md#the-full-form-again), and 631 in an earlier run. The writes that a lost node held failed | |
 | After a cold start in any order, checks resume within 5 s of the last voter | Met on a small cluster | [1.1 to 3.5 s](#a-cold-start-in-any-order) in nine orders. A large node must also [warm up](large-node.md#the-runs) | |
 | An hour of `pemba chaos` on a fresh seed passes | **Missed** | [Seed 8701](chaos-availability.md) had no wrong answer or lost write, but 139 refusals and a change of leader | The 20 refusals that it listed came from [a flood of exports](bugs/exports-delay-other-regions.md). Their likely cause is fixed, and no hour has run since. The cause of the other 119 is not recorded. The change of leader was an orderly handover after a probation, which the judge does not excuse |
 | 1,000 nodes keep a steady leader through a region's restart | **Not run** | Version 6 [started 960 with a steady leader](search-storms.md), and restarted no region | In that run each node had 3% of a core, and after a small load the cores were full |
@@ -70,7 +70,7 @@ The first five rows are about [one script of events](events.md), through a proxy
 | A node keeps its saved skeleton if the voters are late, and at a new version | Met | [All six nodes did](#the-scripts-of-outages), with voters 8 s late. The file [names a format](saving-changes.md#the-format) in place of a version | |
 | A warming node takes no check that it cannot finish | Met for a node with a warm peer | [377 checks failed in place of 603,370](warming-nodes.md), all in the second of the kill | |
 | Staging an import does not stall the port, as it did for 77 ms | In part | [The longest step is 7.5 ms](events.md#what-an-import-holds-the-thread-for), at 2.5 million rows. The commit still stalls checks | As for the import above |
-| A new arrow is prepared before it is used | **Missed** | It failed no check, but [a second had a p99 of 41 ms against the control's 27](events.md#the-full-form). It is still a known issue | The journal gives no limit |
+| A new arrow is prepared before it is used | **Missed** | It failed no check, but [13 of 35 seconds were slow](events.md#the-full-form-again). It is still a known issue | The journal gives no limit |
 | A lost node neither fills the voters' disks nor strands another | **Missed** | Both are still [known issues](../docs/known-issues.md#these-refuse-or-delay-calls), and no entry records an attempt | The journal gives no limit |
 | A restarted region does not overload a voter | **Not run** | As for 1,000 nodes above | |
 | Floods of exports or large writes delay no other region | **Not shown** | The fix for [exports](bugs/exports-delay-other-regions.md) has only a simulated test. Large writes on slow links are still a known issue | Only long runs of `pemba chaos` have shown the first |

@@ -62,7 +62,7 @@ One thing is new here too: at 179c1c54 any restart made such a voter safe, and n
 
 | Other option | Verdict |
 |---|---|
-| No watermark | Built, in the commit "voter: remove the watermark, which could lose writes". Both scripts pass, and it is about 550 lines shorter. But a crash within 30 s of another voter's death then waits for an operator, which is far likelier than either loss |
+| No watermark | Built, on a branch that was not kept. Both scripts pass, and it is about 550 lines shorter. But a crash within 30 s of another voter's death then waits for an operator, which is far likelier than either loss |
 | No watermark, and demotion after 6 s | Tried. A crash 10 s after a death was over in 1.1 and 2.5 s. But the log waited for an operator when a zone was cut off for 10 s, another was lost and the first returned, which otherwise takes 0.5 s |
 | The region's nodes as witnesses | Rejected by reading. A's nodes are cut off with A, and B's need not have the write, or be up |
 | The lapse is also judged by the witness's clock, which is not put back | Not tried. It would leave only a machine that is put back within 15 s of its snapshot |
