@@ -69,3 +69,51 @@ Those that start real processes were left out.
 
 Two other tests had been loosened. The voter's test of damage harmed one table in 32, and now harms all but under the detector, which takes it two minutes.
 The limit of writes in a flood of checks had a ceiling that rose with the cost of a core's writes, from 64 to 96 MiB. That rise stands, so 8 cores now allow 48 MiB a second where they allowed 32. The test now demands the exact limit at five sizes.
+
+## Choosing the order of goroutines
+
+Three whole runs in a row failed, each in another test. So every simulated test and unit test was run again and again, mostly with 32 threads.
+Plain repetition finds little for its cost. One pass over these tests takes about 3,200 s of processor time, and the race in the first row below showed in only 3% of its test's runs.
+
+We therefore built the tests with an overlay of Go's scheduler (`go test -overlay`), which is not in the repository. Each of its orders is one that Go may choose. These are the failures that each gave, for the first two rows of the next table:
+
+| Order, on one processor | The removed check | The new type |
+|---|---|---|
+| Goroutines that are ready are shuffled, as under the race detector | 0 of 150 | |
+| A goroutine now and then yields once at a channel | 0 of 300 | |
+| It yields up to 1,024 times there | 6 of 360 | |
+| A random few goroutines run only when no other can | | 2 of 180 |
+| All goroutines of storage, the log and queries run only when no other can | | 0 of 20 |
+| Only those that one package has started do so, here `storage/replica` | | 20 of 20 |
+| For comparison, Go's own order with 4 or 32 threads | 10 of 300 | 1 of 6 |
+
+We had guessed that random yields would make races far likelier, and they did not. Slowing many packages at once fails too, since the slow goroutines keep their order among themselves.
+Slowing one package is the only order that turned a rare failure into a certain one. So about 1,300 tests ran with `storage/replica` slowed, and about 1,100 under each of four other choices. Twelve more choices were tried on the new tests alone. The slowest tests were left out.
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `TestTheGoClientsWatcherFailsWhenItsNodeFallsSilent` | 10 of 300 | A write overtook the removal of a watched check, so the node answered that check once more | The Go client drops the answers of a removed check. The test is unchanged |
+| `TestWatchedChecksAreHeldToTheirKeyAsThatIsNow` | 1 of 16 | The write of a schema returned before its node had applied it. A watch with no token then rightly began at the older schema | A fully consistent check comes first. It then passed 400 of 400, a quarter of them with the replica slowed |
+
+Three tests failed only in a chosen order, and are unchanged. Each judges many events, so one late goroutine does not fail it. The bias must last.
+
+| Test | Failures in Go's own order | Why a lasting bias fails it |
+|---|---|---|
+| `TestCallersThatEachWaitForAnAnswerAreNotHeldBack` | 0 of 430 | Most late checks wait a millisecond, probably because a port's trial of ticks then passes |
+| `TestWritesAreGatheredWheneverThatPays` | 0 of 600 | A write probably arrives at the very instant at which the last is committed, and then none counts as overlapping |
+| `TestOnOneProcessorAFewDeclinedChecksBeginBeforeTheirBatchAndManyDoNot` | 0 of 435 | It tests Go's order. A handler came first in 95 to 100 ticks of 100, or in none, and the limit is 50 |
+
+One process of `TestARemovalThatIsHeldButNotKnownToBeCommittedLosesNoWrite` ended halfway with no output, and its exit status was not recorded. A signal from outside is the likely cause, but that is not proved. Its other 40 runs passed.
+`TestChecksMakeNoGarbage` failed once, when starvation made its rounds take 100 ms each. A link's timer then fired in most rounds.
+
+## Tests with real processes
+
+These were repeated on six shared cores, with about 150 runnable threads on the machine.
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `TestChaosOnSegments` with the race detector | 2 of 2 runs, on about 1.5 and 4 cores | Its load is open-loop and needs more than four cores under the detector. With fewer, reads queue until their 8 s deadline, imports time out ("never caught in Stage"), and each minute adds data. Without the detector, version 6 and 7 used the same processor time side by side (259 and 249 s), so it is no regression. In CI it ran beside two other runs of chaos and eight upgrades, which left it about three cores | It runs alone under the detector, and `.ci/run` runs the upgrades only after that step. No limit or load changed |
+| Tests with SeaweedFS | Not seen; found by reading | Eight ports were released seconds before the server bound them. Of 20,000 listens on any port, 21 took one of eight such ports | An open connection holds each port. Then none of 20,000 took one |
+| Waits for a process to end, in `lab/e2e` | Not seen; found by reading | They polled a process number, and Linux reuses its 32,768 numbers every few minutes on a busy machine | They follow the process through a pidfd |
+| The lint step | Not seen; found by reading | A limit of 10 minutes, at a low priority on a full machine | The limit is gone |
+| `TestChaosWithSlowParts`, `TestAWidelySharedDocumentIsDeletedAndItsBansLast`, `TestEveryWorkloadIsVerifiedThroughEveryClient`, `TestANodeJoinsAndAnotherLeavesWithoutAFailure`, all with the detector | Once each, in 2 to 4 runs. The last then passed 90 of 90 | Probably starvation: each had about a core or less, and ran several times slower than usual | None but the order of the steps |
