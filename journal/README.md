@@ -327,6 +327,7 @@ These entries decide nothing by themselves, so they have no status. [Performance
 - [A check of evaluation, with random schemas over large graphs](checking-evaluation-with-random-schemas.md)
 - [A check of erasure, the override's wait, rejoining and the Node package](checking-erasure-overrides-and-rejoins.md)
 - [A check of hubs, regions, stripes and the batch's gates](checking-hubs-regions-and-stripes.md)
+- [Judging version 7](judging-version-7.md)
 
 ### Measurements
 
