@@ -3,6 +3,19 @@
 These are the last measurements of version 7. [Another entry](targets-of-version-7.md) has the targets for size, failures and keys.
 Unless a section says otherwise, they ran on an otherwise idle virtual machine of 32 AMD EPYC cores.
 
+## The whole peak
+
+`TUPLES=80000000 SEED=9005 scripts/measure/peak.sh` ran once at b7f40055, for the whole twelve minutes. [The manual](../docs/performance.md#five-regions-on-one-machine) has each minute. The host withheld 19 core-seconds in 782 s, and the generator was 0.8 ms late at p99.
+
+| Run | Minutes judged | p50, p99, p99.9, ms | Slow seconds | Minutes with every region and class within 10 ms | Checks failed | Nodes' and voters' cores | A node's garbage, MB/s |
+|---|---|---|---|---|---|---|---|
+| [179c1c54](sustained-benchmark.md#the-baseline) | 6 | 2.6, 58, failed | 333 of 360 | None | 0.2% | 14.4 and 3.7 | 24 |
+| [An earlier build](holding-the-peak.md#ten-minutes-of-the-whole-peak) | 5 | 2.3, 5.6, 13.4 | 9 of 300 | 2 | None | 12.7 and 1.7 | 3.2 |
+| b7f40055 | 6 | 2.1, 5.2, 12.2 | 2 of 360 | 5 | None | 13.3 and 1.7 | 3.1 |
+
+Those had different seeds and hosts, so they are not pairs. No write failed, and none of 164,644 verified answers was wrong.
+In the fifth minute the nodes took 14.3 cores, and 12.9 to 13.3 in the others. By the writes' count, a whole save of the skeleton fell due then on every node, but the run had no `perf`.
+
 ## One region at 200 million
 
 No run of version 7 had been made at this size under the cap. All three below are `TUPLES=200000000 CAP=memory SEED=9001 scripts/measure/region.sh`, each straight after its own load. None of about 157,000 verified answers was wrong in any.
