@@ -3,6 +3,23 @@
 These are the last measurements of version 7. [Another entry](targets-of-version-7.md) has the targets for size, failures and keys.
 Unless a section says otherwise, they ran on an otherwise idle virtual machine of 32 AMD EPYC cores.
 
+## The targets
+
+| Target | Verdict | Figure | What stops it |
+|---|---|---|---|
+| At the whole peak, nothing fails, and every region and class holds 10 ms in every minute | **Missed in one minute of six** | None failed. `new-enemy` took 14.7 ms in one region's minute | Three slow checks of a region's 240 decide that figure, and [0.4% of the class are slow](handed-over-checks.md#what-is-left) |
+| p99 is within 5 ms in every minute, and p99.9 within 10 | **Missed** | 4.8 to 6.1 ms; 12.2 | The nodes are two thirds busy, so a stall of a few milliseconds takes twice as long to drain. [Voters share their cores](peak-neighbours.md) |
+| The servers take 11 cores | **Missed** | 15.0, where version 6 took 18.1 | [Evaluation is 44% of a node](longer-ticks.md#a-node-of-the-whole-peak), with a flat profile, and the log 19%. Even free ticks would leave 11.6 cores for the nodes alone |
+| A node's check takes 3 µs, and its write 5 | **Missed** | 6.7 µs a check with the writes included, of which a write takes [about 7 on each node](write-costs-again.md) | The same. Writes also make each check 0.9 µs dearer |
+| A node makes under 1 MB of garbage a second | **Missed** | 3.1, from 24 | [Merges' lists, the delta and copies are read without pins](peak-neighbours.md#garbage), and reusing them would risk wrong answers |
+| One region of 200 million holds for an hour | **Not run for an hour, and missed sooner** | p99 passed 10 ms in the sixth minute | [Merges and saves](#one-region-at-200-million) fill the four cores |
+| Those four cores hold twice the checks | **Missed** | [0 to 2% failed at best](handed-over-checks.md#neither-suspected-regression-is-real), and no run held 10 ms | A check with its writes would have to take 4.5 µs |
+| A burst of 200,000 updates a second is accepted | **Missed** | [105,000 to 128,000](write-costs-again.md#a-directory-sync) | An update takes 3.4 µs on every node, and the checks leave 0.6 of each core |
+| Single checks from ordinary gRPC clients with TLS come near the roofline | **Not run** | | |
+| Five regions on real machines | **Not run** | | It was to follow only once the first rows held |
+| Every workload holds 250,000 checks a second on four cores | **Met for 12 of 13** | [Below](#the-workloads) | `mesh-linked` overloads a node that has just started |
+| Every call is twice as fast as SpiceDB's, or within twice a bare round trip | **Met for 29 of 34** | [The timings](call-timings.md#beside-a-bare-server) | |
+
 ## The whole peak
 
 `TUPLES=80000000 SEED=9005 scripts/measure/peak.sh` ran once at b7f40055, for the whole twelve minutes. [The manual](../docs/performance.md#five-regions-on-one-machine) has each minute. The host withheld 19 core-seconds in 782 s, and the generator was 0.8 ms late at p99.
