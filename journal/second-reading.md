@@ -31,3 +31,18 @@ The README and [Known issues](../docs/known-issues.md) did tell the reader what 
 
 The steps of a restore now begin by stopping the old cluster's writes, and say which keys and certificate to reuse. Their writer ran the new steps 1, 2, 5 and 6 once between two `pemba serve`, and the last revocation survived. The new steps have had no independent trial.
 The other gaps in the pages, and the three sentences, were reworded. The program is unchanged: its error on loopback still names no flag, and it still prints no version number of the changelog.
+
+## A third reading
+
+Another independent reader (a model), who had seen none of the code, tried the new steps of a restore once. It ran three zones with one node each, a proxy and a continuous backup, as real processes on loopback with TLS. One client wrote grants and revocations through the proxy throughout, four times a second.
+
+**No acknowledged write was lost.** There were 76 before the restore and 38 after it, of which 37 in all were revocations. Each was checked through the proxy, fully consistent and with its own token. Step 6 listed no later writes, so step 7 was not tried.
+
+The steps left these things unsaid:
+
+- Writes fail from step 1 to step 10, which took 86 s. The proxy serves nothing, not even checks, from step 6 to step 10, which took 9 s.
+- After step 1 a write gets `PERMISSION_DENIED`, which applications seldom retry. No step says to make the refused revocations again.
+- Step 1 edits the key file that step 3 needs unedited, and does not name the command `pemba confirm-revoked`.
+- Step 7 does not say to send its writes straight to a node.
+
+A script with seed 2 drew 20 of 2,563 sentences. From the text around each, the reader **restated 17**, and three only in part. One was the known issue about a voter whose file lacks some members. Two rest on a link for their meaning: a call that "assumes relationships", and a proxy that "keeps to one cluster".
