@@ -42,6 +42,8 @@ Each had two minutes of faults, or four with an upgrade, on four cores that othe
 | fc1d5a7b | Default, with cells of one node | 9107 | 5 × 1, 1 | 4 | 119,489 | 271,670 | 6,242 | **Failed**, by the judge's mistake |
 | a60bdf85 | The same | 9107 | 5 × 1, 1 | 20 | 90,578 | 195,494 | 4,716 | Passed |
 | a60bdf85 | Default, without the new calls | 9108 | 5 × 2, 2 | 26 | 136,686 | 276,888 | 8,060 | Passed |
+| 0a4cb81d, the final code | A rolling upgrade from 179c1c54 | 9121 | 5 × 2, 1 | 108 | 168,495 | 321,262 | 8,087 | Passed |
+| 0a4cb81d | Default | 9120 | 5 × 2, 2 | 19 | 97,545 | 189,719 | 4,102 | Passed |
 
 The judge's mistake was to ask a region's only node to leave, which is refused on purpose. It now removes that region, and the second tester checked that change too.
 
