@@ -46,3 +46,5 @@ The steps left these things unsaid:
 - Step 7 does not say to send its writes straight to a node.
 
 A script with seed 2 drew 20 of 2,563 sentences. From the text around each, the reader **restated 17**, and three only in part. One was the known issue about a voter whose file lacks some members. Two rest on a link for their meaning: a call that "assumes relationships", and a proxy that "keeps to one cluster".
+
+The steps now say all four things, and the last two sentences were reworded. The known issue was not.
