@@ -99,7 +99,7 @@ Three tests failed only in a chosen order, and are unchanged. Each judges many e
 
 | Test | Failures in Go's own order | Why a lasting bias fails it |
 |---|---|---|
-| `TestCallersThatEachWaitForAnAnswerAreNotHeldBack` | 0 of 430 | Most late checks wait a millisecond, probably because a port's trial of ticks then passes |
+| `TestCallersThatEachWaitForAnAnswerAreNotHeldBack` | 0 of 460 | Most late checks wait a millisecond, probably because a port's trial of ticks then passes |
 | `TestWritesAreGatheredWheneverThatPays` | 0 of 600 | A write probably arrives at the very instant at which the last is committed, and then none counts as overlapping |
 | `TestOnOneProcessorAFewDeclinedChecksBeginBeforeTheirBatchAndManyDoNot` | 0 of 435 | It tests Go's order. A handler came first in 95 to 100 ticks of 100, or in none, and the limit is 50 |
 
