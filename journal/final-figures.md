@@ -33,6 +33,18 @@ Unless a section says otherwise, they ran on an otherwise idle virtual machine o
 Those had different seeds and hosts, so they are not pairs. No write failed, and none of 164,644 verified answers was wrong.
 In the fifth minute the nodes took 14.3 cores, and 12.9 to 13.3 in the others. By the writes' count, a whole save of the skeleton fell due then on every node, but the run had no `perf`.
 
+## Against 179c1c54
+
+The two builds ran the whole peak alternately, three times each, with b7f40055's generator. [The manual](../docs/performance.md#against-version-6) has the command and the latencies. Each run loaded 20 million tuples, since six runs of the full form take longer than the idle machine could be had.
+None of about 155,000 verified answers was wrong in any run, and no write failed.
+
+| Build | Median, ms | Slow seconds of 120 | Nodes' cores | Voters' cores | A node's garbage, MB/s | The host withheld, core-seconds |
+|---|---|---|---|---|---|---|
+| 179c1c54 | 2.3, 2.2, 2.4 | 66, 53, 96 | 13.5, 13.3, 14.1 | 3.2, 3.2, 3.3 | 19 to 20 | 83, 4, 31 |
+| b7f40055 | 1.9, 2.0, 1.9 | None | 11.5, 12.2, 11.4 | 1.3, 1.4, 1.3 | 3.1 | 5, 60, 6 |
+
+**A server's core answers 1.3 times as many checks, where the aim was twice.** The voters and the nodes each gave about half of that. At this size every aim for latency was met in those two minutes, and the 11 cores were not.
+
 ## One region at 200 million
 
 No run of version 7 had been made at this size under the cap. All three below are `TUPLES=200000000 CAP=memory SEED=9001 scripts/measure/region.sh`, each straight after its own load. None of about 157,000 verified answers was wrong in any.
@@ -93,3 +105,7 @@ The nodes took 2.4 to 2.7 cores in minutes 2 to 7, and 2.2 to 2.5 in minutes 19 
 | 90 s, after another start | 8.1 | None after the warm-up | 53,000 in the first second |
 
 **So `mesh-linked` holds once the node is warm, and overloads it for up to 12 s after a start.** [Hubs](many-centres.md) are not saved, and must be earned again by costly searches. That is the likeliest cause, and we did not profile it.
+
+## The README's two commands
+
+From a fresh clone at a1cb207a, on two cores of the Intel machine, the demo passed in 12 s. `go test ./...` passed all 120 packages in 259 s, with its libraries already compiled, while long tests ran on the other cores.
