@@ -17,7 +17,7 @@ import (
 //
 // The number in magic is the file's format, which outlasts versions of the program. It must rise whenever a file would be
 // read differently, and with the fix of any bug that could have left a wrong one. testdata/saved pins it.
-const magic = "pemba skeleton 3\n"
+const magic = "pemba skeleton 4\n"
 
 // labelsPage follows the directions in a block's set of pages.
 const labelsPage = directions

@@ -153,6 +153,9 @@ func (f *follower) rewritingOf(v Vertex) *sync.Mutex {
 
 // locked runs a step as the writer, unless the graph has been given up.
 func (f *follower) locked(step func() error) error {
+	if invariants.Enabled {
+		f.graph.interleave()
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.ctx.Err() != nil {

@@ -111,7 +111,7 @@ type Graph struct {
 	table   atomic.Pointer[SlabTable]
 	// oldest is the first revision that each part is exact for. It rises before any later change gets into a record.
 	oldest [parts]atomic.Uint64
-	// subjectEpoch rises before subjects are dropped.
+	// subjectEpoch rises before subjects are dropped, and after.
 	subjectEpoch atomic.Uint64
 	// labelEpoch is odd while the labels may be wrong, and changes whenever one that a reader may rely on does.
 	labelEpoch    atomic.Uint64
@@ -371,7 +371,11 @@ func (g *Graph) change(from Vertex, d Direction, e Edit, revision tuple.Revision
 // dropSubjects drops all links of the member direction.
 func (g *Graph) dropSubjects() {
 	g.subjectEpoch.Add(1)
+	defer g.subjectEpoch.Add(1) // A fold that has read the epoch meanwhile may have read old links too.
 	for b := range g.blocks {
+		if invariants.Enabled {
+			g.interleave()
+		}
 		if g.entryPage(Vertex(b*BlockSize), Member).Swap(nil) != nil {
 			g.Bytes -= entriesBytes
 		}

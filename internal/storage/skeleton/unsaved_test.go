@@ -190,35 +190,62 @@ func TestACopyHasAllItsChangesThoughTheSenderSavesMeanwhile(t *testing.T) {
 
 var rewriteSaved = flag.Bool("rewrite-saved", false, "replace testdata/saved, once the number of a format has risen")
 
+// newPinnedMesh returns the stopped world that the files in testdata/saved are of.
+func newPinnedMesh(t *testing.T, linkBytes int) *mesh {
+	w := newSavingWorld(t)
+	w.linkBytes = linkBytes
+	w.restart()
+	m := &mesh{world: w, random: rand.New(rand.NewPCG(1, 1)), count: 2, levels: 5, width: 5, oddity: 0.2}
+	m.writeAll()
+	settle()
+	for range 20 {
+		m.renest()
+	}
+	w.outliveTheLog()
+	w.stop()
+	return m
+}
+
+// replaceFiles gives the world the saved skeleton and the changes in a folder.
+func (w *world) replaceFiles(dir string) {
+	for _, name := range append(w.changeFiles(), skeleton.FileName) {
+		must.Do(w.config.File.FS.Remove(name))
+	}
+	for _, file := range append(must.Get(filepath.Glob(filepath.Join(dir, changesDir, "*"))), filepath.Join(dir, skeleton.FileName)) {
+		w.putFile(must.Get(filepath.Rel(dir, file)), must.Get(os.ReadFile(file)))
+	}
+}
+
+// Versions 6 and 7 could save memberships that had been revoked.
+func TestTheFilesOfVersion7AreThrownAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newPinnedMesh(t, 0)
+		m.replaceFiles(filepath.Join("testdata", "saved", "version-7"))
+		old := m.changeFiles()
+		m.start()
+		settle()
+		isOld := func(name string) bool { return slices.Contains(old, name) }
+		if state := m.State(); state.Restored || !state.Subjects || len(old) == 0 || slices.ContainsFunc(m.changeFiles(), isOld) {
+			t.Errorf("of %v, the changes %v are left, and the skeleton is %+v", old, m.changeFiles(), state)
+		}
+	})
+}
+
 // An upgrade must not cost a large node the hours of a first reading. So a file that an earlier version wrote must
 // mean the same to this one, or have another format.
 func TestTheFilesOfEarlierVersionsAreRestored(t *testing.T) {
 	for _, linkBytes := range []int{0, 5} {
 		synctest.Test(t, func(t *testing.T) {
-			w, dir := newSavingWorld(t), filepath.Join("testdata", "saved", fmt.Sprint(max(linkBytes, 4), "-byte-links"))
-			w.linkBytes = linkBytes
-			w.restart()
-			m := &mesh{world: w, random: rand.New(rand.NewPCG(1, 1)), count: 2, levels: 5, width: 5, oddity: 0.2}
-			m.writeAll()
-			settle()
-			for range 20 {
-				m.renest()
-			}
-			w.outliveTheLog()
-			w.stop()
+			m, dir := newPinnedMesh(t, linkBytes), filepath.Join("testdata", "saved", fmt.Sprint(max(linkBytes, 4), "-byte-links"))
+			w := m.world
 			if *rewriteSaved {
 				must.Do(os.RemoveAll(dir))
 				must.Do(os.MkdirAll(filepath.Join(dir, changesDir), 0o750))
-			}
-			for _, name := range append(w.changeFiles(), skeleton.FileName) {
-				if *rewriteSaved {
+				for _, name := range append(w.changeFiles(), skeleton.FileName) {
 					must.Do(os.WriteFile(filepath.Join(dir, name), must.Get(disk.ReadFile(w.config.File.FS, name)), 0o600))
 				}
-				must.Do(w.config.File.FS.Remove(name))
 			}
-			for _, file := range append(must.Get(filepath.Glob(filepath.Join(dir, changesDir, "*"))), filepath.Join(dir, skeleton.FileName)) {
-				w.putFile(must.Get(filepath.Rel(dir, file)), must.Get(os.ReadFile(file)))
-			}
+			w.replaceFiles(dir)
 			fills, answers := w.fills.Load(), map[string]int{}
 			w.start()
 			for range 200 {
