@@ -33,7 +33,8 @@ func newConfirmRevokedCommand() *cobra.Command {
 		Short: "Wait until a key that you have removed can change nothing more",
 		Long: "Remove the key from every node's key file, and then run this with a read-write key. It succeeds once no node accepts\n" +
 			"a key of that name, and no write that was sent with one can still be saved. That takes about a minute.\n" +
-			"If you have replaced the key's secret, or narrowed its access, give the new key file with --keep.",
+			"If you have replaced the key's secret or its issuer's signing keys, or narrowed its access,\n" +
+			"give the new key file with --keep.",
 		Example: "  pemba confirm-revoked frontend --endpoint localhost:50051 --key KEY",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -71,7 +72,11 @@ func revokedKey(name, keyFile string) (revocation.Key, error) {
 	if err != nil {
 		return key, err
 	}
-	if key.Kept = kept.Digests(name, []byte(revocation.Purpose)); len(key.Kept) == 0 {
+	if key.Kept, key.Rivals, err = kept.WrittenTerms(name, []byte(revocation.Purpose)); err != nil {
+		return key, fmt.Errorf("the nodes' signing keys cannot be compared without the files that %s names for its issuers; "+
+			"copy those here, or run this beside a node: %w", keyFile, err)
+	}
+	if len(key.Kept) == 0 {
 		return key, fmt.Errorf("%s gives no key named %q: correct the name, or leave out --keep if no such key is to remain", keyFile, name)
 	}
 	return key, nil
@@ -79,7 +84,10 @@ func revokedKey(name, keyFile string) (revocation.Key, error) {
 
 // confirmRevocation has a node advance a confirmation until it is complete, and says what it waits for whenever that changes.
 func confirmRevocation(ctx context.Context, client *clientFlags, state revocation.Confirmation, progress io.Writer) (revocation.Confirmation, error) {
+	key, began := state.Key, time.Now()
 	for told := []string(nil); ; told = state.Waiting {
+		key.Age = time.Since(began)
+		state.Key = key
 		request, _ := json.Marshal(state) // It holds only strings and numbers.
 		answer, err := callConsole(ctx, client, http.MethodPost, console.RevocationPath, request)
 		if state = (revocation.Confirmation{}); err == nil {

@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -45,8 +46,12 @@ const Purpose = "revocation"
 // Key says which keys are being revoked: all of one name, except those that are kept.
 type Key struct {
 	Name string `json:"name"`
-	// Kept holds the digest of each secret, with its access, that nodes may go on accepting under that name.
-	Kept [][sha256.Size]byte `json:"kept,omitempty"`
+	// Kept holds the grants that nodes may go on having for that name, and Rivals the lines that they
+	// must then have too. Package auth describes both.
+	Kept   [][sha256.Size]byte `json:"kept,omitempty"`
+	Rivals [][sha256.Size]byte `json:"rivals,omitempty"`
+	// Age is how long ago the confirmation began. What a node heard from an issuer before that proves nothing.
+	Age time.Duration `json:"age,omitempty"`
 }
 
 // Confirmation is how far one has come. The operator's command keeps it, so any node can take the next step.
@@ -66,7 +71,7 @@ type Confirmation struct {
 
 // Keyring is a node's keys. *auth.Keyring implements it.
 type Keyring interface {
-	Digests(name string, purpose []byte) [][sha256.Size]byte
+	TermsInForce(name string, purpose []byte, maxAge time.Duration) (grants, rivals [][sha256.Size]byte, doubt error)
 	Names() []string
 }
 
@@ -86,14 +91,26 @@ type Confirmer struct {
 // New returns a node's confirmer, which also answers those of the other nodes.
 func New(keys Keyring, r *replica.Replica, log Log, endpoint *mesh.Endpoint) *Confirmer {
 	c := &Confirmer{keys, r, log, endpoint}
-	mesh.Handle(endpoint, acceptsMethod, func(_ context.Context, key Key) (bool, error) { return c.accepts(key), nil })
+	mesh.Handle(endpoint, acceptsMethod, func(_ context.Context, key Key) (bool, error) { return c.accepts(key) })
 	return c
 }
 
-func (c *Confirmer) accepts(key Key) bool {
-	return slices.ContainsFunc(c.keys.Digests(key.Name, []byte(Purpose)), func(digest [sha256.Size]byte) bool {
-		return !slices.Contains(key.Kept, digest)
-	})
+// accepts fails with FailedPrecondition if the node cannot tell.
+func (c *Confirmer) accepts(key Key) (bool, error) {
+	grants, rivals, doubt := c.keys.TermsInForce(key.Name, []byte(Purpose), key.Age)
+	switch {
+	case !containsAll(key.Kept, grants):
+		return true, nil
+	case doubt != nil:
+		return true, fault.New(codes.FailedPrecondition, "", "%v", doubt)
+	case len(grants) > 0 && !containsAll(rivals, key.Rivals):
+		return true, fault.New(codes.FailedPrecondition, "", "its key file lacks a line that the same tokens may match, which would have them refused")
+	}
+	return false, nil
+}
+
+func containsAll(set, wanted [][sha256.Size]byte) bool {
+	return !slices.ContainsFunc(wanted, func(digest [sha256.Size]byte) bool { return !slices.Contains(set, digest) })
 }
 
 // Advance takes a confirmation as far as it can go now. It fails only for one that can never end.
@@ -188,13 +205,18 @@ func (c *Confirmer) awaitDepartures(ctx context.Context, state *Confirmation) {
 // obstacleAt returns why a node is not known to have dropped the key, or nothing. One that is silent may only be paused,
 // and wake with its old keys, even if it has been taken for dead.
 func (c *Confirmer) obstacleAt(ctx context.Context, m *placement.Member, isSelf bool, state *Confirmation) string {
-	accepts, err := c.accepts(state.Key), error(nil)
-	if !isSelf {
+	var accepts bool
+	var err error
+	if isSelf {
+		accepts, err = c.accepts(state.Key)
+	} else {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
 		accepts, err = mesh.Call[Key, bool](ctx, c.endpoint, mesh.Named(m.Name, m.Addr), acceptsMethod, state.Key)
 	}
 	switch {
+	case status.Code(err) == codes.FailedPrecondition:
+		return fmt.Sprintf("node %s may still accept the key: %s", m.Name, status.Convert(err).Message())
 	case err != nil && !slices.Contains(state.Stopped, m.Name):
 		return fmt.Sprintf("node %s does not answer; if its process is not running, add --stopped %[1]s", m.Name)
 	case err == nil && accepts:

@@ -22,6 +22,7 @@ var longTests = longtest.Only(
 	"TestAReplyThatHasBegunOutlastsAStop",
 	"TestARequiredPermissionPassesGroupsWhoseContextsFillSeveralPages",
 	"TestARevocationIsConfirmedOnlyByEveryNode",
+	"TestARevocationWaitsForAllThatDecidesWhoGetsIn",
 	"TestASlowWatcherDoesNotKeepOthersFromALargeDeletion",
 	"TestASteadyReaderIsNotIdle",
 	"TestASteadyReaderOfALongMessageIsNotCutOff",

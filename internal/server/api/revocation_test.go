@@ -18,6 +18,7 @@ import (
 	"quillhouse.example/pemba/internal/cluster/revocation"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/lab/testissuer"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/console"
 	"quillhouse.example/pemba/internal/server/node"
@@ -26,6 +27,7 @@ import (
 // confirm has the last node advance a confirmation, until it is complete or the time is up. It returns what is still awaited.
 func confirm(t *testing.T, cluster *testcluster.Cluster, state revocation.Confirmation, patience time.Duration) (waiting string) {
 	for began := time.Now(); ; time.Sleep(time.Second) {
+		state.Key.Age = time.Since(began)
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, console.RevocationPath, bytes.NewReader(must.Get(json.Marshal(state))))
 		request.Header.Set("Authorization", "Bearer "+testcluster.Key)
 		response := httptest.NewRecorder()
@@ -134,5 +136,53 @@ func TestARevocationIsConfirmedOnlyByEveryNode(t *testing.T) {
 		expect("--stopped "+first.Name, replaced)
 		expect("no node is named", replaced, "misspelt")
 		expect("", replaced, first.Name)
+	})
+}
+
+func TestARevocationWaitsForAllThatDecidesWhoGetsIn(t *testing.T) {
+	const lines = "issuer https://id.test jwks=jwks\nweb read-write oidc https://id.test aud=pemba sub=web*\n"
+	const rival = "banned check oidc https://id.test aud=pemba sub=web-old\n"
+	root, leaked, sound := t.TempDir(), testissuer.NewKey("1"), testissuer.NewKey("1")
+	give := func(machine, name, text string) string {
+		path := filepath.Join(root, machine, name)
+		must.Do(os.MkdirAll(filepath.Dir(path), 0o700))
+		must.Do(os.WriteFile(path, []byte(text), 0o600))
+		return path
+	}
+	options := testcluster.Options{Nodes: 2, Cells: 2, Configure: func(c *node.Config) {
+		give(c.Self.Name, "jwks", string(testissuer.Publish(leaked, sound)))
+		c.Keys = must.Get(auth.NewKeyring(testcluster.Key, give(c.Self.Name, "keys", lines)))
+	}}
+	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster, _ *testcluster.Client) {
+		missed, last := cluster.Nodes[0], cluster.Nodes[1]
+		for _, machine := range []string{"operator", last.Name} {
+			give(machine, "jwks", string(testissuer.Publish(sound)))
+		}
+		give(last.Name, "keys", lines+rival)
+		key := revocation.Key{Name: "web"}
+		kept := must.Get(auth.NewKeyring("", give("operator", "keys", lines+rival+"other check oidc https://id.test aud=pemba sub=job\n")))
+		var err error
+		key.Kept, key.Rivals, err = kept.WrittenTerms("web", []byte(revocation.Purpose))
+		must.Do(err)
+		expect := func(want string) {
+			t.Helper()
+			got := confirm(t, cluster, revocation.Confirmation{Key: key}, 75*time.Second)
+			if !strings.Contains(got, want) || (want == "") != (got == "") || strings.Contains(got, last.Name) {
+				t.Errorf("it waits for %q, want %q", got, want)
+			}
+		}
+		expect(missed.Name + " still accepts")
+		give(missed.Name, "jwks", "<html>")
+		expect("yet to fetch")
+		give(missed.Name, "jwks", string(testissuer.Publish(sound)))
+		expect("lacks a line")
+		must.Do(os.Remove(give(missed.Name, "keys", "")))
+		time.Sleep(2 * time.Second)
+		expect("key file has errors")
+		give(missed.Name, "keys", lines+rival)
+		expect("")
+		if checkOnce(t, connectAs(t, missed, tokenOf(leaked, time.Hour)), nil) == nil || checkOnce(t, connectAs(t, missed, tokenOf(sound, time.Hour)), nil) != nil {
+			t.Error("the node does not go by the new signing keys")
+		}
 	})
 }

@@ -4,6 +4,7 @@ package auth
 import (
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"hash/maphash"
 	"strings"
 	"sync/atomic"
@@ -13,6 +14,8 @@ import (
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/pace"
 )
+
+var errSameSecret = errors.New("another key has the same secret")
 
 // Key is one client credential. Its access never changes: it is replaced when the key file changes.
 type Key struct {
@@ -38,16 +41,19 @@ type table struct {
 	keys map[uint64]*Key
 	// hashed finds keys by the SHA-256 of their secrets.
 	hashed map[[sha256.Size]byte]*Key
+	// taken has the SHA-256 of every secret, however its line gives it.
+	taken map[[sha256.Size]byte]bool
 	// These are nil unless the file has a line for tokens. The issuers are by their URLs.
 	rules    []tokenRule
 	issuers  map[string]*issuer
 	verdicts *verdicts
 	// writers has the names of those that may change anything.
 	writers map[string]bool
+	errors  FileErrors
 }
 
 func newTable() *table {
-	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}, writers: map[string]bool{}}
+	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}, taken: map[[sha256.Size]byte]bool{}, writers: map[string]bool{}}
 }
 
 func (t *table) add(key *Key) {
@@ -55,6 +61,15 @@ func (t *table) add(key *Key) {
 	if key.calls&writing != 0 {
 		t.writers[key.Name] = true
 	}
+}
+
+// take refuses a secret that another key has.
+func (t *table) take(hash [sha256.Size]byte) error {
+	if t.taken[hash] {
+		return errSameSecret
+	}
+	t.taken[hash] = true
+	return nil
 }
 
 func (t *table) find(secret string) *Key {

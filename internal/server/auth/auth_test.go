@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"os"
@@ -53,11 +54,21 @@ func TestAuthorize(t *testing.T) {
 	}
 }
 
+func TestAHashedLineCannotRepeatTheDirectKey(t *testing.T) {
+	path := save(t, filepath.Join(t.TempDir(), "keys"), fmt.Sprintf("web check sha256 %X\n", sha256.Sum256([]byte("direct"))))
+	if _, err := NewKeyring("direct", path); !strings.Contains(fmt.Sprint(err), "same secret") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestBadFileIsRefusedWithoutQuotingIt(t *testing.T) {
+	hashed := fmt.Sprintf("sha256 %x\n", sha256.Sum256([]byte("hunter2")))
 	for text, cause := range map[string]string{
 		"hunter2":                 "line 1: expected",
 		"\nweb hunter2 read-only": "line 2: expected",
-		"a read-only hunter2\nb read-write hunter2\n": "same secret",
+		"a read-only hunter2\nb read-write hunter2\n":      "same secret",
+		"a read-only hunter2\nb read-write " + hashed:      "same secret",
+		"a read-only " + hashed + "b read-write hunter2\n": "same secret",
 		"a read-write s":                       "cut short",
 		"a read-write production-6f1c0e4b9d2a": "cut short",
 		"a check: hunter2\n":                   "expected types",

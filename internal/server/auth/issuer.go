@@ -55,6 +55,8 @@ func parseIssuer(words []string, dir string) (s issuerSettings, _ error) {
 
 func isURL(text string) bool { return strings.Contains(text, "://") }
 
+func (s issuerSettings) hasKeysInFile() bool { return s.JWKS != "" && !isURL(s.JWKS) }
+
 // checkSecure refuses settings by which somebody on the network could supply the keys.
 func (s issuerSettings) checkSecure() error {
 	switch {
@@ -81,11 +83,19 @@ type issuer struct {
 	issuerSettings
 	// signing is nil until some keys are known. It changes only when they do, and an outage leaves it as it is.
 	signing atomic.Pointer[signingKeys]
-	// askedAt is when the last fetch that succeeded began.
-	askedAt atomic.Pointer[time.Time]
+	// remembered is the last of those that the node's Memory has taken.
+	remembered atomic.Pointer[signingKeys]
+	// fetched is the last fetch that succeeded.
+	fetched atomic.Pointer[fetch]
 	wanted  chan struct{}
 	// stop ends follow. Only Keyring.Run uses it.
 	stop context.CancelFunc
+}
+
+type fetch struct {
+	began time.Time
+	// source is that of the issuer's settings then.
+	source string
 }
 
 type signingKeys struct {
@@ -98,9 +108,17 @@ func (i *issuer) adopt(text string) (changed bool, _ error) {
 	if known := i.signing.Load(); known != nil && known.text == text {
 		return false, nil
 	}
+	next, err := parseSigningKeys(text)
+	if err == nil {
+		i.signing.Store(next)
+	}
+	return err == nil, err
+}
+
+func parseSigningKeys(text string) (*signingKeys, error) {
 	var set struct{ Keys []json.RawMessage }
 	if err := json.Unmarshal([]byte(text), &set); err != nil || set.Keys == nil {
-		return false, errors.New("the answer is not a JSON Web Key Set")
+		return nil, errors.New("it is not a JSON Web Key Set")
 	}
 	next := &signingKeys{text: text}
 	for _, encoded := range set.Keys {
@@ -109,25 +127,41 @@ func (i *issuer) adopt(text string) (changed bool, _ error) {
 			next.keys = append(next.keys, key)
 		}
 	}
-	i.signing.Store(next)
-	return true, nil
+	return next, nil
 }
 
-// follow keeps the keys current until the context ends, and wakes a channel when they change.
+// refresh fetches and adopts the keys, and reports whether they are others than before.
+func (i *issuer) refresh(ctx context.Context) (changed bool, _ error) {
+	began := time.Now()
+	source, err := i.source()
+	if err != nil {
+		return false, err
+	}
+	text, err := i.fetch(ctx)
+	if err != nil {
+		return false, err
+	}
+	if changed, err = i.adopt(text); err == nil {
+		i.fetched.Store(&fetch{began, source})
+	}
+	return changed, err
+}
+
+// follow keeps the keys current until the context ends, and wakes a channel while they need saving.
 func (i *issuer) follow(ctx context.Context, changes chan<- struct{}, log *slog.Logger) {
 	for failed := false; ; {
-		began, changed, interval := time.Now(), false, refreshInterval
-		text, err := i.fetch(ctx)
-		if err == nil {
-			changed, err = i.adopt(text)
+		interval := refreshInterval
+		changed, err := i.refresh(ctx)
+		if err != nil {
+			interval = 5 * leastInterval
 		}
-		if err == nil {
-			i.askedAt.Store(&began)
-		} else if interval = 5 * leastInterval; !failed && ctx.Err() == nil {
+		if err != nil && !failed && ctx.Err() == nil {
 			log.Warn("an issuer's keys cannot be fetched, so only those that are known are used", "issuer", i.URL, "error", err)
 		}
 		if failed = err != nil; changed {
 			log.Info("fetched an issuer's keys", "issuer", i.URL, "count", len(i.signing.Load().keys))
+		}
+		if i.signing.Load() != i.remembered.Load() {
 			pause.Wake(changes)
 		}
 		pause.For(ctx, leastInterval)
@@ -141,7 +175,7 @@ func (i *issuer) follow(ctx context.Context, changes chan<- struct{}, log *slog.
 }
 
 func (i *issuer) fetch(ctx context.Context) (string, error) {
-	if i.JWKS != "" && !isURL(i.JWKS) {
+	if i.hasKeysInFile() {
 		return readText(i.JWKS)
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
@@ -236,20 +270,29 @@ func (i *issuer) recall(memory Memory) {
 	for _, kept := range all {
 		if kept.Settings == i.issuerSettings {
 			_, _ = i.adopt(kept.Keys) // They were adopted before.
+			i.remembered.Store(i.signing.Load())
 		}
 	}
 }
 
 func (r *Keyring) rememberIssuers(memory Memory) error {
 	var all []rememberedKeys
+	saving := map[*issuer]*signingKeys{}
 	for settings, i := range r.issuers {
 		if signing := i.signing.Load(); signing != nil {
-			all = append(all, rememberedKeys{settings, signing.text})
+			all, saving[i] = append(all, rememberedKeys{settings, signing.text}), signing
 		}
 	}
 	text, _ := json.Marshal(all) // It has only strings.
-	return memory.Write(int64(len(text)), func(w io.Writer) error {
+	err := memory.Write(int64(len(text)), func(w io.Writer) error {
 		_, err := w.Write(text)
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	for i, signing := range saving {
+		i.remembered.Store(signing)
+	}
+	return nil
 }

@@ -38,7 +38,6 @@ type Keyring struct {
 	issuers   map[issuerSettings]*issuer
 	following sync.WaitGroup
 	table     atomic.Pointer[table]
-	errors    atomic.Pointer[FileErrors]
 }
 
 // FileErrors is what is wrong with the key file. It quotes nothing from the file, where any word may be a secret.
@@ -87,7 +86,7 @@ func FixedKeyring(text string) *Keyring {
 }
 
 // FileErrors returns what is wrong with the key file now.
-func (r *Keyring) FileErrors() FileErrors { return *r.errors.Load() }
+func (r *Keyring) FileErrors() FileErrors { return r.table.Load().errors }
 
 // Run follows changes to the key file until ctx ends. A change takes effect at the read after the one that
 // first sees it, so that its writer has time to finish, even if the file has changed again by then. A key is valid
@@ -129,7 +128,7 @@ func (r *Keyring) Run(ctx context.Context, memory Memory, log *slog.Logger) {
 func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
 	next := newTable()
 	if r.secret != "" {
-		next.add(&Key{Name: DefaultName, access: access{calls: readWrite}, secret: r.secret})
+		_ = r.addKey(next, nil, &Key{Name: DefaultName, access: access{calls: readWrite}, secret: r.secret}) // It is the first.
 	}
 	if file.failure != "" {
 		bad.add(file.failure)
@@ -157,8 +156,8 @@ func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
 		key.Account = cmp.Or(r.accounts[key.Name], new(pace.Account))
 		r.accounts[key.Name] = key.Account
 	}
+	next.errors = bad
 	r.table.Store(next)
-	r.errors.Store(&bad)
 	return len(next.keys), bad
 }
 
@@ -197,7 +196,7 @@ func (r *Keyring) addLine(to *table, settings map[string]*issuerSettings, line s
 	case err != nil:
 		return err
 	case to.find(key.secret) != nil:
-		return errors.New("another key has the same secret")
+		return errSameSecret
 	case !unended || (!indirect && !strings.HasSuffix(line, key.secret)):
 		return r.addKey(to, settings, key)
 	case r.table.Load().find(key.secret) != nil:
@@ -210,13 +209,16 @@ func (r *Keyring) addLine(to *table, settings map[string]*issuerSettings, line s
 func (r *Keyring) addKey(to *table, settings map[string]*issuerSettings, key *Key) error {
 	switch words := strings.Fields(key.secret); {
 	case !key.indirect:
+		if err := to.take(sha256.Sum256([]byte(key.secret))); err != nil {
+			return err
+		}
 	case words[0] == "sha256":
 		hash, err := hex.DecodeString(words[1])
 		if err != nil || len(hash) != sha256.Size || len(words) != 2 {
 			return errors.New("expected 64 hexadecimal digits after sha256")
 		}
-		if to.hashed[[sha256.Size]byte(hash)] != nil {
-			return errors.New("another key has the same secret")
+		if err := to.take([sha256.Size]byte(hash)); err != nil {
+			return err
 		}
 		if to.hashed == nil {
 			to.hashed = map[[sha256.Size]byte]*Key{}

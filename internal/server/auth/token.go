@@ -204,7 +204,7 @@ func (v *verdict) now() (*Key, error) {
 		if v.unknownSince.IsZero() {
 			return nil, v.refusal
 		}
-		if asked := v.issuer.askedAt.Load(); asked != nil && asked.After(v.unknownSince) && time.Since(*asked) < 5*leastInterval {
+		if last := v.issuer.fetched.Load(); last != nil && last.began.After(v.unknownSince) && time.Since(last.began) < 5*leastInterval {
 			return nil, v.refusal
 		}
 		pause.Wake(v.issuer.wanted)
