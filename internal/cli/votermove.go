@@ -34,7 +34,8 @@ func newVoterRollbackCommand() *cobra.Command {
 		Short: "Declare that every voter's disk has been put back from a copy",
 		Long: "A voter that starts with a disk from after the copy could stop the others, since they cannot tell that its history\n" +
 			"was discarded. After this command they refuse it if it has applied a later write, or if it would take another\n" +
-			"process's place. If most folders are copies, the log waits for it. Run it once every voter has started. It changes no data.",
+			"process's place. If most folders are copies, the log waits for it. Run it once every voter has started. It changes no data,\n" +
+			"but gives the cluster a new ID, so proxies and Go clients refuse the cluster until it is promoted.",
 		Example: "  pemba voter rollback --config cluster.yaml",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, _ []string) (string, error) {

@@ -61,23 +61,31 @@ const (
 	rowLost
 )
 
-func (r *rollbacks) run() {
+func (r *rollbacks) start() {
 	r.Cluster = testcluster.Start(r.T, testcluster.Options{Regions: pick(r.random, 3, 3, 5), Delays: true, MemoryBytes: 4 << 20, LogLevel: slog.Level(*logLevel)})
 	for _, p := range r.Nodes {
 		r.clients = append(r.clients, p.Client())
 	}
 	r.clients[0].MustWriteSchema(testcluster.LedgerSchema)
+}
+
+func (r *rollbacks) putBack() {
+	var copies []*vfs.MemFS
+	r.whileWriting(func() { copies = r.copyAroundElection() })
+	r.CrashAll()
+	r.note("every disk is put back")
+	for i, p := range r.Processes() {
+		p.Disk = copies[i]
+		p.Start()
+	}
+	r.AwaitServing()
+	r.judgeTokens()
+}
+
+func (r *rollbacks) run() {
+	r.start()
 	for range 3 {
-		var copies []*vfs.MemFS
-		r.whileWriting(func() { copies = r.copyAroundElection() })
-		r.CrashAll()
-		r.note("every disk is put back")
-		for i, p := range r.Processes() {
-			p.Disk = copies[i]
-			p.Start()
-		}
-		r.AwaitServing()
-		r.judgeTokens()
+		r.putBack()
 	}
 	r.whileWriting(func() { time.Sleep(5 * time.Second) }) // The last revisions that were lost are used again.
 	r.keepSaved()

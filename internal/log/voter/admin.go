@@ -24,6 +24,7 @@ const (
 	overrideMethod      = "voter.overrideAfterLapse"
 	foundMethod         = "voter.found"
 	rollbackMethod      = "voter.rollback"
+	forkMethod          = "voter.fork"
 	acceptCopyMethod    = "voter.acceptCopy"
 	clockMethod         = "voter.acceptClock"
 	skipCopyMethod      = "voter.skipCopy"
@@ -52,6 +53,7 @@ func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 		return run(ctx, func(c *core) error { return c.ask(life.Move{Former: former}) })
 	})
 	mesh.Handle(e, rollbackMethod, v.noteRollback)
+	mesh.Handle(e, forkMethod, func(ctx context.Context, _ struct{}) (struct{}, error) { return struct{}{}, v.fork(ctx) })
 	mesh.Handle(e, acceptCopyMethod, func(ctx context.Context, _ struct{}) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.ask(life.AcceptCopy{}) })
 	})

@@ -60,6 +60,8 @@ type leading struct {
 	transferee uint64
 	// handedOver is set once it has tried to.
 	handedOver bool
+	// owesFork is set from the operator's declaration of a rollback until the next batch.
+	owesFork bool
 	// deaf is set while no majority is heard. The leader then sends no heartbeats or batches, in case the others
 	// still hear it: they would elect nobody until Raft noticed, seconds later.
 	deaf bool
@@ -165,12 +167,13 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, off Offset, needsRecor
 	// An old log is raised at once, since every process that can reach this one reads the oldest format that is served.
 	// Such a log may owe an epoch that it had no way to record, and so may one that has no placement yet.
 	oldest := c.config.Format.Oldest()
-	if first && before != 0 && (c.life.OwesEpoch() || s.Format() < max(oldest, format.Level3)) {
-		s.BeginEpoch(newEpochID(), c.life.Forks(), c.life.DoubtedRecords(), oldest)
+	if c.owesFork || (first && before != 0 && (c.life.OwesEpoch() || s.Format() < max(oldest, format.Level3))) {
+		s.BeginEpoch(newEpochID(), c.owesFork || c.life.Forks(), c.life.DoubtedRecords(), oldest)
 	}
-	if first {
+	if first || c.owesFork {
 		s.BeginTerm(c.nextTermNumber())
 	}
+	c.owesFork = false
 	for lane := range Lanes {
 		c.fillFrom(lane)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/format"
 )
 
@@ -153,6 +154,43 @@ func TestAVoterThatIsRefusedForForgettingARollbackSaysSo(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		if got, want := forgetful.Status().Problem, "refused by "+up.member.Name+" for having a disk from before"; !strings.Contains(got, want) {
 			g.Errorf("its problem is %q", got)
+		}
+	})
+}
+
+func TestEveryDeclaredRollbackForksTheLog(t *testing.T) {
+	for _, voters := range []int{1, 3} {
+		withGroup(t, voters, func(g *group) {
+			g.raiseFormat(format.Oldest)
+			wantForks := func(want int) {
+				for _, h := range g.hosts {
+					checkpoint := h.Checkpoint()
+					forks := checkpoint.Epochs().ForksAfter(0)
+					if len(forks) != want || checkpoint.Terms.Last().Epoch != forks[want-1].ID {
+						g.Fatalf("%s has the forks %v, want %d, and its last term is %+v", h.member.Name, forks, want, checkpoint.Terms.Last())
+					}
+				}
+			}
+			g.declareRollback()
+			wantForks(1)
+			g.declareRollback()
+			wantForks(2)
+			g.must(g.admin().Rollback(g.within(time.Minute))) // As after the machines were put back with their memory.
+			wantForks(3)
+			g.mustHold(g.hosts[0], g.write(g.hosts[voters-1], "later"), "later")
+		})
+	}
+}
+
+func TestARollbackIsNotDeclaredWithoutAFork(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		g.raiseFormat(format.Oldest)
+		g.kill(g.hosts...)
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		time.Sleep(2 * time.Second)
+		if _, err := g.admin().declare(g.within(time.Minute), life.Rollback{}); !refused(err) {
+			g.Errorf("the command of version 7 got %v", err)
 		}
 	})
 }

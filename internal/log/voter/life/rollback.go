@@ -42,13 +42,28 @@ type Rollback struct {
 	NotedByAll token.Stamp `cbor:",omitzero"`
 }
 
-func (e Rollback) happen(m *Machine) {
-	switch name, epochs := m.config.Self.Name, m.view.History.Epochs; {
+// AskedToFork comes before the declaration. It changes nothing, and is refused if that would be.
+type AskedToFork struct{}
+
+func (AskedToFork) happen(m *Machine) { m.admitRollback() }
+
+// admitRollback refuses, and returns false, unless there can be a rollback to declare.
+func (m *Machine) admitRollback() bool {
+	switch name := m.config.Self.Name; {
 	case !m.Sound() || !m.warm || m.view.Leader == 0:
 		m.refuse("voter %s follows no leader: start the voters that were put back, and run this again once the log has one", name)
-	case epochs == "":
+	case m.view.History.Epochs == "":
 		m.refuse("there is no rollback to declare: voter %s and its peers have never restarted together, so their disks have not all been put back. "+
 			"Check that the config file is that of the cluster which you restored", name)
+	default:
+		return true
+	}
+	return false
+}
+
+func (e Rollback) happen(m *Machine) {
+	switch name, epochs := m.config.Self.Name, m.view.History.Epochs; {
+	case !m.admitRollback():
 	case e.NotedByAll.Revision != 0 && e.NotedByAll != epochs.Stamp(epochs.Last().First):
 		m.refuse("voter %s and its peers restarted while this command ran, so it has not finished: run it again", name)
 	default:
