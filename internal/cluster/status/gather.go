@@ -130,6 +130,7 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 	report.measureLags()
 	report.judgeStops()
 	report.Problems, report.Stops, report.Upgrade = diagnose(report), report.describeStops(), report.describeUpgrade()
+	report.Stops = append(report.Stops, describeWatermarks(report)...)
 	report.Warnings = gatherWarnings(report)
 	if nodes != nil {
 		report.judgeCopies(nodes)
@@ -341,7 +342,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	v.wrongTime, v.wrongClock, v.awaiting = s.Offset.Problem(), s.ClockError.OfOneClock(), s.Awaiting
 	v.displaced, v.doubtsAddress, v.amongCopies = s.Displaced, s.DoubtsAddress, s.AmongCopies
 	v.leaderless = !s.Recovering && s.Leader == "" && slices.ContainsFunc(s.Peers, func(p voter.Peer) bool { return p.Name == s.Name })
-	v.slowness = slownessOf(s)
+	v.slowness, v.NoWatermark = slownessOf(s), s.NoWatermark
 	for _, peer := range s.Peers {
 		if peer.Demoted {
 			v.knownDemoted = peer.Name

@@ -113,6 +113,8 @@ type Voter struct {
 	// SafeToStop says that the log would carry on without it. Otherwise IfStopped says what would happen.
 	SafeToStop bool   `json:"safe_to_stop"`
 	IfStopped  string `json:"if_stopped,omitempty"`
+	// NoWatermark says why it could not prove its disk current after a restart, if it could not.
+	NoWatermark string `json:"no_watermark,omitempty"`
 
 	progress progress
 	// purged is a revision such that its disk has nothing that had been removed by then.

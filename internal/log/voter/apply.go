@@ -11,6 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/sequence"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/model/tuple"
 )
 
 // applied is what the committed entries add up to.
@@ -27,6 +28,8 @@ type applied struct {
 	unapplied []membership
 	// markedIndex is the last entry for which a mark has been written.
 	markedIndex uint64
+	// keysStored is a revision that the index of keys has had on disk. No replay or cut begins above it.
+	keysStored tuple.Revision
 }
 
 // snapshot is the state in a mark.
@@ -39,6 +42,8 @@ type snapshot struct {
 	Former []string `cbor:",omitempty"`
 	// Departed matters only to the voter that wrote it, which was the only one.
 	Departed *departed `cbor:",omitempty"`
+	// KeysStored matters only to the voter that wrote it. Version 7 did not keep it.
+	KeysStored tuple.Revision `cbor:",omitempty"`
 }
 
 func decodeSnapshot(data []byte) (*snapshot, error) {
@@ -58,7 +63,7 @@ func (c *core) mark() *raftlog.Mark {
 		Index: c.appliedIndex, Term: c.appliedTerm, Revision: uint64(c.machine.Revision),
 		State: encode(snapshot{
 			Version: max(c.machine.Format(), format.Level1), State: c.machine.State, Members: c.members,
-			Former: c.former, Departed: c.departed.Load(),
+			Former: c.former, Departed: c.departed.Load(), KeysStored: c.keysStored,
 		}),
 	}
 }
@@ -66,10 +71,8 @@ func (c *core) mark() *raftlog.Mark {
 // restore replaces the state with that of a mark.
 func (c *core) restore(m raftlog.Mark, s *snapshot) {
 	c.machine, c.members, c.former = sequence.NewMachine(s.State), s.Members, s.Former
-	c.machine.Fit(c.config.MemoryBytes/3, c.config.MemoryBytes/6)
-	c.machine.KeepFor(c.config.History)
-	c.machine.FitLog(int(c.diskBytes / archiveShare))
-	c.appliedIndex, c.appliedTerm = m.Index, m.Term
+	c.machine.Fit(c.config.MemoryBytes / 3)
+	c.appliedIndex, c.appliedTerm, c.keysStored = m.Index, m.Term, s.KeysStored
 	c.tail.reset(c.machine.State, m.Index)
 	c.recallDeparture(s.Departed)
 }
@@ -123,14 +126,25 @@ func (c *core) applyBatch(e *raftpb.Entry) error {
 	c.cadence.add(batch)
 	c.requests.settleBatch(batch)
 	if turned && c.appliedIndex > c.markedIndex {
+		c.keysStored = max(c.keysStored, c.keys.Stored(&c.machine.State))
 		c.write(raftlog.Write{Mark: c.mark()})
-		if cut, ok := c.log.Cut(c.log.MarkAtMost(uint64(min(c.machine.Trimmed, c.machine.RebuiltFrom()))), c.archiveFrom.Load()); ok {
-			c.write(cut)
-		} else {
-			c.write(c.log.Age(c.archiveFrom.Load()))
-		}
+		c.write(c.cut())
 	}
 	return nil
+}
+
+// cut returns the write that frees what no node, and no start of a voter, needs any longer.
+func (c *core) cut() raftlog.Write {
+	state := &c.machine.State
+	at := c.log.MarkAtMost(uint64(min(state.Trimmed, state.RebuiltFrom(), c.keysStored)))
+	// A voter that was refilled from a mark below format.Level3 would not know that it lacks keys.
+	mayHideKeys := state.Uptime != 0 && at.Revision < uint64(state.FormatRevision)
+	if !mayHideKeys {
+		if cut, ok := c.log.Cut(at, c.archiveFrom.Load()); ok {
+			return cut
+		}
+	}
+	return c.log.Age(c.archiveFrom.Load())
 }
 
 // applyMembers applies a change of members. Its entry holds the whole new list.

@@ -85,11 +85,7 @@ func (c *core) start() {
 	c.clock.readClock()
 	config := life.Config{Self: c.self, Listed: c.config.Members, Reachable: c.config.Endpoint != nil && !c.config.Private, Private: c.config.Private}
 	config.Lockset, config.Copied = c.config.lockset(bootName()), c.config.isCopy()
-	diskIsLatest, err := c.keepWatermark(c.self, config.Lockset)
-	if err != nil {
-		c.stop(err)
-	}
-	c.tell(life.Started{Config: config, Note: c.recall(), DiskIsLatest: diskIsLatest, Clock: c.config.Clock(), Seed: rand.Uint64()})
+	c.tell(life.Started{Config: config, Note: c.recall(), DiskIsLatest: c.marking.diskIsLatest, Clock: c.config.Clock(), Seed: rand.Uint64()})
 	c.tickLife()
 	c.publishStatus()
 }

@@ -19,12 +19,12 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// The leader's memory has every idempotency key of the last minutes, and rejects a proposal whose snapshot is older
+// The leader's memory has every idempotency key of the last minute, and rejects a proposal whose snapshot is older
 // than the moment at which it forgot one. So the voter that takes a proposal need only look in its index as of that
 // snapshot, and between them they miss no key. That is done outside the core, and spread over the voters.
 //
 // A voter that is refilled from a snapshot copies the index of another, and has the others look meanwhile. So does one
-// that has left new keys to the others while its disk was short of space. If no voter has some of the keys, as after most
+// that has left new keys to the others while its disk was short of space, unless its own log has them. If no voter has some of the keys, as after most
 // disks were lost, any request might be a retry. Those with a key are then refused until the operator accepts repeats.
 
 const (
@@ -257,7 +257,10 @@ func (v *Voter) completeKeys() {
 	due := func(time.Duration) bool { return v.keys.AwaitIncomplete(v.running) }
 	v.keysCopy.run(v.running, keyPause, due, func() error {
 		missed := v.keys.Gap()
-		stuck, failed := v.copyKeys(missed)
+		var stuck, failed error
+		if !v.rereadKeys(missed) {
+			stuck, failed = v.copyKeys(missed)
+		}
 		if err := errors.Join(stuck, failed); err != nil {
 			v.config.Logger.Debug("the idempotency keys were not copied", "cause", err)
 		} else {

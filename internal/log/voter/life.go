@@ -135,7 +135,8 @@ func (c *core) lastPosition() recovery.Position {
 // rejoin starts Raft, in a term in which this voter will not vote, since it may have done so already.
 func (c *core) rejoin(term uint64, founding bool) {
 	hard := c.log.HardState()
-	w := raftlog.Write{Sync: true, HardState: &raftpb.HardState{Term: new(max(term, recovery.Founding.Term)), Vote: new(c.id), Commit: new(hard.GetCommit())}}
+	// This write overtakes those that are queued, which may have this run's first note.
+	w := raftlog.Write{Sync: true, Note: c.noted, HardState: &raftpb.HardState{Term: new(max(term, recovery.Founding.Term)), Vote: new(c.id), Commit: new(hard.GetCommit())}}
 	if hard.GetTerm() == term && hard.GetVote() != raft.None {
 		w.HardState.Vote = hard.Vote
 	}

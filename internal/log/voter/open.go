@@ -91,21 +91,25 @@ func (v *Voter) load(self Member) (c *core, err error) {
 	if v.log, err = raftlog.Open(v.config.FS, v.config.Dir, v.config.bufferBytes(), v.config.Logger); err != nil {
 		return nil, err
 	}
-	if err := v.openKeys(); err != nil {
-		v.log.Close()
+	if err = v.keepWatermark(self); err == nil {
+		err = v.openKeys()
+	}
+	if err != nil {
+		v.closeLog()
 		return nil, err
 	}
 	c = newCore(v, self)
 	c.clock = newTimekeeper(&v.config, c.started)
 	if err := c.replay(); err != nil {
 		v.closeKeys()
-		v.log.Close()
+		v.closeLog()
 		return nil, err
 	}
 	return c, nil
 }
 
-// replay rebuilds the state, and the window and the keys behind it, from the committed entries on disk.
+// replay rebuilds the state, the window, the keys in memory and those that the index had not stored,
+// from the committed entries on disk. That is the last two minutes or so, however old the log is.
 func (c *core) replay() error {
 	newest := c.log.MarkAtMost(math.MaxUint64)
 	if c.markedIndex = newest.Index; newest.Index == 0 {
@@ -116,11 +120,13 @@ func (c *core) replay() error {
 	if err != nil {
 		return err
 	}
-	from := c.log.MarkAtMost(uint64(s.State.RebuiltFrom()))
+	keysStored := max(s.KeysStored, c.keys.Stored(&s.State))
+	from := c.log.MarkAtMost(uint64(min(s.State.RebuiltFrom(), keysStored)))
 	if s, err = c.snapshotAt(from); err != nil {
 		return err
 	}
 	c.restore(from, s)
+	c.keysStored = keysStored
 	for commit := c.log.HardState().GetCommit(); c.appliedIndex < commit; {
 		var entries []*raftpb.Entry
 		if entries, err = c.log.Entries(c.appliedIndex+1, commit+1, maxMessageBytes); err != nil {

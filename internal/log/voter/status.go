@@ -37,6 +37,8 @@ type Status struct {
 	StuckCopy string `cbor:",omitempty"`
 	// KeysLost is set while it lacks idempotency keys that no other voter has either.
 	KeysLost bool `cbor:",omitempty"`
+	// NoWatermark says why it has no watermark, if it has none and would have use for one.
+	NoWatermark string `cbor:",omitempty"`
 	// Impairment is its own judgement of itself.
 	Impairment Impairment `cbor:",omitempty"`
 	// Outnumbered is set while it hears from no majority.
@@ -163,7 +165,7 @@ func (c *core) publishStatus() {
 	}
 	s.Joining, s.Former = c.joining(), c.former
 	s.Serving, s.StillFor = s.Problem == "", c.uptime()-c.batchAppliedAt
-	s.KeysLost = c.keysAreLost()
+	s.KeysLost, s.NoWatermark = c.keysAreLost(), c.whyNoWatermark()
 	s.StuckCopy, s.Declared, s.ClockError = c.stuckCopy(), c.syncedDeclaration(), c.clock.clockError
 	if c.leader == c.id {
 		_, s.Offset, _ = c.logTime()

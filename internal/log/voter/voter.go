@@ -103,10 +103,7 @@ type Voter struct {
 	leavesKeys atomic.Bool
 	// hardware follows the HardwareClock.
 	hardware *hardwareclock.Clock
-	// sharedMemory is nil unless it holds the log's watermark.
-	sharedMemory *watermark.Shared
-	// diskBytes is the size of the disk at the start, or zero if it cannot be measured.
-	diskBytes int64
+	marking  *marking
 
 	// running ends when the voter is closed or has failed.
 	running context.Context
@@ -130,12 +127,12 @@ func Open(config Config) (*Voter, error) {
 	}
 	space := disk.Measure(config.FS, config.Dir)
 	v.room.Note(space, 0)
-	v.diskBytes = space.TotalBytes
+	v.hardware = hardwareclock.Start(v.running, config.HardwareClock, config.Logger)
 	c, err := v.openCore(self)
 	if err != nil {
+		v.stop(err)
 		return nil, err
 	}
-	v.hardware = hardwareclock.Start(v.running, config.HardwareClock, config.Logger)
 	c.start()
 	v.workers.Go(func() { v.stop(c.run()) })
 	v.workers.Go(func() { v.writeDisk(c.toDisk) })
@@ -143,7 +140,10 @@ func Open(config Config) (*Voter, error) {
 	v.workers.Go(func() { v.saveBirths(c.newBirths) })
 	v.startKeys()
 	v.startTrail()
-	if v.diskBytes != 0 {
+	if v.marking.kept != nil {
+		v.workers.Go(v.regainWatermark)
+	}
+	if space.TotalBytes != 0 {
 		v.workers.Go(v.watchRoom)
 		v.workers.Go(v.reclaimRoom)
 	}
@@ -164,10 +164,7 @@ func (v *Voter) Close() {
 		v.stop(errStopped)
 		v.workers.Wait()
 		v.closeKeys()
-		v.log.Close()
-		if v.sharedMemory != nil {
-			_ = v.sharedMemory.Close() // Every store has been made.
-		}
+		v.closeLog()
 		// Damage that was met while running might not be met by the next start, until it stopped the voter again.
 		if cause := v.log.Err(); v.refillable(cause) {
 			if err := v.setAside(cause); err != nil {

@@ -1,12 +1,21 @@
 package voter
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/watermark"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -180,5 +189,65 @@ func TestAVoterThatHasLongHadNoLeaderStillResumes(t *testing.T) {
 		heal()
 		g.start(g.hosts[0])
 		g.mustHold(g.hosts[0], revision, "kept")
+	})
+}
+
+func TestAVoterRegainsItsWatermarkOnlyFromALeader(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		jumped, others := g.hosts[0], g.hosts[1:]
+		revision := g.write(jumped, "kept")
+		heal := g.cut(g.hosts[:1], others)
+		jumped.skew.Store(int64(4 * time.Second))
+		time.Sleep(time.Minute)
+		if why := jumped.Status().NoWatermark; !strings.Contains(why, "clock jumped") || others[0].Status().NoWatermark != "" {
+			g.Errorf("the voter whose clock has jumped says %q, and another %q", why, others[0].Status().NoWatermark)
+		}
+		heal()
+		g.eventually("it has a watermark", func() bool { return jumped.Status().NoWatermark == "" })
+		g.crash(jumped, others[0])
+		g.start(jumped)
+		g.mustHold(jumped, revision, "kept")
+	})
+}
+
+func TestASlowStartKeepsTheWatermark(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		slow := g.hosts[0]
+		revision := g.write(slow, "kept")
+		g.crash(slow, g.hosts[1])
+		delay := sync.OnceFunc(func() { time.Sleep(3 * watermark.Life) })
+		slow.wrap = func(fs vfs.FS) vfs.FS {
+			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpList && strings.HasSuffix(op.Path, keysFolder) {
+					delay()
+				}
+				return nil
+			}))
+		}
+		time.Sleep(watermark.Life - time.Second)
+		began := time.Now()
+		if g.start(slow); time.Since(began) < watermark.Life {
+			g.Fatal("the start was not slow")
+		}
+		g.mustHold(slow, revision, "kept")
+	})
+}
+
+func TestADiskThatIsNotTheLatestPromisesNothingBeforeItHasNotedThat(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		h := g.hosts[0]
+		config, clocks := h.config, h.watermarkClocks()
+		g.crash(h)
+		vote := raftlog.Write{HardState: &raftpb.HardState{Term: new(uint64(99))}}
+		for _, note := range []string{"none", "the same", "new"} {
+			log := must.Get(raftlog.Open(h.copyDisk(), config.Dir, config.bufferBytes(), config.Logger))
+			_, _, err := log.KeepWatermark(watermark.Config{Memory: new(sharedMemory), Clocks: clocks, Logger: config.Logger})
+			g.must(err)
+			noted := raftlog.Write{Note: map[string][]byte{"the same": log.Note(), "new": {1}}[note]}
+			if err := errors.Join(log.Commit(noted), log.Commit(vote)); (err == nil) != (note == "new") {
+				g.Errorf("after a note that is %s, a vote gave %v", note, err)
+			}
+			log.Close()
+		}
 	})
 }

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// KeyWindow is how long after a request was first sent a repeat of it is recognised by the log's leader, from memory.
+	// KeyWindow is how long after a request was first sent a repeat of it is recognised by a log of any format.
 	// The voters' disks make that a day.
 	KeyWindow = 5 * time.Minute
 	// KeyGrace is how long a node may go on choosing snapshots for a request with a key, unless it asks the log again.

@@ -1,7 +1,7 @@
 // Package keyindex keeps a voter's idempotency keys on disk, for far longer than memory could.
 //
 // The index follows the committed batches and writes their keys a few seconds later, in bulk. Nothing waits for that:
-// the leader's memory has the last minutes, and a restart applies them again.
+// the leader's memory has the last minute's, and a restart applies the log again from what was Stored.
 //
 // Invariant: unless it is Incomplete, Find sees every key that is between a minute and a day old, as of the last
 // batch given to Add. No lack of space shortens the day: the voters refuse writes instead.
@@ -33,7 +33,7 @@ import (
 const (
 	// Keys are written once they are writeAge old or writeRows have gathered. Beyond maxAge Find writes them first,
 	// and beyond maxRows Add does.
-	writeAge, maxAge   = 10 * time.Second, time.Minute
+	writeAge, maxAge   = 10 * time.Second, sequence.IndexLag
 	writeRows, maxRows = 1 << 16, 1 << 19
 )
 
@@ -173,9 +173,7 @@ func (x *Index) add(b *sequence.Batch, uptimeBefore time.Duration, after *sequen
 		x.added.setGap(Gap{})
 	}
 	for _, k := range keys {
-		x.unwritten = append(x.unwritten, Row{
-			Key: saltedKey(k.Key, log.cluster), Digest: k.Digest, Stamp: log.epochs.Stamp(k.Revision), Result: k.Result, Uptime: after.Uptime,
-		})
+		x.unwritten = append(x.unwritten, log.rowOf(k, after.Uptime))
 	}
 	x.added.Through, x.added.Uptime = after.Revision, after.Uptime
 	if string(x.added.Epochs) != string(log.epochs) {
@@ -248,6 +246,21 @@ func (x *Index) Reached() tuple.Revision {
 	return x.log.revision
 }
 
+// Stored returns a revision of a log from which the index could go on after a crash, with no new Gap.
+// It is zero if the disk has nothing of that log's history.
+func (x *Index) Stored(log *sequence.State) tuple.Revision {
+	if log.Uptime == 0 { // It has had no key.
+		return log.Revision
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	through := min(x.written.Through, log.Revision)
+	if x.written.Cluster != log.Cluster.Name || token.Epochs(x.written.Epochs).Through(through) != log.Epochs().Through(through) {
+		return 0
+	}
+	return through
+}
+
 // Gap returns the revisions whose keys may be lacking, because the voter never applied or stored them.
 func (x *Index) Gap() Gap {
 	x.mu.Lock()
@@ -278,6 +291,23 @@ func (x *Index) settle(ctx context.Context, age time.Duration) (position, error)
 		return log, x.Err()
 	}
 	return log, x.write(ctx)
+}
+
+func (p *position) rowOf(k sequence.Keyed, uptime time.Duration) Row {
+	return Row{Key: saltedKey(k.Key, p.cluster), Digest: k.Digest, Stamp: p.epochs.Stamp(k.Revision), Result: k.Result, Uptime: uptime}
+}
+
+// AppendRows appends, for Merge, the keys that still count of a batch which is not past Reached.
+func (x *Index) AppendRows(rows []Row, b *sequence.Batch) []Row {
+	x.mu.Lock()
+	log := x.log
+	x.mu.Unlock()
+	for _, k := range b.Keys {
+		if r := log.rowOf(k, b.Uptime); log.holds(&r) {
+			rows = append(rows, r)
+		}
+	}
+	return rows
 }
 
 // holds reports whether a row is of a record that the log has, and within its day.
@@ -349,7 +379,7 @@ func (x *Index) Page(ctx context.Context, from []byte) (rows []Row, next []byte,
 	return rows, next, x.check(err)
 }
 
-// Merge adds what it lacks of a Page of another voter's.
+// Merge adds what it lacks of a Page of another voter's, or of what AppendRows gave.
 func (x *Index) Merge(ctx context.Context, rows []Row) error {
 	gap := x.Gap()
 	var missed []Row

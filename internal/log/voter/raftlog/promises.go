@@ -3,9 +3,12 @@ package raftlog
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 
 	"quillhouse.example/pemba/internal/log/voter/watermark"
 )
+
+var errDoubtNotNoted = errors.New("a disk that may be an old copy was to make a promise before it had noted that")
 
 // promises is all that a voter's votes, acknowledgements and testimonies rest on. In Raft, the last entry stands for all before it.
 type promises struct {
@@ -39,10 +42,11 @@ func (p promises) digest() watermark.Digest {
 
 // KeepWatermark has every Commit move a watermark, and reports whether the last one shows this disk to be the latest.
 // It must come before the first Commit. If the disk is not the latest, the watermark stands for it only from the first
-// Commit that changes a promise, so that Commit's note must record the doubt.
+// Commit that changes a promise, so that Commit fails unless it has a new note, which must record the doubt.
 func (l *Log) KeepWatermark(config watermark.Config) (_ *watermark.Watermark, isLatest bool, err error) {
 	l.promised = promises{lastTerm: l.lastTerm, lastIndex: l.lastIndex}.after(Write{HardState: l.hard, Note: l.note})
 	l.watermark, isLatest, err = watermark.Open(config, l.promised.digest())
+	l.owesNote = !isLatest
 	return l.watermark, isLatest, err
 }
 
@@ -55,5 +59,9 @@ func (d *rows) promise(writes []Write, commit func() error) error {
 	if d.watermark == nil || d.promised == before {
 		return commit()
 	}
+	if d.owesNote && d.promised.note == before.note {
+		return errDoubtNotNoted
+	}
+	d.owesNote = false
 	return d.watermark.Move(d.promised.digest(), commit)
 }

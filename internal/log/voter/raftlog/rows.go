@@ -42,6 +42,8 @@ type rows struct {
 	// watermark is nil unless it is kept. It stands for promised.
 	watermark *watermark.Watermark
 	promised  promises
+	// owesNote is set from a start on a disk that did not match it, until the note has changed.
+	owesNote bool
 
 	// open guards db against Close, for readers on other goroutines.
 	open sync.RWMutex

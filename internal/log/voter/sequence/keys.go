@@ -14,18 +14,17 @@ import (
 )
 
 const (
-	// Memory keeps a key for at least minKeyAge. Both ages leave a margin for a leader whose clock runs 6% fast.
+	// KeyAge is how long a key counts. Like minKeyAge, it allows for a leader whose clock runs 6% fast.
+	KeyAge = 24 * time.Hour * 106 / 100
+	// minKeyAge is how long a key counts below format.Level2.
 	minKeyAge = (change.KeyWindow + change.KeyGrace) * 106 / 100
-	// KeyAge is how long a key counts. Memory keeps it that long while there are at most usualKeys, which take 80 MB, and at most
-	// usualLogBytes have been logged since, which a voter must read when it starts. Package keyindex has the rest.
-	KeyAge        = 24 * time.Hour * 106 / 100
-	usualKeys     = 1 << 22
-	usualLogBytes = 512 << 20
-	keyBytes      = 20
-	// maxKeys allows about 40,000 keyed writes a second. Past it new keys are refused, for the old ones are promised.
+	// IndexLag is the age past which every voter finds a key on its disk (package keyindex). Memory
+	// keeps it no longer, since a voter must read the log from its oldest key at every start.
+	IndexLag = time.Minute
+	// maxKeys allows about 130,000 keyed writes a second. Past it new keys are refused, for the old ones are promised.
 	maxKeys = 1 << 24
 	// cohortAge is the span of the keys that are forgotten at once.
-	cohortAge = 10 * time.Second
+	cohortAge = 2 * time.Second
 	// sweptBuckets is how many are swept after each batch. A round then takes far fewer than 2^31 revisions.
 	sweptBuckets = 32
 )
@@ -55,14 +54,8 @@ type keys struct {
 	// cohorts is in order of age, oldest first. None is empty. Those from index live on have not expired.
 	cohorts []cohort
 	live    int
-	// count is the number of keys, and expired that of those in expired cohorts.
-	count, expired int
-	// fewerKeys and fewerLogBytes, if set, replace usualKeys and usualLogBytes.
-	fewerKeys, fewerLogBytes int
-	// history, if set, is for how long the voter wants the records. Keys in memory would keep theirs on disk for longer.
-	history time.Duration
-	// logBytes is the size of the log since the machine began, and turnedBytes that when the window last turned.
-	logBytes, turnedBytes int
+	// count is the number of keys.
+	count int
 }
 
 // entry is known by 80 bits, with its bucket's: in a full table a new key is taken for another once in 2^56,
@@ -75,11 +68,10 @@ type entry struct {
 }
 
 type cohort struct {
-	// first is the revision of its first key. The log is cut only where the window has turned, so the cohort keeps all of it
-	// since the turn before that key, and logBytes is the table's at that turn.
-	first           tuple.Revision
-	count, logBytes int
-	began, ended    time.Duration
+	// first is the revision of its first key.
+	first        tuple.Revision
+	count        int
+	began, ended time.Duration
 	// expiredAt is the revision at which it expired.
 	expiredAt tuple.Revision
 }
@@ -117,7 +109,7 @@ func (k *keys) add(keyed Keyed, uptime time.Duration) {
 		k.seed, k.buckets = maphash.MakeSeed(), new([1 << 16][]entry)
 	}
 	if n := len(k.cohorts); n == k.live || uptime-k.cohorts[n-1].began >= cohortAge {
-		k.cohorts = append(k.cohorts, cohort{first: keyed.Revision, began: uptime, logBytes: k.turnedBytes})
+		k.cohorts = append(k.cohorts, cohort{first: keyed.Revision, began: uptime})
 	}
 	c := &k.cohorts[len(k.cohorts)-1]
 	c.count, c.ended, k.count = c.count+1, uptime, k.count+1
@@ -174,30 +166,29 @@ func (k *keys) resultAt(revision tuple.Revision) (int, bool) {
 	return slices.BinarySearchFunc(k.results, revision, func(r change.Receipt, want tuple.Revision) int { return cmp.Compare(r.Revision, want) })
 }
 
-// hasExpired judges the oldest cohort that had not. A voter of the first format would forget it at minKeyAge, and
-// no leader may refuse a proposal for a key whose late copy the next leader would accept.
-func (k *keys) hasExpired(c *cohort, now *State) bool {
-	age := now.Uptime - c.ended
-	tooMany := k.count-k.expired > cmp.Or(k.fewerKeys, usualKeys)
-	tooFarBack := k.logBytes-c.logBytes > cmp.Or(k.fewerLogBytes, usualLogBytes)
-	outlastsHistory := k.history != 0 && age >= k.history && now.Format() >= format.Level6
-	pressed := now.Format() < format.Level2 || tooMany || tooFarBack || outlastsHistory
-	expiresEarly := pressed && age >= minKeyAge
-	return age >= KeyAge || expiresEarly
+// keptFor returns the age past which a key expires from memory. Voters had no index before
+// format.Level3, so the keys of such a log stay for as long as they count, or until it is raised.
+func keptFor(level format.Level) time.Duration {
+	switch {
+	case level >= format.Level3:
+		return IndexLag
+	case level == format.Level2:
+		return KeyAge
+	}
+	return minKeyAge
 }
 
 // expire forgets what it can, and returns the revision of the oldest key that is left, or zero.
 func (k *keys) expire(now *State) tuple.Revision {
-	for ; k.live < len(k.cohorts) && k.hasExpired(&k.cohorts[k.live], now); k.live++ {
+	for ; k.live < len(k.cohorts) && now.Uptime-k.cohorts[k.live].ended > keptFor(now.Format()); k.live++ {
 		k.cohorts[k.live].expiredAt = now.Revision
-		k.expired += k.cohorts[k.live].count
 	}
 	before := k.count
 	for ; k.live > 0 && k.cohorts[0].expiredAt < now.Horizon; k.live-- {
-		k.count, k.expired, k.cohorts = k.count-k.cohorts[0].count, k.expired-k.cohorts[0].count, k.cohorts[1:]
+		k.count, k.cohorts = k.count-k.cohorts[0].count, k.cohorts[1:]
 	}
 	if len(k.cohorts) == 0 {
-		*k = keys{fewerKeys: k.fewerKeys, fewerLogBytes: k.fewerLogBytes, history: k.history, logBytes: k.logBytes, turnedBytes: k.turnedBytes}
+		*k = keys{}
 		return 0
 	}
 	if k.count < before {

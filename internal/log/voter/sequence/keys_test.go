@@ -114,31 +114,38 @@ func TestLoadDoesNotShortenTheKeysWindow(t *testing.T) {
 	l.mustRepeat(l.keyed(1), change.Receipt{Revision: 1, Result: 1})
 }
 
-func (l *pipeline) raiseFormat() {
-	l.propose(&change.Proposal{ID: change.RequestID{15: 1}, ReadAt: l.machine.Revision, Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level2)}}})
+func (l *pipeline) raiseFormat(level format.Level) {
+	l.propose(&change.Proposal{ID: change.RequestID{15: byte(level)}, ReadAt: l.machine.Revision, Body: change.Body{Kind: change.Placement, Data: []byte{byte(level)}}})
 	l.applyAllBut(0)
 }
 
-func TestAKeyIsKeptForADayIfThereIsRoom(t *testing.T) {
-	const least, settled = change.KeyWindow + change.KeyGrace, 3 * time.Minute
-	for name, c := range map[string]struct {
-		crowd func(*keys)
-		kept  time.Duration
-		slack time.Duration
-	}{
-		"room":          {func(*keys) {}, 24 * time.Hour, 90 * time.Minute},
-		"too many keys": {func(k *keys) { k.count += usualKeys }, least, settled},
-		"too much log":  {func(k *keys) { k.logBytes += usualLogBytes }, least, settled},
-	} {
+func TestAKeyIsKeptForADayWhileVotersHaveNoIndex(t *testing.T) {
+	l := newPipeline(t)
+	l.raiseFormat(format.Level2)
+	l.propose(l.keyed(1))
+	l.idle(24*time.Hour, time.Second)
+	l.mustRepeat(l.keyed(1), change.Receipt{Revision: 2, Result: 1})
+	if l.idle(90*time.Minute, time.Second); l.machine.OldestKey != 0 || l.machine.keys.buckets != nil {
+		t.Error("the key is still kept")
+	}
+}
+
+// A voter looks in its index as of a proposal's snapshot, and may miss a key that was IndexLag old then.
+func TestAKeyIsKeptJustWhileAnIndexMayHaveMissedIt(t *testing.T) {
+	for _, wallStep := range []time.Duration{0, time.Second, time.Hour} {
 		l := newPipeline(t)
-		l.raiseFormat()
+		l.raiseFormat(format.Level3)
 		l.propose(l.keyed(1))
-		l.applyAllBut(0)
-		c.crowd(&l.machine.keys)
-		l.idle(c.kept, time.Second)
-		l.mustRepeat(l.keyed(1), change.Receipt{Revision: 2, Result: 1})
-		if l.idle(c.slack, time.Second); l.machine.OldestKey != 0 || l.machine.keys.buckets != nil {
-			t.Errorf("with %s, the key is still kept after %v", name, c.kept+c.slack)
+		l.idle(IndexLag, wallStep)
+		missed := l.keyed(1)
+		for began := l.machine.Uptime; l.machine.OldestKey != 0; l.applyAllBut(0) {
+			l.idle(time.Second, wallStep)
+			if len(l.propose(missed).IDs) > 0 || l.machine.Uptime-began > windowAge+5*time.Second {
+				t.Fatalf("after %v the repeat was committed, or its key is still kept", l.machine.Uptime)
+			}
+		}
+		if len(l.propose(missed).IDs) > 0 || l.machine.RebuiltFrom() != l.machine.Horizon || l.machine.keys.buckets != nil {
+			t.Error("a forgotten key was committed again, or still holds back the log")
 		}
 	}
 }
@@ -184,7 +191,7 @@ func TestAQuotedKeyIsOneKeyAcrossTheRaiseOfTheFormat(t *testing.T) {
 	l.propose(try(1, format.Level1))
 	l.applyAllBut(0)
 	late := try(2, format.Level1)
-	l.raiseFormat()
+	l.raiseFormat(format.Level2)
 	l.mustRepeat(try(1, format.Level2), change.Receipt{Revision: 1, Result: 1})
 	if b := l.propose(try(2, format.Level2), late); len(b.IDs) != 1 {
 		t.Errorf("a try from before the raise was committed beside one from after: %+v", b)
@@ -208,6 +215,7 @@ func TestABatchOfTheFirstReleaseIsRead(t *testing.T) {
 func BenchmarkKeys(b *testing.B) {
 	const rate, interval, duration = 20_000, 8 * time.Millisecond, 10 * time.Minute
 	l, proposals := newPipeline(b), make([]*change.Proposal, rate*interval/time.Second)
+	l.raiseFormat(format.Newest)
 	n, mostKeys, mostBytes := 0, 0, uint64(0)
 	for l.elapsed = interval; l.machine.Uptime < duration; l.now += tuple.Time(interval.Microseconds()) {
 		for i := range proposals {
@@ -229,21 +237,4 @@ func BenchmarkKeys(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(n), "ns/write")
 	b.ReportMetric(float64(mostKeys), "keys")
 	b.ReportMetric(float64(mostBytes)/1e6, "heap-MB")
-}
-
-// A voter cuts its log only where the window has turned, and a generation may be larger than a small disk.
-func TestAKeyCountsAllTheLogThatItKeeps(t *testing.T) {
-	const boundBytes = 1 << 20
-	for wait, kept := range map[time.Duration]bool{0: false, generationAge: true} {
-		l := newPipeline(t)
-		l.machine.FitLog(boundBytes)
-		l.raiseFormat()
-		l.propose(&change.Proposal{ID: change.RequestID{9}, ReadAt: l.machine.Revision, Body: change.Body{Kind: change.Write, Metadata: make([]byte, 2*boundBytes)}})
-		l.applyAllBut(0)
-		l.idle(wait, time.Second)
-		l.propose(l.keyed(1))
-		if l.idle(2*minKeyAge, time.Second); (l.machine.OldestKey != 0) != kept {
-			t.Errorf("with a key %v after a flood, the log is kept from revision %d", wait, l.machine.RebuiltFrom())
-		}
-	}
 }

@@ -60,8 +60,8 @@ func (s *State) advance(r *change.Record) (plain bool) {
 	return false
 }
 
-// A batch takes about batchBytes of the log, and each record recordBytes beyond its own, for its id and its key.
-const batchBytes, recordBytes = 100, 44
+// Each record takes recordBytes of the log beyond its own, for its id and its key.
+const recordBytes = 44
 
 // Machine applies committed batches on every voter.
 //
@@ -120,22 +120,10 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 		}
 	}
 	m.OldestKey = m.keys.expire(&m.State)
-	m.keys.logBytes += batchBytes + recordBytes*len(b.IDs) + len(b.Records)
-	if turned = m.window.turn(&m.Checkpoint); turned {
-		m.keys.logBytes += len(m.SchemaText) + len(m.Placement) // The state is then stored.
-		m.keys.turnedBytes = m.keys.logBytes
-	}
-	return turned, nil
+	return m.window.turn(&m.Checkpoint), nil
 }
 
-// Fit bounds the memory for finding conflicts, and for idempotency keys past their least age. With less of the
-// first, a slow conditional write is tried again sooner. With less of the second, keys are kept for less than their day.
-func (m *Machine) Fit(conflictBytes, keysBytes int) {
-	m.fewerSpans, m.keys.fewerKeys = min(max(conflictBytes/spanBytes, 2), maxSpans), min(keysBytes/keyBytes, usualKeys)
+// Fit bounds the memory for finding conflicts. With less, a slow conditional write is tried again sooner.
+func (m *Machine) Fit(conflictBytes int) {
+	m.fewerSpans = min(max(conflictBytes/spanBytes, 2), maxSpans)
 }
-
-// FitLog bounds the log that is kept for the sake of idempotency keys past their least age. Zero leaves the usual bound.
-func (m *Machine) FitLog(logBytes int) { m.keys.fewerLogBytes = min(logBytes, usualLogBytes) }
-
-// KeepFor has the machine need no record for longer than the history, once that is past a key's least age.
-func (m *Machine) KeepFor(history time.Duration) { m.keys.history = history }

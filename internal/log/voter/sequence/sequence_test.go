@@ -252,7 +252,7 @@ func BenchmarkResolve(b *testing.B) {
 
 func TestASmallVoterRemembersFewerTouches(t *testing.T) {
 	m := NewMachine(State{})
-	m.Fit(4*spanBytes, 1<<20)
+	m.Fit(4 * spanBytes)
 	r, filler := &NewSequencer(m).resolver, make([]uint64, spanSize*fingerprintsPerTouch)
 	for revision := range tuple.Revision(20) {
 		r.add(revision+1, Prepare(&change.Proposal{Creates: filler, Body: change.Body{Kind: change.Import}}))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +19,8 @@ const (
 	sharedBytes = 256
 	// storeTime is the longest that a store is taken to last. A file that changed at any other time is a copy.
 	storeTime = time.Second
+	// findInterval is how often a store makes sure that the file has not been removed.
+	findInterval = 500 * time.Millisecond
 )
 
 // Shared is a Memory in a file of the kernel's shared memory. The file holds the time of the last Store, and then the bytes.
@@ -25,6 +28,9 @@ const (
 type Shared struct {
 	file   *os.File
 	buffer []byte
+	// foundAt is when the file was last seen to have its name.
+	foundAt time.Time
+	removed atomic.Bool
 }
 
 // OpenShared opens or creates the memory with a name.
@@ -32,7 +38,14 @@ func OpenShared(name string) (*Shared, error) { return openSharedIn(sharedFolder
 
 func openSharedIn(folder, name string) (*Shared, error) {
 	removeAbandoned(folder)
-	path := filepath.Join(folder, sharedPrefix+name+"-"+strconv.Itoa(os.Geteuid()))
+	file, err := openFile(filepath.Join(folder, sharedPrefix+name+"-"+strconv.Itoa(os.Geteuid())))
+	if err != nil {
+		return nil, err
+	}
+	return &Shared{file: file}, nil
+}
+
+func openFile(path string) (*os.File, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
@@ -40,7 +53,7 @@ func openSharedIn(folder, name string) (*Shared, error) {
 	if err := reserve(int(file.Fd())); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", file.Name(), err), file.Close())
 	}
-	return &Shared{file: file}, nil
+	return file, nil
 }
 
 // reserve checks that a file is this user's own memory, and makes sure that no Store will lack room.
@@ -87,9 +100,30 @@ func (s *Shared) Load() []byte {
 
 // Store implements Memory. It must always be given the same number of bytes.
 func (s *Shared) Store(data []byte) error {
-	s.buffer = append(binary.BigEndian.AppendUint64(s.buffer[:0], uint64(time.Now().UnixNano())), data...)
+	now := time.Now()
+	if now.Sub(s.foundAt) >= findInterval {
+		s.foundAt = now
+		s.replaceIfRemoved()
+	}
+	s.buffer = append(binary.BigEndian.AppendUint64(s.buffer[:0], uint64(now.UnixNano())), data...)
 	_, err := s.file.WriteAt(s.buffer, 0)
 	return err
+}
+
+// Removed reports whether the next process would not find the file. Store tries to make it again.
+func (s *Shared) Removed() bool { return s.removed.Load() }
+
+// replaceIfRemoved undoes removeAbandoned, which takes a paused process's file too, and systemd's RemoveIPC.
+func (s *Shared) replaceIfRemoved() {
+	var stat unix.Stat_t
+	if unix.Fstat(int(s.file.Fd()), &stat) != nil || stat.Nlink > 0 {
+		return
+	}
+	file, err := openFile(s.file.Name())
+	if s.removed.Store(err != nil); err == nil {
+		_ = s.file.Close() // Nobody can read it.
+		s.file = file
+	}
 }
 
 // Close leaves the bytes for the next process.

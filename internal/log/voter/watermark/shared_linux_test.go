@@ -76,3 +76,19 @@ func TestAbandonedMemoryIsFreed(t *testing.T) {
 		t.Errorf("these are left: %v", left)
 	}
 }
+
+func TestMemoryThatWasRemovedIsMadeAgain(t *testing.T) {
+	folder := tempSharedFolder(t)
+	s := must.Get(openSharedIn(folder, "a"))
+	defer s.Close()
+	must.Do(os.Remove(ownFile(folder, "a")))
+	must.Do(s.Store([]byte("mark")))
+	if got, err := os.ReadFile(ownFile(folder, "a")); err != nil || string(got[8:]) != "mark" || s.Removed() {
+		t.Errorf("the file holds %q (%v)", got, err)
+	}
+	must.Do(os.RemoveAll(folder))
+	s.foundAt = time.Time{}
+	if must.Do(s.Store([]byte("mark"))); !s.Removed() {
+		t.Error("a file that cannot be made again is not reported")
+	}
+}

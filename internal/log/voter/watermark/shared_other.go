@@ -13,5 +13,8 @@ type Shared struct {
 	io.Closer
 }
 
+// Removed is never true on this system.
+func (*Shared) Removed() bool { return false }
+
 // OpenShared fails on this system.
 func OpenShared(string) (*Shared, error) { return nil, errors.ErrUnsupported }

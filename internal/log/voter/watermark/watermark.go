@@ -10,6 +10,9 @@
 // A process that has been replaced keeps its watermark. Usually other voters know of the replacement, but after an override
 // a whole majority may not. So a watermark lapses once its process has been gone or paused for longer than a restart
 // takes, and an override waits for that.
+//
+// A process that lives on regains its watermark once a majority has confirmed it anew. If it had been
+// put back or replaced, it would by then have done all the harm that a restart could do.
 package watermark
 
 import (
@@ -76,10 +79,10 @@ type Watermark struct {
 
 	mu   sync.Mutex // guards the fields below
 	last record
-	// dropped is set once a clock has jumped, or the watermark has lapsed. The process may then have been put back or replaced,
-	// so it proves nothing to the next.
-	dropped bool
-	buffer  []byte
+	// drops counts the times that a clock has jumped, or the watermark has lapsed. The process may then
+	// have been put back or replaced, so it proves nothing to the next until regained equals drops.
+	drops, regained int
+	buffer          []byte
 }
 
 // Open takes over the watermark in a memory, and reports whether that shows a disk to be the latest. If not, the
@@ -113,6 +116,25 @@ func (w *Watermark) Move(next Digest, write func() error) error {
 // Renew says that the process still runs.
 func (w *Watermark) Renew() error { return w.store(func(*record) {}) }
 
+// Dropped reports whether the watermark proves nothing, until Regain has succeeded.
+func (w *Watermark) Dropped() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.regained < w.drops
+}
+
+// Regain calls confirm, which must report whether a majority has since confirmed a leader whose log
+// the disk holds. That makes up for every drop before the call.
+func (w *Watermark) Regain(confirm func() bool) error {
+	w.mu.Lock()
+	drops := w.drops
+	w.mu.Unlock()
+	if !confirm() {
+		return nil
+	}
+	return w.store(func(*record) { w.regained = max(w.regained, drops) })
+}
+
 func (w *Watermark) now() record {
 	r, clocks := w.last, w.config.Clocks()
 	r.Folder, r.SinceBoot = w.config.Folder, clocks.SinceBoot
@@ -128,14 +150,17 @@ func (w *Watermark) store(change func(*record)) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	next := w.now()
-	if !w.dropped && !next.follows(w.last) {
-		w.dropped = true
-		w.config.Logger.Warn("this voter was paused or a clock has jumped, as when a machine is put back from a snapshot, so its next start will need the others to vouch for it")
+	if !next.follows(w.last) {
+		if w.regained == w.drops {
+			w.config.Logger.Warn("this voter was paused or a clock has jumped, as when a machine is put back " +
+				"from a snapshot, so it has no watermark until it hears from a leader again")
+		}
+		w.drops++
 	}
 	w.last = next
 	change(&w.last)
 	stored := &w.last
-	if w.dropped {
+	if w.regained < w.drops {
 		stored = new(record)
 	}
 	w.buffer, _ = binary.Append(w.buffer[:0], binary.BigEndian, stored) // A record has a fixed size.

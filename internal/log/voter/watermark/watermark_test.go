@@ -115,3 +115,22 @@ func TestAWatermarkLapsesUnlessItIsRenewed(t *testing.T) {
 	m.move(w, 3)
 	m.expect("once a process that was paused for that long has woken")
 }
+
+func TestOnlyAConfirmationThatBeganAfterThePauseRegainsAWatermark(t *testing.T) {
+	m := &machine{T: t}
+	w, _ := m.open(1)
+	regain := func(meanwhile time.Duration, confirmed bool) {
+		if err := w.Regain(func() bool { m.clocks.SinceBoot += meanwhile; return confirmed }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m.clocks.SinceBoot += Life
+	m.move(w, 2)
+	regain(0, false)
+	m.expect("with no confirmation")
+	regain(Life, true)
+	m.expect("after another pause during the confirmation")
+	m.move(w, 3)
+	regain(0, true)
+	m.expect("after a confirmation", 3)
+}

@@ -1,0 +1,27 @@
+# A start that does not grow with the voter's age
+
+## The problem
+
+A voter must resume within 5 s of its start, and it listens for 1.5 to 2.5 s of those. It rebuilds its idempotency keys by applying the log again, and it kept them in memory for a day if they fitted, and for six minutes in any case.
+Six minutes of the peak are 7 million keys. [A tester](bugs/replay-outlasts-watermark.md) stopped a cluster with 1.6 million.
+
+## What memory must keep
+
+The voter that takes a proposal looks in its index as of the proposal's snapshot, and finds every key that was over a minute old then. The leader refuses a snapshot that is below the horizon, which is at most a minute old.
+So the leader needs only the keys that were under a minute old at the horizon. The day and the six minutes were left from formats that had no index.
+
+| Option | Verdict |
+|---|---|
+| Only renew the watermark first | Needed, and not enough: the log would resume, but late |
+| **Keep just those keys** | Chosen. It needs no new format, since a voter of version 6 or 7 relies on no more. It also removes three bounds by size and by history |
+| Let the index find the keys that it has not written, and keep only those above the horizon | Not built. It would halve the replay, but needs a format, and a second table on the path of every write |
+| Store the table in memory with each mark | Not built. That is 45 MB every 7 s at the peak |
+| Load the keys while the voter follows | Not built. Beside a dead voter, the one that restarts may have the longer log, and must lead at once |
+
+One trap: below format 3, a voter that is refilled notes no gap in its index, since the log was never cut past a key that counted. Once such a log is raised, its keys now leave memory at once, and a cut could land on an old entry.
+A voter that had missed the upgrade then applied a retry twice, in `TestTheKeysOfAnOldLogReachAVoterThatMissedItsUpgrade`. So the log is not cut at a mark from before the last raise of its format.
+
+## Regaining a watermark
+
+A pause or a jump of a clock drops the watermark, because the process may have been replaced through an override, or put back with its memory. The drop makes its *restart* safe, and does nothing while it runs.
+Once a majority has confirmed a leader, in a read that began after the drop, and the voter has that leader's committed entries on disk, it is part of a log that goes on. Any harm has been done by then, so the watermark is armed again.
