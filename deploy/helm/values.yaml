@@ -36,6 +36,9 @@ nodes:
   resources:
     requests: {cpu: "2", memory: 8Gi}
     limits: {memory: 8Gi}
+  # Further variables, in the forms that a container takes, such as envFrom: [{secretRef: {name: pemba-bucket}}].
+  env: []
+  envFrom: []
   storage: 100Gi
   storageClassName: ""
   nodeSelector: {}

@@ -11,6 +11,37 @@ ready, whatever minReadySeconds says.
 {{ add .Values.dnsCacheSeconds 5 }}
 {{- end }}
 
+{{/*
+The number of pods to state for a zone that an autoscaler sizes, or nothing. It takes a dict of the root, the name of the
+StatefulSet, the set as it is now, and the least and the most pods.
+
+A rollback applies a stored manifest, so a number in it would undo the autoscaler's work. It is therefore left out,
+unless that would make Kubernetes shrink a running zone to one pod. The zone then keeps the size that it has.
+*/}}
+{{- define "pemba.handedOverSize" -}}
+{{- if .live }}
+  {{- $applies := false }}
+  {{- $scaled := false }}
+  {{- range .live.metadata.managedFields }}
+    {{- $applies = or $applies (and (eq .manager "helm") (eq .operation "Apply")) }}
+    {{- $scaled = or $scaled (eq (default "" .subresource) "scale") }}
+  {{- end }}
+  {{- /* A server-side apply may drop a field that another manager owns. A client-side one would clear it. */}}
+  {{- if not (or (dig "metadata" "annotations" "pemba/autoscaled" "" .live) (and $applies $scaled)) }}
+    {{- .live.spec.replicas }}
+  {{- end }}
+{{- else }}
+  {{- /* The set may have been deleted without its pods, to change a field that is fixed. */}}
+  {{- $size := 0 }}
+  {{- range until (int .most) }}
+    {{- if lookup "v1" "Pod" $.root.Release.Namespace (printf "%s-%d" $.name .) }}
+      {{- $size = max $.least (add1 .) }}
+    {{- end }}
+  {{- end }}
+  {{- $size | default "" }}
+{{- end }}
+{{- end }}
+
 {{- define "pemba.config" -}}
 {{- $voters := list }}
 {{- $nodes := list }}
@@ -41,7 +72,6 @@ and the role's values.
 
 {{- define "pemba.set" -}}
 serviceName: {{ .root.Release.Name }}-peers
-podManagementPolicy: Parallel
 selector:
   matchLabels: {{ include "pemba.labels" . }}
 volumeClaimTemplates:
@@ -74,6 +104,7 @@ securityContext:
   seccompProfile: {type: RuntimeDefault}
 volumes:
   - {name: config, configMap: {name: {{ quote .root.Release.Name }}}}
+  - {name: temporary, emptyDir: {}}
   - {name: secret, secret: {secretName: {{ quote .root.Values.secret }}}}
 {{- end }}
 
@@ -84,12 +115,19 @@ resources: {{ toJson .values.resources }}
 env:
   - name: NAME
     valueFrom: {fieldRef: {fieldPath: metadata.name}}
+  {{- range .values.env }}
+  - {{ toJson . }}
+  {{- end }}
+{{- with .values.envFrom }}
+envFrom: {{ toJson . }}
+{{- end }}
 securityContext:
   allowPrivilegeEscalation: false
   readOnlyRootFilesystem: true
   capabilities: {drop: [ALL]}
 volumeMounts:
   - {name: data, mountPath: /data}
+  - {name: temporary, mountPath: /tmp}
   - {name: config, mountPath: /etc/pemba/config}
   - {name: secret, mountPath: /etc/pemba/secret}
 {{- end }}

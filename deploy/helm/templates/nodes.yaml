@@ -7,18 +7,40 @@
 {{- if and $scales (gt (int .Values.nodes.count) (int (.Values.config.cells | default 2))) }}
   {{- fail "a replica holds all of the data, so replicas need cells of one node: set nodes.count to 2, or replicas.max to 0" }}
 {{- end }}
+{{- if and (dig "decision_log" "bucket" "" .Values.config) (not (or .Values.nodes.env .Values.nodes.envFrom)) }}
+  {{- fail "config.decision_log.bucket needs the bucket's AWS_* variables: give them in nodes.env or nodes.envFrom" }}
+{{- end }}
+{{- $names := list }}
+{{- range keys .Values.zones | sortAlpha }}
+  {{- $names = append $names (printf "%s-node-%s" $.Release.Name .) }}
+{{- end }}
 {{- range $region, $_ := .Values.zones }}
 {{- $set := dict "root" $ "role" "node" "region" $region "values" $.Values.nodes }}
 {{- $name := printf "%s-node-%s" $.Release.Name $region }}
 {{- $host := printf "$(NAME).%s" (include "pemba.domain" $) }}
+{{- $live := lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
+{{- if eq (dig "spec" "podManagementPolicy" "" $live) "Parallel" }}
+  {{- fail (printf "the StatefulSet %s has a policy that is unsafe in a rollback, and cannot be changed. Run `kubectl delete statefulset --cascade=orphan --namespace %s %s`, which stops no pod, and upgrade again" $name $.Release.Namespace (join " " $names)) }}
+{{- end }}
+{{- $size := $least }}
+{{- if $scales }}
+  {{- $size = include "pemba.handedOverSize" (dict "root" $ "name" $name "live" $live "least" $least "most" $most) }}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: {name: {{ $name }}}
+metadata:
+  name: {{ $name }}
+  {{- if not $size }}
+  annotations: {pemba/autoscaled: "true"}
+  {{- end }}
 spec:
   {{- include "pemba.set" $set | nindent 2 }}
-  {{- /* An upgrade keeps the number that the autoscaler has chosen. Any other would be a conflict, and none would make it 1. */}}
-  replicas: {{ $scales | ternary (lookup "apps/v1" "StatefulSet" $.Release.Namespace $name | dig "spec" "replicas" $least) $least }}
+  # No pod is deleted while another is unready. With Parallel, a rollback could delete a zone's only ready pod.
+  podManagementPolicy: OrderedReady
+  {{- with $size }}
+  replicas: {{ . }}
+  {{- end }}
   minReadySeconds: {{ include "pemba.notice" $ }}
   template:
     metadata:
@@ -55,7 +77,9 @@ spec:
             - --rejoin
             - --log-format=json
           {{- include "pemba.container" $set | nindent 10 }}
+            - {name: data, mountPath: /var/log/pemba, subPath: decisions}
             - {name: pod, mountPath: /etc/pemba/pod}
+            - {name: pod, mountPath: /var/run/secrets/kubernetes.io/serviceaccount}
           ports:
             - {name: api, containerPort: 50051}
           lifecycle:

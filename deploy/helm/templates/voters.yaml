@@ -13,6 +13,7 @@ kind: StatefulSet
 metadata: {name: {{ $.Release.Name }}-voter-{{ $region }}}
 spec:
   {{- include "pemba.set" $set | nindent 2 }}
+  podManagementPolicy: Parallel
   replicas: 1
   # Otherwise a change would restart every zone's voter at once.
   updateStrategy: {type: OnDelete}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -29,11 +30,18 @@ type object struct {
 	}
 	Data map[string]string
 	Spec struct {
-		Replicas   int
-		Template   *object
-		Containers []struct {
-			Image     string
-			Args      []string
+		Replicas            int
+		PodManagementPolicy string `yaml:"podManagementPolicy"`
+		Template            *object
+		Containers          []struct {
+			Image        string
+			Args         []string
+			Env          []struct{ Name string }
+			EnvFrom      []any `yaml:"envFrom"`
+			VolumeMounts []struct {
+				Name      string
+				MountPath string `yaml:"mountPath"`
+			} `yaml:"volumeMounts"`
 			Lifecycle struct {
 				PreStop struct {
 					Exec  struct{ Command []string }
@@ -61,10 +69,10 @@ func render(t *testing.T, flags ...string) (string, error) {
 	return string(output), err
 }
 
-// TestTheChartFitsTheProgram leaves the objects' schemas to TestTheChartOnAnAPIServer.
-func TestTheChartFitsTheProgram(t *testing.T) {
-	t.Parallel()
-	text, err := render(t, chartValues, "--namespace=staging", "--set=replicas.max=2,config.history=7d,config.clients.slow_check=50ms")
+// renderObjects returns the chart's objects by their kinds and names.
+func renderObjects(t *testing.T, flags ...string) map[string]object {
+	t.Helper()
+	text, err := render(t, append(flags, chartValues)...)
 	if err != nil {
 		t.Fatal(text)
 	}
@@ -77,6 +85,13 @@ func TestTheChartFitsTheProgram(t *testing.T) {
 		must(t, err)
 		objects[o.Kind+" "+o.Metadata.Name] = o
 	}
+	return objects
+}
+
+// TestTheChartFitsTheProgram leaves the objects' schemas to TestTheChartOnAnAPIServer.
+func TestTheChartFitsTheProgram(t *testing.T) {
+	t.Parallel()
+	objects := renderObjects(t, "--namespace=staging", "--set=replicas.max=2,config.history=7d,config.clients.slow_check=50ms")
 	file := filepath.Join(t.TempDir(), "cluster.yaml")
 	must(t, os.WriteFile(file, []byte(objects["ConfigMap pemba"].Data["cluster.yaml"]), 0o600))
 	cluster, err := config.Load(file)
@@ -111,17 +126,72 @@ func TestTheChartFitsTheProgram(t *testing.T) {
 	}
 }
 
+// TestAStoredManifestIsSafeToRollBackTo holds what TestRollbacksKeepEveryZoneReady finds on an API server.
+func TestAStoredManifestIsSafeToRollBackTo(t *testing.T) {
+	t.Parallel()
+	for values, replicas := range map[string]int{"replicas.max=0": 2, "nodes.count=4": 4, "replicas.max=4": 0} {
+		set := renderObjects(t, "--set="+values)["StatefulSet pemba-node-a"].Spec
+		if set.PodManagementPolicy != "OrderedReady" {
+			t.Errorf("with %s the policy is %q, which deletes a ready pod beside an unready one", values, set.PodManagementPolicy)
+		}
+		if set.Replicas != replicas {
+			t.Errorf("with %s a rollback would set %d replicas, and should set %d", values, set.Replicas, replicas)
+		}
+	}
+}
+
+// TestTheManualsPathsExistWhereTheProgramRuns reads the paths from the examples of settings that any node may be given.
+func TestTheManualsPathsExistWhereTheProgramRuns(t *testing.T) {
+	t.Parallel()
+	find := func(file, pattern string) (found []string) {
+		text, err := os.ReadFile(filepath.Join("../../..", file))
+		must(t, err)
+		for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(string(text), -1) {
+			found = append(found, match[1])
+		}
+		if found == nil {
+			t.Errorf("%s has no %s", file, pattern)
+		}
+		return found
+	}
+	volumes := map[string]string{"/tmp": "temporary"}
+	for _, dir := range find("docs/oidc.md", `(?:ca|token)=(/\S+)/`) {
+		volumes[dir] = "pod"
+	}
+	for _, dir := range find("docs/decision-log.md", `file: (/\S+)/`) {
+		volumes[dir] = "data"
+		find("Dockerfile", `--chown=65532:65532 \S+ (`+dir+`)\n`)
+		find("deploy/pemba@.service", `\nLogsDirectory=(`+strings.TrimPrefix(dir, "/var/log/")+`)\n`)
+	}
+	find("Dockerfile", `--chown=65532:65532 \S+ (/tmp)\n`)
+
+	values := "--set=config.decision_log.bucket=s3://logs/a,nodes.env[0].name=AWS_REGION,nodes.env[0].value=x,nodes.envFrom[0].secretRef.name=bucket"
+	node := renderObjects(t, values)["StatefulSet pemba-node-a"].Spec.Template.Spec.Containers[0]
+	for _, mount := range node.VolumeMounts {
+		if volumes[mount.MountPath] == mount.Name {
+			delete(volumes, mount.MountPath)
+		}
+	}
+	if len(volumes) > 0 {
+		t.Errorf("a node's pod lacks these mounts: %v", volumes)
+	}
+	if len(node.Env) != 2 || node.Env[1].Name != "AWS_REGION" || len(node.EnvFrom) != 1 {
+		t.Errorf("a node has the variables %v and %v", node.Env, node.EnvFrom)
+	}
+}
+
 func TestTheChartRefusesBadValues(t *testing.T) {
 	t.Parallel()
 	for values, want := range map[string]string{
-		"image=":                        "image",
-		"zones.d=zone-d":                "three or five regions",
-		"zones.D=x,zones.e=y":           "does not match pattern",
-		"nodes.count=1":                 "minimum",
-		"nodes.cuont=4":                 "cuont",
-		"replicas.min=1":                "replicas.min is above replicas.max",
-		"nodes.count=4,replicas.max=1":  "replicas need cells of one node",
-		"config.credentials=/elsewhere": "remove config.credentials",
+		"image=":                                 "image",
+		"zones.d=zone-d":                         "three or five regions",
+		"zones.D=x,zones.e=y":                    "does not match pattern",
+		"nodes.count=1":                          "minimum",
+		"nodes.cuont=4":                          "cuont",
+		"replicas.min=1":                         "replicas.min is above replicas.max",
+		"nodes.count=4,replicas.max=1":           "replicas need cells of one node",
+		"config.decision_log.bucket=s3://logs/a": "nodes.envFrom",
+		"config.credentials=/elsewhere":          "remove config.credentials",
 	} {
 		if text, err := render(t, chartValues, "--set="+values); err == nil || !strings.Contains(text, want) {
 			t.Errorf("%s gave %v: %.300s", values, err, text)
