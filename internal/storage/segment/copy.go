@@ -63,7 +63,8 @@ func (w *Writer) resemble(like *Table) {
 	w.originOf(like)
 	if old := like.Resident(); old != nil && w.KeepLists && like.segment.maxListBytes == w.MaxListBytes {
 		// With no edition, it is numbered again once many of its lists have changed.
-		w.kept = takeBuilder(Numbers{Numbering: old.Numbering()}, like.ListBytes) // Those that change have IDs at first.
+		sizeBytes := int(float64(like.ListBytes) * cmp.Or(w.LikeShare, 1)) // Those that change have IDs at first.
+		w.kept = takeBuilder(Numbers{Numbering: old.Numbering()}, sizeBytes)
 	}
 }
 

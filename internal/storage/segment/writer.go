@@ -64,6 +64,8 @@ type Writer struct {
 	Layout
 	// Like, if set, is the segment that most rows will be copied from. Its runs keep their numbers.
 	Like *Segment
+	// LikeShare is about the share of those rows that will be copied. Zero means all.
+	LikeShare float64
 	// Base, if set, returns the segment that has had a slot's rows so far, or nil. Each of those rows must be copied, added
 	// again or dropped. The lists that are kept are then made by editing that segment's (carry.go).
 	Base func(ident.Slot) *Segment

@@ -131,7 +131,8 @@ func (m *merger) mergeRows(ctx context.Context, c *cursor, slots ident.SlotSet, 
 
 // divide gives all the cursor's rows to an archiver, which writes the present to w.
 func (c *cursor) divide(ctx context.Context, w *segment.Writer, a archiver, pace func()) (err error) {
-	a.out, w.Like, w.Base = w, c.markCopyable(a.oldestTime), c.baseOf
+	a.out, w.Base = w, c.baseOf
+	w.Like, w.LikeShare = c.markCopyable(a.oldestTime)
 	c.pace, w.Pace = pace, pace
 	c.preloadDelta(pace)
 	c.seek(rowsStart)
@@ -186,17 +187,19 @@ func (c *cursor) archiveRow(a *archiver) (found bool, _ error) {
 	return true, cmp.Or(c.err, add(c.position, c.versions))
 }
 
-// markCopyable marks the sources whose rows can be copied as they are, and returns the largest one's segment.
-func (c *cursor) markCopyable(oldestTime tuple.Time) (largest *segment.Segment) {
+// markCopyable marks the sources whose rows can be copied as they are, and returns the largest one's segment,
+// with the share of that which the cursor reads.
+func (c *cursor) markCopyable(oldestTime tuple.Time) (largest *segment.Segment, share float64) {
 	most := 0
 	for _, s := range c.all {
 		l := s.layer
 		s.copyable = l != nil && (l.Final || !l.Staged) && !l.History && l.Last <= c.at && !l.hasExpired(oldestTime)
 		if s.copyable && l.rowsIn(s.slots) > most {
 			largest, most = l.segment, l.rowsIn(s.slots)
+			share = float64(most) / float64(l.segment.Rows())
 		}
 	}
-	return largest
+	return largest, share
 }
 
 // baseOf returns the segment of a slot's base, if the cursor copies the slot's rows from that.

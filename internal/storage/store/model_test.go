@@ -310,7 +310,7 @@ func (w *world) merge() {
 }
 
 func (w *world) mergeImports() {
-	layers := w.store.Layers().importsToMerge(w.store.Applied(), true)
+	layers := w.store.Layers().importsToMerge(w.store.Applied(), true, w.store.rewriting.mostBytes)
 	if layers != nil {
 		w.paths.note("the layers of several imports are merged", layers[0].First != layers[len(layers)-1].Last)
 		must.Do(w.store.merger.mergeImports(w.Context(), layers, func() {}))

@@ -23,6 +23,7 @@ import (
 type residency struct {
 	store                 *Store
 	listBytes, slackBytes int
+	rewriting             rewriting
 	// residentBytes is what the lists that belong in memory take, once they are there.
 	residentBytes atomic.Int64
 	// reservedBytes is what the skeleton takes of listBytes.
@@ -40,8 +41,9 @@ type residency struct {
 }
 
 func newResidency(s *Store, config Config) *residency {
+	listBytes := cmp.Or(config.ListBytes, defaultBytes)
 	return &residency{
-		store: s, listBytes: cmp.Or(config.ListBytes, defaultBytes), slackBytes: config.SlackBytes,
+		store: s, listBytes: listBytes, slackBytes: config.SlackBytes, rewriting: newRewriting(listBytes + config.SlackBytes),
 		layersChanged: make(chan struct{}, 1), prefixSought: make(chan struct{}, 1), loaded: make(chan struct{}),
 	}
 }
@@ -241,14 +243,18 @@ func (r *residency) number(ctx context.Context, tables []candidate, numbers segm
 		if old := resident.Numbering(); old != nil && old != numbers.Numbering {
 			level = overdue // It keeps a skeleton in memory that has been given up.
 		}
-		numbering.Go(func() error { c.Number(by, r.store.pacer(level)); return nil })
+		numbering.Go(func() error { return r.numberTable(ctx, c, by, r.store.pacer(level)) })
 		changed = true
 		if ctx.Err() != nil || len(r.layersChanged) > 0 { // Some may have to leave memory first.
 			break
 		}
 	}
-	_ = numbering.Wait() // None fails.
+	_ = numbering.Wait() // They fail only once the context has ended.
 	return changed
+}
+
+func (r *residency) numberTable(ctx context.Context, c candidate, by segment.Numbers, pace func()) error {
+	return r.rewriting.do(ctx, c.ListBytes, func() error { c.Number(by, pace); return nil })
 }
 
 func (r *residency) unload(tables []candidate) {
@@ -365,8 +371,8 @@ func (r *residency) loadTable(ctx context.Context, c candidate, pace func()) err
 // loadNumbered numbers a table as soon as it is loaded. One that has been in memory before was chosen by its size with numbers.
 func (r *residency) loadNumbered(ctx context.Context, c candidate, pace func()) error {
 	err := r.loadTable(ctx, c, pace)
-	if spared := r.spared.Load(); spared != nil && c.class == startingLists && c.NeedsNumbers(spared.Numbers) {
-		c.Number(spared.Numbers, pace)
+	if spared := r.spared.Load(); err == nil && spared != nil && c.class == startingLists && c.NeedsNumbers(spared.Numbers) {
+		return r.numberTable(ctx, c, spared.Numbers, pace)
 	}
 	return err
 }

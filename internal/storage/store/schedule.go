@@ -27,6 +27,7 @@ const (
 	worthwhileShare = 128
 	// Shards are merged into one file until it has smallFileRows, unless the store is cramped. One of over largeFileRows,
 	// or of over largeListBytes of lists, is merged in parts, so that no table's lists come near segment.MaxResidentBytes.
+	// The room for rewriting bounds both.
 	smallFileRows  = 1 << 18
 	largeFileRows  = 1 << 25
 	largeListBytes = segment.MaxResidentBytes / 2
@@ -145,10 +146,12 @@ func (m *merger) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
 		return needed, m.promote()
 	}
 	backlogs := m.backlogs(v, applied, oldestTime)
-	most, imports := backlogs[0].urgency, v.importsToMerge(applied, m.store.governor.Busy())
+	most, imports := backlogs[0].urgency, v.importsToMerge(applied, m.store.governor.Busy(), m.store.rewriting.mostBytes)
 	switch {
 	case imports != nil && (most < needed || (most == needed && (!backlogs[0].crowded || v.mergeableDepth() > importDepth/2))):
-		most, err = needed, m.mergeImports(merging, imports, m.store.pacer(needed))
+		most, err = needed, m.store.rewriting.do(merging, heldListBytes(imports, allSlots, 0), func() error {
+			return m.mergeImports(merging, imports, m.store.pacer(needed))
+		})
 	case most == unneeded || (most == worthwhile && !rested):
 		return unneeded, nil
 	default:
@@ -170,18 +173,24 @@ func (m *merger) mergeBases(ctx context.Context, backlogs []backlog, level urgen
 	if m.store.Cramped() {
 		fileRows = 1
 	}
+	v, mostBytes := m.store.layers.Load(), m.store.rewriting.mostBytes
 	var merges errgroup.Group
 	for ; workers > 0 && len(backlogs) > 0 && backlogs[0].urgency == level; workers-- {
 		var slots ident.SlotSet
-		rows, listBytes, isRoutine := 0, 0, level < overdue
+		rows, listBytes, heldBytes, isRoutine := 0, 0, 0, level < overdue
 		for ; rows < fileRows && len(backlogs) > 0 && backlogs[0].urgency == level; backlogs = backlogs[1:] {
 			b := &backlogs[0]
+			moreBytes := v.rewrittenBytes(b.slots)
+			if !slots.Empty() && heldBytes+moreBytes > mostBytes {
+				break
+			}
+			heldBytes += moreBytes
 			slots, rows, listBytes = slots.Union(b.slots), rows+b.base+b.imported+b.written, listBytes+b.listBytes
 			shard := shardOf(nextSlot(&b.slots, 0))
 			slowsReads := m.deadShards.And(^(uint64(1)<<shard))>>shard&1 != 0 || b.isPaidFor(m.deadRead[shard].Load())
 			isRoutine = isRoutine && !slowsReads && (b.crowded || level == worthwhile)
 		}
-		parts := max(rows/largeFileRows, listBytes/m.largeListBytes) + 1
+		parts := max(rows/largeFileRows, listBytes/m.largeListBytes, heldBytes/mostBytes) + 1
 		merges.Go(func() error { return m.mergeInParts(ctx, slots, parts, m.pacer(level, isRoutine)) })
 	}
 	return merges.Wait()
@@ -194,7 +203,9 @@ func (m *merger) mergeInParts(ctx context.Context, slots ident.SlotSet, parts in
 		for _, slot := range some {
 			part.Add(slot)
 		}
-		if err := m.mergeBase(ctx, part, pace); err != nil {
+		v := m.store.layers.Load()
+		heldBytes := max(v.rewrittenBytes(part), longestHeldListBytes(v.all, part))
+		if err := m.store.rewriting.do(ctx, heldBytes, func() error { return m.mergeBase(ctx, part, pace) }); err != nil {
 			return err
 		}
 	}
@@ -274,17 +285,21 @@ func (m *merger) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Ti
 
 // importsToMerge returns the newest layers, for as far back as each is not much larger than those after it
 // together. So sizes at least double from layer to layer, and a row is rewritten a few times at most.
-func (v *Layers) importsToMerge(applied tuple.Revision, busy bool) []*layer {
+// Those of their lists that are in memory take at most mostHeldBytes.
+func (v *Layers) importsToMerge(applied tuple.Revision, busy bool, mostHeldBytes int) []*layer {
 	end := len(v.all)
 	for end > 0 && v.all[end-1].First > applied {
 		end--
 	}
 	mergeable := v.mergeable()
-	start, rows := end, 0
+	start, rows, heldBytes := end, 0, 0
 	for ; start > 0; start-- {
 		l := v.all[start-1]
 		size := l.rowsIn(l.Slots)
 		if l.isBase() || !l.Slots.Minus(mergeable).Empty() || rows+size > maxLayerRows || (start < end && size > 2*rows) {
+			break
+		}
+		if heldBytes += heldListBytes(v.all[start-1:start], l.Slots, 0); heldBytes > mostHeldBytes {
 			break
 		}
 		rows += size
