@@ -3,6 +3,7 @@ package check
 import (
 	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/query/fetch"
 )
 
 const (
@@ -19,6 +20,8 @@ type charge struct {
 	// talliedBytes is its share of the lane's tally, and ownBytes what own holds. They leave spareBytes for more lists.
 	talliedBytes, ownBytes, spareBytes int
 	own                                *budget.Grant
+	// shared holds the long lists that are charged once for all the checks that have them.
+	shared []*fetch.Shared
 	// workBytes is the most that one of its long passes has been charged for.
 	workBytes int
 	// refused is set once it has been refused for want of room, which its own call's other checks may have taken.
@@ -69,4 +72,8 @@ func (c *charge) work(l *lane, sizeBytes int) error {
 func (c *charge) end(l *lane) {
 	l.held.Return(c.talliedBytes)
 	c.own.Close()
+	for _, s := range c.shared {
+		s.Release()
+	}
+	c.shared = nil
 }

@@ -1,11 +1,13 @@
 package check
 
 import (
+	"errors"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/query/eval"
 	"quillhouse.example/pemba/internal/query/fetch"
+	"quillhouse.example/pemba/internal/query/resident"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/list"
 )
@@ -142,6 +144,10 @@ func (t *task) take(a *fetch.Arrival) {
 		}
 		return
 	}
+	if a.Long && a.HasManyWaiters && a.Widening == 0 {
+		t.takeShared(a)
+		return
+	}
 	switch r, err := t.view.Advance(a.Reading); {
 	case err != nil:
 	case a.Widening > 0:
@@ -151,6 +157,20 @@ func (t *task) take(a *fetch.Arrival) {
 		t.fetched.Share(r.Key, r.List)
 	default:
 		t.fetched.Add(r.Key, r.List)
+	}
+}
+
+func (t *task) takeShared(a *fetch.Arrival) {
+	if t.roundErr != nil {
+		return
+	}
+	switch s, err := a.Share(&t.view, t.lane.grant); {
+	case errors.Is(err, resident.ErrBehind):
+	case err != nil:
+		t.roundErr, t.charge.refused = err, true
+	default:
+		t.charge.shared = append(t.charge.shared, s)
+		t.fetched.Share(s.Key, s.List)
 	}
 }
 

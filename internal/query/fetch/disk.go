@@ -62,7 +62,7 @@ func (job *diskRead) run(d *diskReader) bool {
 	if errors.Is(err, errLong) {
 		return false
 	}
-	d.replies = append(d.replies, reply{number: job.number, arrival: Arrival{Reading: r, Long: len(r.List) > d.fetcher.longListBytes()}, err: err})
+	d.replies = append(d.replies, reply{number: job.number, arrival: Arrival{Reading: r}, err: err})
 	return true
 }
 

@@ -53,8 +53,9 @@ type Waiter interface {
 type Arrival struct {
 	resident.Reading
 	Widening list.Widening
-	// Long is set for a long list that this node has read itself.
-	Long bool
+	// Long is set for a list that is too long to copy for each check. If it has many waiters, they should Share it.
+	Long, HasManyWaiters bool
+	versions             []*Shared
 	// Result stands in for the list, if it has a Body.
 	Result subproblem.Result
 	// If Referred is set, there is neither. The result's set is to be searched by the owner of the slot Home.

@@ -95,11 +95,13 @@ func (fl *flight) timeout() time.Duration {
 
 // land tells the waiters of a flight that is done, and appends those that the caller must resume.
 func (fl *flight) land(ready []Waiter, a *Arrival) []Waiter {
+	a.HasManyWaiters = len(fl.waiters) > 1
 	for _, w := range fl.waiters {
 		if w.Arrived(a) {
 			ready = append(ready, w)
 		}
 	}
+	a.releaseVersions()
 	if fl.spent {
 		fl.release()
 	}
@@ -164,11 +166,11 @@ func (f *Fetcher) judge(from *source, r *reply) (err error) {
 		case referred:
 			return judgeReferral(r, from.peer)
 		}
-		if fl.Widening > 0 {
+		if fl.Widening > 0 || len(a.List) > sharedListBytes {
 			a.List = slices.Clone(a.List) // Its waiters share it, and it outlasts the frame.
 		}
 	}
-	a.Widening = fl.Widening
+	a.Widening, a.Long = fl.Widening, len(a.List) > sharedListBytes
 	if a.Reading, err = fl.view.Advance(a.Reading); err == nil && fl.hot {
 		fl.view.Adopt(a.Reading)
 	}

@@ -1,0 +1,80 @@
+package fetch
+
+import (
+	"sync/atomic"
+
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/query/resident"
+)
+
+// sharedListBytes is the size past which the checks that wait for a list do not each get a copy of it.
+const sharedListBytes = 16 << 10
+
+// Shared is one version of a list that several checks hold. It is charged once, until the last has released it.
+type Shared struct {
+	resident.Reading
+	grant   *budget.Grant
+	holders atomic.Int32
+}
+
+// Release ends one hold.
+func (s *Shared) Release() {
+	if s.holders.Add(-1) == 0 {
+		s.grant.Close()
+	}
+}
+
+// Share returns the list as it is at a waiter's revision, which must release it. Waiters between the same two edits
+// of the list get the same one. The first of them pays, in the account of its grant.
+func (a *Arrival) Share(view *resident.View, payer *budget.Grant) (*Shared, error) {
+	s, err := a.versionAt(view)
+	if err != nil {
+		return nil, err
+	}
+	if s.holders.Load() == 0 {
+		s.grant = payer.Sibling()
+		if err := s.grant.Take(len(s.List)); err != nil {
+			s.grant.Close()
+			return nil, err
+		}
+		s.holders.Store(1) // The arrival's own hold, since one waiter may finish before the next is told.
+	}
+	s.holders.Add(1)
+	return s, nil
+}
+
+// versionAt returns the version that holds at the view's revision. If there is none, it makes it from the nearest before.
+func (a *Arrival) versionAt(view *resident.View) (*Shared, error) {
+	if a.versions == nil {
+		a.versions = []*Shared{{Reading: a.Reading}}
+	}
+	nearest := a.versions[0]
+	for _, s := range a.versions[1:] {
+		if nearest.From < s.From && s.From <= view.Revision {
+			nearest = s
+		}
+	}
+	if view.Revision <= nearest.Through {
+		return nearest, nil
+	}
+	r, err := view.Advance(nearest.Reading)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.From == nearest.From:
+		nearest.Through = r.Through
+		return nearest, nil
+	}
+	a.versions = append(a.versions, &Shared{Reading: r})
+	return a.versions[len(a.versions)-1], nil
+}
+
+// releaseVersions ends the arrival's own holds.
+func (a *Arrival) releaseVersions() {
+	for _, s := range a.versions {
+		if s.holders.Load() > 0 {
+			s.Release()
+		}
+	}
+	a.versions = nil
+}
