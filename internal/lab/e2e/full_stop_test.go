@@ -57,7 +57,7 @@ func upgradeByAFullStop(t *testing.T, from oldRelease) {
 	}
 	expectHistory(t, client, tokens)
 	granted := grantAndRevoke()
-	if got := u.status().Format; got != format.Oldest {
+	if got := u.status().Format; got != max(format.Oldest, from.format) {
 		t.Errorf("with a node down, the format went from %d to %d", from.format, got)
 	}
 
@@ -115,7 +115,7 @@ func upgradeWithDeadMembers(t *testing.T, from oldRelease) {
 		}
 	}
 	client.MustWrite(testcluster.Delete("folder:a#viewer@user:ana"))
-	if got := u.status().Format; got != format.Oldest {
+	if got := u.status().Format; got != max(format.Oldest, from.format) {
 		t.Errorf("with two members dead, the format went from %d to %d", from.format, got)
 	}
 

@@ -21,7 +21,7 @@ import (
 
 // TestUpgradeEndsWithoutADeadNode upgrades the nodes first, all but one that never comes back in time.
 func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
-	u := startRelease(t, lastRelease, "--nodes", "2", "--cells", "1")
+	u := startRelease(t, sixthRelease, "--nodes", "2", "--cells", "1")
 	nodes := u.nodes()
 	upgraded, dead := nodes[0], nodes[3]
 	u.clients[0].MustWriteSchema(smallSchema)

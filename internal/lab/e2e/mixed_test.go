@@ -36,10 +36,11 @@ type oldRelease struct {
 
 var (
 	firstRelease = oldRelease{"96acf78", format.Level1}
-	// lastRelease is the only one that a rolling upgrade may start from.
-	lastRelease   = oldRelease{"179c1c54", format.Level5}
+	// A rolling upgrade may start only from these two.
+	sixthRelease  = oldRelease{"179c1c54", format.Level5}
+	lastRelease   = oldRelease{"b3cafb46", format.Level6}
 	olderReleases = []oldRelease{firstRelease, {"4706286", format.Level1}, {"0d57b4c", format.Level2}, {"0388a78", format.Level3}, {"de224f49", format.Level4}}
-	allReleases   = append(slices.Clone(olderReleases), lastRelease)
+	allReleases   = append(slices.Clone(olderReleases), sixthRelease, lastRelease)
 )
 
 // binary returns the path of the release's program, or skips the test.
@@ -62,6 +63,7 @@ func fromEach(t *testing.T, releases []oldRelease, test func(*testing.T, oldRele
 type upgrade struct {
 	*testing.T
 	*local.Manifest
+	from oldRelease
 	// old is the release's binary.
 	old string
 	// owner is the test that the processes last for.
@@ -75,7 +77,7 @@ type upgrade struct {
 func startRelease(t *testing.T, from oldRelease, args ...string) *upgrade {
 	binary := from.binary(t)
 	t.Parallel()
-	u := &upgrade{T: t, old: binary, owner: t, running: map[string]*program{}}
+	u := &upgrade{T: t, from: from, old: binary, owner: t, running: map[string]*program{}}
 	_, u.Manifest = startLocalOf(t, binary, t.TempDir(),
 		append(args, "--regions", "3", "--threads", "2", "--base-port", strconv.Itoa(freePorts(t)))...)
 	t.Cleanup(u.printLogs)
