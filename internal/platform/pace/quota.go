@@ -24,8 +24,16 @@ type Account struct {
 
 	mu sync.Mutex // guards the fields below
 	// owed is the requests that the rate had not yet paid for at the time settled.
-	owed    float64
-	settled time.Time
+	owed, rate float64
+	settled    time.Time
+}
+
+// settle pays off the time that has passed. A change of rate never lengthens the wait for what was spent before it.
+func (a *Account) settle(q Quota) {
+	now, rate := time.Now(), float64(q.Rate)
+	faster := max(a.rate, rate)
+	a.owed = max(0, a.owed-faster*now.Sub(a.settled).Seconds()) * (rate / faster)
+	a.rate, a.settled = rate, now
 }
 
 // Spend takes n requests from a quota, or else says how long to wait. A call may be larger than a second's worth,
@@ -36,11 +44,10 @@ func (a *Account) Spend(q Quota, n int) (wait time.Duration) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	now, rate := time.Now(), float64(q.Rate)
-	a.owed, a.settled = max(0, a.owed-rate*now.Sub(a.settled).Seconds()), now
-	if excess := a.owed + 1 - rate; excess > 0 {
+	a.settle(q)
+	if excess := a.owed + 1 - a.rate; excess > 0 {
 		a.refusals.Add(1)
-		return time.Duration(excess/rate*float64(time.Second)).Truncate(time.Millisecond) + time.Millisecond
+		return time.Duration(excess/a.rate*float64(time.Second)).Truncate(time.Millisecond) + time.Millisecond
 	}
 	a.owed += float64(n)
 	return 0
@@ -51,6 +58,7 @@ func (a *Account) Owe(q Quota, n int) {
 	if q.Rate > 0 {
 		a.mu.Lock()
 		defer a.mu.Unlock()
+		a.settle(q)
 		a.owed += float64(n)
 	}
 }
