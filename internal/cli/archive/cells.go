@@ -12,7 +12,8 @@ import (
 const padding = " \t"
 
 // fraction matches what spreadsheets and pandas write for an integer that they hold as a fraction: 1E+14, 1e+16, 1.2E7 or 12345.0.
-var fraction = regexp.MustCompile(`^-?(\d+\.0+|\d(\.\d+)?[Ee][+-]\d{2,3}|\d\.\d+[Ee]\d+)$`)
+// Some locales have a comma for the point.
+var fraction = regexp.MustCompile(`^-?(\d+[.,]0+|\d([.,]\d+)?[Ee][+-]\d{2,3}|\d[.,]\d+[Ee]\d+)$`)
 
 // CheckTableIDs refuses the ids of a row from another kind of table, if either seems to have been rewritten as a fraction.
 func CheckTableIDs(resource, subject string) error {
@@ -29,7 +30,7 @@ func idIn(cell string, f field, rowIsPadded bool) (string, error) {
 	if rowIsPadded {
 		cell = strings.Trim(cell, padding)
 	}
-	if strings.ContainsAny(cell, ".+-") && fraction.MatchString(cell) {
+	if strings.ContainsAny(cell, ".,+-") && fraction.MatchString(cell) {
 		return "", fmt.Errorf("invalid %s %q: a spreadsheet or pandas has probably rewritten this number; export the column again, as text. "+
 			"If the id is really written so, import it from JSON Lines or zed's text", strings.ReplaceAll(fieldNames[f], "_", " "), cell)
 	}

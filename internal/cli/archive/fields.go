@@ -68,6 +68,19 @@ func fold(name string) string {
 	}, name)
 }
 
+// typable returns a name that folds to the same, and that a shell and a flag's list pass on unchanged.
+func typable(name string) string {
+	return strings.Map(func(r rune) rune {
+		switch {
+		case unicode.IsLetter(r), unicode.IsDigit(r), r == '-':
+			return r
+		case unicode.IsSpace(r):
+			return ' '
+		}
+		return '_'
+	}, name)
+}
+
 // fieldsOf returns what each of the columns holds.
 func (c Columns) fieldsOf(names []string) ([]field, error) {
 	fields := make([]field, len(names))
@@ -81,7 +94,7 @@ func (c Columns) fieldsOf(names []string) ([]field, error) {
 		case slices.ContainsFunc(c.Ignored, func(other string) bool { return fold(other) == folded }):
 			f = ignored
 		case !known:
-			f, unknown = ignored, append(unknown, name)
+			f, unknown = ignored, append(unknown, typable(name))
 		case slices.Contains(fields[:i], f):
 			return nil, fmt.Errorf("two columns hold the %s", fieldNames[f])
 		}
@@ -93,12 +106,17 @@ func (c Columns) fieldsOf(names []string) ([]field, error) {
 		}
 	}
 	if len(unknown) > 0 {
-		return nil, fmt.Errorf("some columns are unknown; if they do not limit access, pass --ignore-columns %.200q; %s", strings.Join(unknown, ","), columnsRule)
+		return nil, fmt.Errorf("some columns are unknown; if they do not limit access, pass --ignore-columns %.4000q; %s", strings.Join(unknown, ","), columnsRule)
 	}
 	return fields, nil
 }
 
 var columnsRule = "the columns are " + strings.Join(fieldNames[:subjectRelation], ", ") + ", and optionally " + strings.Join(fieldNames[subjectRelation:], ", ")
+
+var (
+	earliestExpiry = tuple.TimeOf(time.Time{})
+	latestExpiry   = tuple.TimeOf(time.Date(10000, time.January, 1, 0, 0, 0, 0, time.UTC)) - 1
+)
 
 // record holds the value of each field, or nothing.
 type record [unnamed + 1]string
@@ -136,7 +154,8 @@ func (c Columns) text(r *record) (_ string, err error) {
 		} else if err != nil {
 			return "", fmt.Errorf("the expiry %w", err)
 		}
-		t.Expires = tuple.Expiry(expires)
+		// Databases use the ends of their range for "always" and "never", and a zone can move those past the API's.
+		t.Expires = min(max(tuple.Expiry(expires), earliestExpiry), latestExpiry)
 	}
 	return t.String(), nil
 }

@@ -89,8 +89,8 @@ func (c Columns) read(l *lines, visit visitor) {
 		if isJSON = strings.HasPrefix(l.trimmed().text, "{"); isJSON || err == nil {
 			break
 		}
-		if t := c.tableAt(l); t != nil {
-			t.read(before, visit)
+		if t, titles := c.tableAt(l, before); t != nil {
+			t.read(titles, visit)
 			return
 		}
 		before = append(before, l.trimmed())

@@ -40,10 +40,26 @@ type table struct {
 	inRow bool
 }
 
-// tableAt returns the table whose header is the current line, or nil if that does not name two fields.
-func (c Columns) tableAt(l *lines) *table {
+// tableAt returns the table whose header ends with the current line, or nil, and the lines above that header.
+// A header begins on one of the lines before if a quoted heading has a line break.
+func (c Columns) tableAt(l *lines, before []row) (_ *table, titles []row) {
+	text := l.text
+	for first := len(before); ; first-- {
+		if t := c.tableOf(l, text); t != nil || first == 0 {
+			return t, before[:first]
+		}
+		text = before[first-1].text + "\n" + text
+	}
+}
+
+// tableOf returns nil unless the text is one record that names two fields.
+func (c Columns) tableOf(l *lines, text string) *table {
 	for _, delimiter := range delimiters {
-		header, _ := newParser(strings.NewReader(l.text), delimiter).Read() // A header has no bad quotes.
+		parser := newParser(strings.NewReader(text), delimiter)
+		header, err := parser.Read()
+		if errors.Is(err, csv.ErrQuote) || parser.InputOffset() < int64(len(text)) {
+			continue
+		}
 		named := 0
 		for _, name := range header {
 			if _, known := fieldsByName[fold(name)]; known {
