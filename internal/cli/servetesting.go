@@ -14,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quillhouse.example/pemba/internal/lab/scenario"
+	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/node"
@@ -111,7 +113,7 @@ func newServeTestingCommand() *cobra.Command {
 // loadSeeds joins the files' schemas into one, and their relationships too. A file may leave the schema to another, or repeat it.
 func loadSeeds(c *teststores.Config, paths []string) (err error) {
 	var uses, declarations string // The `use` lines must come first.
-	var all scenario.Scenario
+	var rows []seedRow
 	seen := map[string]bool{}
 	for _, path := range paths {
 		s, err := scenario.LoadPart(path)
@@ -135,11 +137,43 @@ func loadSeeds(c *teststores.Config, paths []string) (err error) {
 				seen[text], declarations = true, declarations+text+"\n\n"
 			}
 		}
-		all.Tuples = append(all.Tuples, s.Tuples...)
+		for _, u := range s.Updates() {
+			rows = append(rows, seedRow{u, path})
+		}
 	}
 	c.Schema = uses + declarations
-	c.Relationships, err = wire.Updates(all.Updates())
+	updates, err := joinRows(c.Schema, rows)
+	if err == nil {
+		c.Relationships, err = wire.Updates(updates)
+	}
 	return err
+}
+
+// seedRow is a relationship, and the file that has it.
+type seedRow struct {
+	tuple.Update
+	path string
+}
+
+// joinRows leaves out repeats, and names the file of a row that the schema refuses.
+func joinRows(schemaText string, rows []seedRow) (updates []tuple.Update, _ error) {
+	compiled, err := schema.Compile(schemaText)
+	if err != nil {
+		return nil, fmt.Errorf("load the schema: %w", err)
+	}
+	seen := map[tuple.Key]seedRow{}
+	for _, r := range rows {
+		if err := compiled.CheckNewUpdate(r.Update); err != nil {
+			return nil, fmt.Errorf("%s: relationship %s: %w", r.path, r.Key, err)
+		}
+		switch earlier, isRepeat := seen[r.Key]; {
+		case !isRepeat:
+			seen[r.Key], updates = r, append(updates, r.Update)
+		case earlier.Payload != r.Payload:
+			return nil, fmt.Errorf("%s: relationship %s has another caveat, context or expiry in %s", r.path, r.Key, earlier.path)
+		}
+	}
+	return updates, nil
 }
 
 func serveTesting(ctx context.Context, c teststores.Config, ports []*testingPort, log *slog.Logger) (err error) {

@@ -46,3 +46,26 @@ func TestServeTestingRefusesLimitsThatItWouldNotKeep(t *testing.T) {
 		}
 	}
 }
+
+func TestSeedFilesMayRepeatARowAndAreNamedForABadOne(t *testing.T) {
+	const first = "schema: |\n  use expiration\n  definition user {}\n  definition doc { relation viewer: user | user with expiration }\n" +
+		"relationships: doc:plan#viewer@user:ana"
+	for row, want := range map[string]string{
+		"doc:plan#viewer@user:ana":                                  "",
+		"doc:plan#owner@user:ana":                                   "second.yaml: relationship doc:plan#owner@user:ana",
+		"doc:plan#viewer@user:ana[expiration:2999-01-01T00:00:00Z]": "another caveat, context or expiry in",
+	} {
+		dir := t.TempDir()
+		paths := []string{filepath.Join(dir, "first.yaml"), filepath.Join(dir, "second.yaml")}
+		for i, text := range []string{first, "relationships: " + row} {
+			if err := os.WriteFile(paths[i], []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var c teststores.Config
+		err := loadSeeds(&c, paths)
+		if want == "" && (err != nil || len(c.Relationships) != 1) || want != "" && (err == nil || !strings.Contains(err.Error(), want)) {
+			t.Errorf("with %s in the second file: %d relationships, and %v", row, len(c.Relationships), err)
+		}
+	}
+}

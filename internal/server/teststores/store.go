@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/platform/config"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -31,8 +31,8 @@ const (
 
 	// cacheBytes is the most that one store's caches take.
 	cacheBytes = 256 << 20
-	// updatesPerWrite is the API's limit.
-	updatesPerWrite = 1000
+	// A write of the seed keeps within the API's limits.
+	updatesPerWrite, bytesPerWrite = 1000, 4 << 20
 	// startTimeout is for a machine that starts hundreds of stores at once.
 	startTimeout = time.Minute
 )
@@ -114,10 +114,15 @@ func seed(ctx context.Context, c Config, network mesh.Network) error {
 			return fmt.Errorf("load the schema: %w", err)
 		}
 	}
-	for updates := range slices.Chunk(c.Relationships, updatesPerWrite) {
-		if _, err := v1.NewPermissionsServiceClient(conn).WriteRelationships(ctx, &v1.WriteRelationshipsRequest{Updates: updates}); err != nil {
+	for rest := c.Relationships; len(rest) > 0; {
+		count := 0
+		for sizeBytes := 0; count < min(len(rest), updatesPerWrite) && sizeBytes < bytesPerWrite; count++ {
+			sizeBytes += proto.Size(rest[count])
+		}
+		if _, err := v1.NewPermissionsServiceClient(conn).WriteRelationships(ctx, &v1.WriteRelationshipsRequest{Updates: rest[:count]}); err != nil {
 			return fmt.Errorf("load the relationships: %w", err)
 		}
+		rest = rest[count:]
 	}
 	return nil
 }

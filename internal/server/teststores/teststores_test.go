@@ -185,3 +185,17 @@ func TestAStoresFirstCheckSeesItsSeedWithoutAToken(t *testing.T) {
 		checking.Wait()
 	})
 }
+
+func TestASeedMayBeLargerThanOneWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := seeded("doc:plan#viewer@user:ana")
+		c.Schema = `caveat padded(pad string) { pad != "" }` + "\n" + strings.Replace(docs, ": user", ": user | user with padded", 1)
+		for i := range 750 {
+			c.Relationships = append(c.Relationships, touch(fmt.Sprintf(`doc:%d#viewer@user:bo[padded:{"pad":"%s"}]`, i, strings.Repeat("x", 24_000)))...)
+		}
+		c.Relationships = append(c.Relationships, touch("doc:plan#viewer@user:cy")...)
+		s := must.Get(New(c))
+		t.Cleanup(s.Close)
+		connect(t, s, false).expectViewers("a", nil, "ana cy")
+	})
+}
