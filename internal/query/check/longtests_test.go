@@ -9,6 +9,7 @@ import (
 var longTests = longtest.Only(
 	"TestAListThatWasTooLongForItsNodeIsReadSoonAfterItIsCut",
 	"TestAListThatWasTooLongForItsNodeIsReadSoonAfterItsRowsExpire",
+	"TestALookupDoesNotReadOtherObjectsExpiredRows",
 	"TestALongListStaysInMemoryIfTheProcessHasRoomToMergeIt",
 	"TestANodeThatIsReadingItsSkeletonDoesNotRefuseALongCheckForGood",
 	"TestANodeWithoutASkeletonAnswersWhatASearchDoes",
