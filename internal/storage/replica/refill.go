@@ -237,7 +237,9 @@ func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, request 
 		if err := r.disk.startFill(ctx, offered); err != nil {
 			return err
 		}
-		ingest := func(recv receiver) (store.Span, error) { return r.store.Ingest(ctx, offered, recv) }
+		ingest := func(recv receiver, reach store.Reach) (store.Span, error) {
+			return r.store.Ingest(ctx, offered, recv, reach)
+		}
 		if err := start(ingest); err != nil {
 			return errors.Join(err, r.disk.remove(ctx, offered))
 		}
@@ -261,7 +263,9 @@ func (r *Replica) fillTimeline(ctx context.Context, routes *Routes) error {
 		err := r.fetch(ctx, peer, exportRequest{Timeline: true, Slots: ident.AllSlots()}, func(offer exportOffer, start startTransfer) error {
 			switch {
 			case offer.Timeline:
-				return start(func(recv receiver) (store.Span, error) { return r.store.IngestTimeline(ctx, recv) })
+				return start(func(recv receiver, reach store.Reach) (store.Span, error) {
+					return r.store.IngestTimeline(ctx, recv, reach)
+				})
 			case offer.Slots.Empty():
 				return errors.New("it lacks that too")
 			default:

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -30,7 +32,7 @@ type exportOffer struct {
 type receiver = func() ([]byte, error)
 
 // startTransfer has the peer send what it offered, up to at least the revision that this node is at now.
-type startTransfer func(ingest func(receiver) (store.Span, error)) error
+type startTransfer func(ingest func(receiver, store.Reach) (store.Span, error)) error
 
 // fetch asks a peer for an offer, and passes it to accept.
 func (r *Replica) fetch(ctx context.Context, peer *placement.Member, request exportRequest, accept func(exportOffer, startTransfer) error) error {
@@ -42,6 +44,7 @@ func (r *Replica) fetch(ctx context.Context, peer *placement.Member, request exp
 
 func (r *Replica) fetchOn(ctx context.Context, stream *mesh.Stream, request exportRequest, accept func(exportOffer, startTransfer) error) error {
 	request.recipient = r.asRecipient()
+	start := r.store.Checkpoint()
 	if err := stream.SendValue(request); err != nil {
 		return err
 	}
@@ -49,7 +52,7 @@ func (r *Replica) fetchOn(ctx context.Context, stream *mesh.Stream, request expo
 	if err := stream.RecvValue(&offer); err != nil {
 		return err
 	}
-	return accept(offer, func(ingest func(receiver) (store.Span, error)) error {
+	return accept(offer, func(ingest func(receiver, store.Reach) (store.Span, error)) error {
 		through := r.store.Advanced()
 		if err := stream.SendValue(through); err != nil {
 			return err
@@ -59,12 +62,41 @@ func (r *Replica) fetchOn(ctx context.Context, stream *mesh.Stream, request expo
 			step()
 			defer closeIfStalled(stream).Stop()
 			return stream.Recv()
-		})
+		}, r.reachUnder(ctx, start.Epochs()))
 		if err == nil && span.Applied < through {
 			return fmt.Errorf("the copy ends at revision %d, before %d", span.Applied, through)
 		}
 		return err
 	})
+}
+
+var errOtherHistory = errors.New("the log has begun another history since the copy began")
+
+// reachUnder returns the store.Reach of a copy that began under some epochs.
+func (r *Replica) reachUnder(ctx context.Context, epochs token.Epochs) store.Reach {
+	var reached tuple.Revision
+	return func(revision tuple.Revision) (err error) {
+		if revision <= reached {
+			return nil
+		}
+		waiting, cancel := context.WithTimeout(ctx, stallTimeout)
+		defer cancel()
+		r.disk.hurry(revision)
+		if err := r.disk.advanced.Until(waiting, func() bool { return r.DiskRevision() >= revision }); err != nil {
+			return fmt.Errorf("the copy has revision %d, and this node has had only %d from the log: %w", revision, r.DiskRevision(), err)
+		}
+		durable := r.store.Durable()
+		if durable < revision {
+			if durable, err = r.store.Sync(); err != nil {
+				return err
+			}
+		}
+		if now := r.store.Checkpoint(); now.Epochs() != epochs {
+			return errOtherHistory
+		}
+		reached = durable
+		return nil
+	}
 }
 
 func (r *Replica) export(ctx context.Context, stream *mesh.Stream) {

@@ -70,7 +70,7 @@ func (n *node) refill(w *world, slots ident.SlotSet) {
 		transfers.Go(func() {
 			var frames pipe
 			must.Get(n.source.Export(w.Context(), some, frames.send))
-			must.Get(n.store.Ingest(w.Context(), some, frames.recv))
+			must.Get(n.store.Ingest(w.Context(), some, frames.recv, atOnce))
 		})
 	}
 	transfers.Wait()
@@ -205,7 +205,7 @@ func (n *node) run() {
 	}
 	var timeline pipe
 	must.Get(n.source.ExportTimeline(t.Context(), timeline.send))
-	must.Get(s.IngestTimeline(t.Context(), timeline.recv))
+	must.Get(s.IngestTimeline(t.Context(), timeline.recv, atOnce))
 	n.refill(n.world, ident.AllSlots())
 	n.compareAll()
 	stop()

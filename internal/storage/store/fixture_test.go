@@ -44,6 +44,9 @@ func applyOne(s *Store, body change.Body) {
 	must.Do(s.Apply([]change.Record{{Revision: s.Applied() + 1, Time: 1, Body: body}}))
 }
 
+// atOnce is a Reach that lets a copy be ahead of its store, as earlier releases did.
+func atOnce(tuple.Revision) error { return nil }
+
 // pipe keeps frames between a sender and a receiver.
 type pipe [][]byte
 

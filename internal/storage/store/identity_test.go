@@ -94,7 +94,7 @@ func TestACopyIsSentInTheNewestFormatAndTakenOnlyWhereItBelongs(t *testing.T) {
 		ingest := func(cluster ident.Cluster, slots ident.SlotSet) (*Store, error) {
 			s := openStore(t, vfs.NewMem())
 			must.Do(s.Reset(change.Checkpoint{Revision: source.Applied(), Cluster: cluster}))
-			_, err := s.Ingest(t.Context(), slots, new(frames).recv)
+			_, err := s.Ingest(t.Context(), slots, new(frames).recv, atOnce)
 			return s, err
 		}
 		if s := must.Get(ingest(*testCluster, slotsBelow(2000))); hasOldSegments(s) || !s.Layers().all[0].segment.IsCurrent() {

@@ -56,8 +56,8 @@ func TestTheLastPartCountsInWhateverOrderTheyWereStaged(t *testing.T) {
 		must.Get(s.ExportTimeline(t.Context(), timeline.send))
 		copied := openStore(t, vfs.NewMem())
 		must.Do(copied.Reset(s.Checkpoint()))
-		must.Get(copied.Ingest(t.Context(), all, rows.recv))
-		must.Get(copied.IngestTimeline(t.Context(), timeline.recv))
+		must.Get(copied.Ingest(t.Context(), all, rows.recv, atOnce))
+		must.Get(copied.IngestTimeline(t.Context(), timeline.recv, atOnce))
 		verify(copied, "in a copy")
 
 		must.Do(s.CollectGarbage(t.Context(), 2))
@@ -147,9 +147,9 @@ func TestLoadsAreUnknownFromAResetUntilAWholeTimelineHasCome(t *testing.T) {
 	_, _ = s.IngestTimeline(t.Context(), func() ([]byte, error) { // What it leaves is tested.
 		must.Do(s.Reset(source.Checkpoint()))
 		return frames.recv()
-	})
+	}, atOnce)
 	requireUnknown("after a reset during the copy")
-	must.Get(s.IngestTimeline(t.Context(), again.recv))
+	must.Get(s.IngestTimeline(t.Context(), again.recv, atOnce))
 	if at := must.Get(s.CommittedAt(load)); at != 2 || !s.HasTimeline() {
 		t.Errorf("after a whole copy, the load is at revision %d", at)
 	}

@@ -244,10 +244,10 @@ func (w *world) move() {
 		w.catchUp(to)
 		w.paths.note("a copy is ahead of the disk", span.Applied > to.Applied())
 		w.paths.note("a copy is behind the disk", span.Applied < to.Applied())
-		must.Get(to.Ingest(w.Context(), slots, frames.recv))
+		must.Get(to.Ingest(w.Context(), slots, frames.recv, atOnce))
 		to.Hold(ident.AllSlots(), ident.SlotSet{})
 		must.Get(from.ExportTimeline(w.Context(), frames.send))
-		must.Get(to.IngestTimeline(w.Context(), frames.recv))
+		must.Get(to.IngestTimeline(w.Context(), frames.recv, atOnce))
 	}
 	transfer(w.store, other)
 	must.Do(other.Apply(w.log))

@@ -116,8 +116,8 @@ func FuzzIngest(f *testing.F) {
 		if index, err := IndexFrame(frame); err == nil && !bytes.Equal(index.Select(nil, &all), frame) {
 			t.Fatal("cutting a frame to every slot changed it")
 		}
-		_, _ = s.Ingest(t.Context(), all, frames())
-		_, _ = s.IngestTimeline(t.Context(), frames())
+		_, _ = s.Ingest(t.Context(), all, frames(), atOnce)
+		_, _ = s.IngestTimeline(t.Context(), frames(), atOnce)
 		_ = s.Stage(t.Context(), Partition{Slots: all}, frames())
 		applyOne(s, change.Body{Kind: change.Tick})
 		if _, err := count(t, s); err != nil && !errors.Is(err, ErrCompacted) {

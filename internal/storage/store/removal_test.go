@@ -107,7 +107,7 @@ func (o *takeover) run(before func(*hastyDisk, errorfs.Op) error) (_ *vfs.MemFS,
 	for _, step := range []func() error{
 		func() error { return s.Advance(o.log[:1]) },
 		func() error { s.Hold(o.own, o.copied); return s.Drop(o.dropped) },
-		func() error { _, err := s.Ingest(o.Context(), o.copied, frames.recv); return err },
+		func() error { _, err := s.Ingest(o.Context(), o.copied, frames.recv, atOnce); return err },
 		func() error { s.Hold(whole, ident.SlotSet{}); return s.Apply(o.log) },
 		func() error { return s.Abandon(o.abandoned.Spill, 0) },
 		func() error { return s.Abandon(o.order.Spill, 0) },

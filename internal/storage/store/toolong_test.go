@@ -74,7 +74,7 @@ func TestAnObjectsSizeIsKnownInACopyOfEitherFormatWithoutARead(t *testing.T) {
 		must.Get(source.Export(t.Context(), allSlots, frames.send))
 		s := emptyAt(t, source)
 		s.listBytes = 0
-		must.Get(s.Ingest(t.Context(), allSlots, frames.recv))
+		must.Get(s.Ingest(t.Context(), allSlots, frames.recv, atOnce))
 		read := s.fs.(*countingFS).readBytes.Load()
 		for group := 3; group < 20; group++ {
 			if size := s.ObjectBytes(tuple.Object{Type: "group", ID: fmt.Sprint(group)}); size < 1600*group || size > 1600*group+64 {

@@ -64,11 +64,17 @@ func (s *Store) ExportTimeline(ctx context.Context, send func(frame []byte) erro
 	return span, w.finish(span)
 }
 
+// Reach waits until the store has durably applied a revision of the history that a copy comes from.
+//
+// A sender may be ahead of its receiver, and the log may yet lose the difference and use those revisions again. A start
+// compares only the applied revision with the log. So nothing later than that is kept.
+type Reach func(tuple.Revision) error
+
 // Ingest durably gives slots the base and the history that an Export of them sent, and raises Oldest to the sender's.
 //
 // To fill slots: Drop them, Hold them as filling, then ingest an export whose Applied is at least what
 // Advanced was by then. A record that arrives both ways does no harm. After an error the slots must be dropped.
-func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]byte, error)) (span Span, _ error) {
+func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]byte, error), reach Reach) (span Span, _ error) {
 	if err := s.enter(); err != nil {
 		return Span{}, err
 	}
@@ -96,9 +102,11 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 	if err != nil {
 		return Span{}, err
 	}
-	s.oldestMu.Lock()
-	err = s.raiseOldest(span.Oldest)
-	s.oldestMu.Unlock()
+	if err = reach(span.Applied); err == nil {
+		s.oldestMu.Lock()
+		err = s.raiseOldest(span.Oldest)
+		s.oldestMu.Unlock()
+	}
 	if err != nil {
 		return Span{}, errors.Join(err, s.discard(base.files()...))
 	}
@@ -134,7 +142,7 @@ func decodeVersion(key, value []byte, slots *ident.SlotSet) (_ row.Position, _ r
 }
 
 // IngestTimeline durably adds what ExportTimeline sent, so that snapshots from before a Reset can be read.
-func (s *Store) IngestTimeline(ctx context.Context, recv func() ([]byte, error)) (Span, error) {
+func (s *Store) IngestTimeline(ctx context.Context, recv func() ([]byte, error), reach Reach) (Span, error) {
 	unknownThrough, err := s.getNumber(unknownLoadsKey)
 	if err != nil {
 		return Span{}, err
@@ -153,6 +161,11 @@ func (s *Store) IngestTimeline(ctx context.Context, recv func() ([]byte, error))
 		if len(key) != len(times.key(0)) || key[0] < byte(placements) || key[0] > byte(times) || bytes.Equal(key, unknownLoadsKey) {
 			return errBadTransfer
 		}
+		if key[0] != byte(authors) { // The others are numbered by revision.
+			if err := reach(tuple.Revision(numberOf(key))); err != nil {
+				return err
+			}
+		}
 		if key[0] == byte(times) {
 			// Our own batch that ends at the same revision may reach further back than theirs.
 			if ours, err := s.get(key); err != nil || batchLen(ours) >= batchLen(value) {
@@ -164,6 +177,9 @@ func (s *Store) IngestTimeline(ctx context.Context, recv func() ([]byte, error))
 		}
 		return commit(pebble.NoSync)
 	})
+	if err == nil {
+		err = reach(span.Applied)
+	}
 	if err != nil {
 		return Span{}, err
 	}

@@ -40,7 +40,7 @@ func TestTheLongHistoryOfOneRowTravelsInSmallFrames(t *testing.T) {
 		t.Errorf("a frame has %d bytes", len(frames[i]))
 	}
 	copied := emptyAt(t, source)
-	must.Get(copied.Ingest(t.Context(), allSlots, frames.recv))
+	must.Get(copied.Ingest(t.Context(), allSlots, frames.recv, atOnce))
 	for at := tuple.Revision(2); at <= source.Applied(); at++ {
 		if !reflect.DeepEqual(must.Get(scanAll(t, copied, allSlots, at)), must.Get(scanAll(t, source, allSlots, at))) {
 			t.Fatalf("the copy differs at revision %d", at)
@@ -56,14 +56,14 @@ func TestATimelineThatWasCutShortIsNotWhole(t *testing.T) {
 	var frames pipe
 	must.Get(source.ExportTimeline(t.Context(), frames.send))
 	copied, half := emptyAt(t, source), frames[:len(frames)/2]
-	if _, err := copied.IngestTimeline(t.Context(), half.recv); !errors.Is(err, errBadTransfer) {
+	if _, err := copied.IngestTimeline(t.Context(), half.recv, atOnce); !errors.Is(err, errBadTransfer) {
 		t.Fatalf("half of a transfer gave %v", err)
 	}
 	must.Get(copied.TimeAt(1))
 	if copied.HasTimeline() {
 		t.Error("a timeline with a hole counts as whole")
 	}
-	must.Get(copied.IngestTimeline(t.Context(), frames.recv))
+	must.Get(copied.IngestTimeline(t.Context(), frames.recv, atOnce))
 	if !copied.HasTimeline() || !source.HasTimeline() {
 		t.Error("a whole timeline does not count as one")
 	}
