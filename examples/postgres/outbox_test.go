@@ -195,6 +195,25 @@ func TestAWidelySharedDocumentIsDeletedAndItsBansLast(t *testing.T) {
 	}
 }
 
+func TestADocumentsNewestChangeTakesItsEarlierOnesPastABacklog(t *testing.T) {
+	s, ctx, ids := startStores(t), t.Context(), strings.Fields("plan a b c d e")
+	l := s.withOpenFolder(ids...)
+	for _, id := range ids {
+		must.Do(l.Move(ctx, id, "archive"))
+	}
+	must.Do(l.Move(ctx, "plan", "private"))
+	var sent []string
+	must.Get(s.before(func(request any) error {
+		if write, ok := request.(*v1.WriteRelationshipsRequest); ok {
+			sent = append(sent, write.Updates[0].Relationship.Resource.ObjectId)
+		}
+		return nil
+	}).Deliver(ctx))
+	if got := strings.Join(sent, " "); got != "plan plan e d c b a" {
+		t.Errorf("the changes went in the order %s", got)
+	}
+}
+
 func TestAChangeThatIsRefusedHoldsUpOnlyItsOwnDocument(t *testing.T) {
 	s, ctx := startStores(t), t.Context()
 	l := s.withOpenFolder("odd", "plan")

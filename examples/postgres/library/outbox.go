@@ -46,9 +46,10 @@ type delivery struct {
 	dueBy time.Time
 }
 
-// owed takes a delivery's last and dueBy, and selects those of its rows that are the first of their documents.
-const owed = `FROM outbox o WHERE position <= $1 AND (due IS NULL OR due < $2)
-	AND position = (SELECT min(position) FROM outbox WHERE document = o.document)`
+// owed takes a delivery's last and dueBy, and pairs each of its rows with the first row of the same document,
+// which must go before it. Once a first row has failed, it is paired only with itself.
+const owed = `FROM outbox o JOIN outbox first ON first.position = (SELECT min(position) FROM outbox WHERE document = o.document)
+	WHERE o.position <= $1 AND (o.due IS NULL OR o.due < $2) AND o.due IS NOT DISTINCT FROM first.due`
 
 // Deliver sends Pemba the changes in the outbox, and returns a token that reflects all that were committed before the call.
 // Call it after a change, and every few seconds for those that a crash has left, even if the last call has yet to return.
@@ -90,7 +91,7 @@ func (l Library) Deliver(ctx context.Context) (token client.Token, failures erro
 	}
 }
 
-// claim takes a row that no other delivery has: the newest that has never failed, or else the one that is due first.
+// claim takes a row that no other delivery has: the first of the document that changed last, or else the failed one that is due first.
 // A claim only saves work. It is the row's key that makes a second send harmless.
 func (d delivery) claim(ctx context.Context) (c change, err error) {
 	conn, err := d.DB.Acquire(ctx)
@@ -101,7 +102,8 @@ func (d delivery) claim(ctx context.Context) (c change, err error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), claimTime) // A claim that nobody hears of would hold up every delivery.
 	defer cancel()
 	err = conn.QueryRow(ctx, `UPDATE outbox SET claimed_until = clock_timestamp() + $3::interval WHERE position = (
-			SELECT position `+owed+` AND claimed_until < clock_timestamp() ORDER BY due NULLS FIRST, position DESC LIMIT 1 FOR NO KEY UPDATE SKIP LOCKED)
+			SELECT first.position `+owed+` AND first.claimed_until < clock_timestamp()
+			ORDER BY o.due NULLS FIRST, o.position DESC LIMIT 1 FOR NO KEY UPDATE OF first SKIP LOCKED)
 		RETURNING position, idempotency_key, document, coalesce(old_folder::text, ''), coalesce(new_folder::text, ''), due IS NOT NULL`,
 		d.last, d.dueBy, claimTime).Scan(&c.position, &c.key, &c.document, &c.oldFolder, &c.newFolder, &c.failedBefore)
 	return c, err
