@@ -30,3 +30,11 @@ The schema is read just before the commit. A schema that is written between the 
 **An independent tester (a model)** searched every file of seven clusters at the moment of the confirmation, one of them after ten minutes of kills, and tried 420 random schemas for lifted bans. It found one gap: the id was still in the staged parts of an import that had failed before the erasure. A node now reports no revision past the last at which nothing was staged. It also found that a misspelt id was "removed" without a word, so the command now says when an object has no relationships.
 
 **What is left.** An entry that a deposed leader never committed may lie at a later index than the erasure, and stays until the log has been cut past that index.
+
+## Accounting for every file
+
+Testers twice found a file that the report had never considered: a merged layer of imports, and Pebble's own files after a migration. So the store now lists its folders, and a file that it does not name may have any row.
+
+Holding the report back while any such file exists would starve a busy node, which is always writing a segment. So a claim waits only for the files that were there when it was made. Any later file is made from those that the claim covers, or from new writes. That also replaced a counter of unfinished removals. The folders are listed only when the report could rise, which is a few times in each `history`.
+
+Only `store/` is judged so at run time. Operators keep logs and config files beside it, and Pemba cannot vouch for those. For the rest of a node's folder, and for a voter's, a test lists each kind of file with the reason why it keeps no erased id, and fails on any other that it meets.

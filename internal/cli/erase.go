@@ -104,6 +104,9 @@ func erase(ctx context.Context, conn grpc.ClientConnInterface, names []string, w
 	if _, ban, isBan := strings.Cut(grpcstatus.Convert(err).Message(), "a relationship matches "); isBan && grpcstatus.Code(err) == codes.FailedPrecondition {
 		return "", fmt.Errorf("nothing was erased, since removing %s may lift a ban on others; replace or delete those relationships first", ban)
 	}
+	if code := grpcstatus.Code(err); len(objects) > 1 && (code == codes.ResourceExhausted || strings.Contains(grpcstatus.Convert(err).Message(), "preconditions")) {
+		return "", fmt.Errorf("%w; nothing was erased, and fewer objects at a time may fit", err)
+	}
 	return reply.GetWrittenAt().GetToken(), err
 }
 

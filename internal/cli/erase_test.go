@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -65,6 +66,71 @@ func TestAnErasureIsRefusedIfItMayLiftABanOnOthers(t *testing.T) {
 	})
 }
 
+func TestAHundredTeamsAreErasedHoweverManyTypesCanBanThem(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c, schema := cluster.Nodes[0].Client(), "definition user {} definition team { relation member: user }\n"
+		for i := range 40 {
+			schema += fmt.Sprintf("definition type%d { relation viewer: team#member \n relation banned: team#member \n permission view = viewer - banned }\n", i)
+		}
+		c.MustWriteSchema(schema)
+		var teams, rows []string
+		for i := range 100 {
+			teams, rows = append(teams, fmt.Sprint("team:t", i)), append(rows, fmt.Sprintf("team:t%d#member@user:ana", i), fmt.Sprintf("type7:a#viewer@team:t%d#member", i))
+		}
+		const ban = "type39:b#banned@team:t99#member"
+		c.MustWrite(testcluster.Touch(append(rows, ban)...))
+		if _, err := erase(t.Context(), c.Conn, teams, t.Output()); !strings.Contains(fmt.Sprint(err), "may lift a ban") || !c.MustAllow(wire.Latest(), "type7:a#view@user:ana") {
+			t.Fatalf("beside a ban: %v", err)
+		}
+		c.MustWrite(testcluster.Delete(ban))
+		if _, err := erase(t.Context(), c.Conn, teams, t.Output()); err != nil || c.MustAllow(wire.Latest(), "type7:a#view@user:ana") {
+			t.Errorf("the teams are not erased: %v", err)
+		}
+	})
+}
+
+func askAboutErasure(t *testing.T, p *testcluster.Process, token string) *httptest.ResponseRecorder {
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, console.ErasurePath+"?token="+token, nil)
+	request.Header.Set("Authorization", "Bearer "+testcluster.Key)
+	answer := httptest.NewRecorder()
+	p.Node.HTTP.ServeHTTP(answer, request)
+	return answer
+}
+
+func TestANodeThatHasNotReachedTheLogSaysSoOfAnErasure(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		n := cluster.Nodes[0]
+		n.Client().MustWriteSchema(erasableSchema)
+		token := must.Get(erase(t.Context(), n.Client().Conn, []string{"user:ana"}, t.Output()))
+		cluster.CrashAll()
+		n.Disk = vfs.NewCrashableMem()
+		n.Start()
+		if answer := askAboutErasure(t, n, token); answer.Code != http.StatusServiceUnavailable {
+			t.Errorf("it answers %d: %s", answer.Code, answer.Body)
+		}
+	})
+}
+
+// erasureOfFiles says of each kind of file in a data folder why an erased id is not in it at the
+// confirmation. A new kind must either have no ids, or hold the confirmation back as these do.
+var erasureOfFiles = map[string]string{
+	`store`:                           "store.Purged accounts for each file",
+	`store\.corrupt|corrupt`:          "it holds the confirmation back",
+	`\d+\.(log|sst)|trail`:            "the voter's purge waits for them",
+	`(skeleton|halo)(-changes)?|keys`: "they have only hashes of ids",
+	`covers|issuers|backup-reached|listed-voters|introduction\.json|birth|clock`: "they have no relationships",
+	`LOCK|(MANIFEST|OPTIONS)-\d+|marker\..*|seal`:                                "a voter's keys in Pebble are numbers",
+}
+
+func isKnownToErasure(name string) bool {
+	for pattern := range erasureOfFiles {
+		if regexp.MustCompile(`^(` + pattern + `)(\.new)?$`).MatchString(name) {
+			return true
+		}
+	}
+	return false
+}
+
 // filesWith returns the paths of the files below a folder that have some text.
 func filesWith(fs vfs.FS, dir, text string) (paths []string) {
 	for _, name := range must.Get(fs.List(dir)) {
@@ -114,11 +180,9 @@ func TestAnErasedIDHasLeftEveryDiskOnceThatIsConfirmed(t *testing.T) {
 				t.Log("at first the id is in", holders())
 
 				token, erased := must.Get(erase(t.Context(), c.Conn, []string{"user:" + id}, t.Output())), time.Now()
-				request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, console.ErasurePath+"?token="+token, nil)
-				request.Header.Set("Authorization", "Bearer "+testcluster.Key)
 				for {
-					answer := httptest.NewRecorder()
-					if cluster.Nodes[1].Node.HTTP.ServeHTTP(answer, request); strings.Contains(answer.Body.String(), `"complete":true`) {
+					answer := askAboutErasure(t, cluster.Nodes[1], token)
+					if strings.Contains(answer.Body.String(), `"complete":true`) {
 						break
 					}
 					if time.Since(erased) > 5*history/2+15*time.Minute {
@@ -132,6 +196,11 @@ func TestAnErasedIDHasLeftEveryDiskOnceThatIsConfirmed(t *testing.T) {
 				t.Log("confirmed after", time.Since(erased))
 				if left := holders(); len(left) > 0 || time.Since(erased) < history {
 					t.Errorf("it is confirmed after %v, and the id is in %q", time.Since(erased), left)
+				}
+				for _, p := range cluster.Processes() {
+					if unknown := slices.DeleteFunc(must.Get(p.Disk.List("/data")), isKnownToErasure); len(unknown) > 0 {
+						t.Errorf("%s has %q, and erasureOfFiles does not say what becomes of an erased id there", p.Name, unknown)
+					}
 				}
 				cluster.CrashAll()
 				for _, p := range cluster.Processes() {

@@ -44,18 +44,70 @@ func (w *Writer) Change(ctx context.Context, c *Change) (tuple.Revision, error) 
 	for i, f := range c.Clears {
 		cleared[i] = matches{filter: f, limit: MaxDeleteCount, kept: kept, held: budget.Part{Grant: budget.FromContext(ctx)}}
 	}
+	request, guards := c.Request, map[tuple.Filter][]Precondition{}
+	request.Preconditions = nil
+	for _, p := range c.Preconditions {
+		if subject, isGuard := c.Guarded(p); isGuard {
+			guards[subject] = append(guards[subject], p)
+		} else {
+			request.Preconditions = append(request.Preconditions, p)
+		}
+	}
 	receipt, err := w.commit(ctx, c.IdempotencyKey, c.describe, func(a *attempt) error {
 		defer w.graph.Pin(a.snap.Revision)()
 		if err := w.admit(a, c); err != nil {
 			return err
 		}
-		if err := w.prepare(ctx, a, &c.Request); err != nil {
+		if err := w.prepare(ctx, a, &request); err != nil {
 			return err
 		}
 		a.proposal.Reads, a.proposal.Cleared = append(a.proposal.Reads, c.Clears...), c.Clears
-		return w.clear(ctx, a, cleared)
+		if err := w.clear(ctx, a, cleared); err != nil {
+			return err
+		}
+		return w.guard(a, cleared, guards)
 	})
 	return receipt.Revision, err
+}
+
+// Guarded reports whether a precondition is a guard, and of which clear. A guard forbids some kinds of
+// the relationships of a subject that is cleared. The change finds all of those, and rests on them,
+// so a guard needs no read and adds nothing to the proposal.
+func (c *Change) Guarded(p Precondition) (subject tuple.Filter, isGuard bool) {
+	f := p.Filter
+	subject = tuple.Filter{SubjectType: f.SubjectType, SubjectID: f.SubjectID}
+	return subject, !p.MustMatch && f.ResourceID == "" && f.ResourceIDPrefix == "" && slices.Contains(c.Clears, subject)
+}
+
+// guard refuses an attempt that would clear what a guard forbids.
+func (w *Writer) guard(a *attempt, cleared []matches, guards map[tuple.Filter][]Precondition) error {
+	if len(guards) == 0 {
+		return nil
+	}
+	if err := w.judgeByTime(a); err != nil {
+		return err
+	}
+	for i := range cleared {
+		if len(guards[cleared[i].filter]) == 0 {
+			continue
+		}
+		kinds := map[tuple.Key]bool{}
+		for _, t := range cleared[i].found {
+			t.Resource.ID = ""
+			kinds[t.Key] = true
+		}
+		for _, p := range guards[cleared[i].filter] {
+			if err := a.snap.Schema.CheckFilter(p.Filter); err != nil {
+				return err
+			}
+			for kind := range kinds {
+				if p.Filter.Matches(kind) {
+					return p.failure()
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // admit judges the permissions before the preconditions, so that whoever lacks one learns nothing of the relationships.

@@ -23,13 +23,16 @@ import (
 // maxChangeParts bounds a change's replacements and deleted objects together, and also its required permissions.
 const maxChangeParts = 100
 
+// Each deleted object makes room for maxGuardsEach more preconditions, which must be guards as in write.Change.
+const maxGuardsEach = 1000
+
 // Change writes, replaces relations and deletes objects in one commit, provided that some permissions hold.
 func (s *writeService) Change(ctx context.Context, req *changing.ChangeRequest) (*changing.ChangeResponse, error) {
 	if err := checkChangeSize(req); err != nil {
 		return nil, err
 	}
 	c := new(write.Change)
-	if err := s.fillWrite(ctx, &c.Request, req); err != nil {
+	if err := s.fillWrite(ctx, &c.Request, req, maxPreconditions+maxGuardsEach*len(req.GetDeleteObjects())); err != nil {
 		return nil, err
 	}
 	for i, r := range req.GetReplace() {
@@ -41,6 +44,9 @@ func (s *writeService) Change(ctx context.Context, req *changing.ChangeRequest) 
 		if err := addDeletedObject(c, wire.ObjectOf(object)); err != nil {
 			return nil, inItem("delete_objects", i, err)
 		}
+	}
+	if err := checkPreconditionsToRead(c); err != nil {
+		return nil, err
 	}
 	if err := s.addRequired(ctx, c, req.GetRequiredPermissions()); err != nil {
 		return nil, err
@@ -71,6 +77,19 @@ func checkChangeSize(req *changing.ChangeRequest) error {
 		return exceeds("TOO_MANY_UPDATES_IN_REQUEST", "the number of replacements and deleted objects", parts, maxChangeParts, "update_count", "maximum_updates_allowed")
 	case required > maxChangeParts:
 		return exceeds("TOO_MANY_PRECONDITIONS_IN_REQUEST", "the number of required permissions", required, maxChangeParts, "precondition_count", "maximum_preconditions_allowed")
+	}
+	return nil
+}
+
+func checkPreconditionsToRead(c *write.Change) error {
+	count := 0
+	for _, p := range c.Preconditions {
+		if _, isGuard := c.Guarded(p); !isGuard {
+			count++
+		}
+	}
+	if count > maxPreconditions {
+		return tooManyPreconditions(count, maxPreconditions)
 	}
 	return nil
 }

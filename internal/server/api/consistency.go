@@ -166,7 +166,11 @@ func (s *snapshots) newestStampOf(t *v1.ZedToken) (token.Stamp, error) {
 
 // RevisionOf returns the revision of one of this cluster's own tokens, if the log has its record.
 func (s *Server) RevisionOf(ctx context.Context, text string) (tuple.Revision, error) {
-	at, err := s.Replica.Head().Lineage.Decode(s.Replica.Cluster(), text)
+	head, err := s.schemas.proved.Latest(ctx) // A node that has not reached the log cannot tell whose token it is.
+	if err != nil {
+		return 0, err
+	}
+	at, err := head.Timeless().Lineage.Decode(s.Replica.Cluster(), text)
 	if err != nil {
 		return 0, err
 	}

@@ -37,7 +37,7 @@ func (s *writeService) WriteRelationships(ctx context.Context, req *v1.WriteRela
 		return nil, exceeds("TOO_MANY_UPDATES_IN_REQUEST", "the number of updates", n, maxUpdates, "update_count", "maximum_updates_allowed")
 	}
 	var request write.Request
-	if err := s.fillWrite(ctx, &request, req); err != nil {
+	if err := s.fillWrite(ctx, &request, req, maxPreconditions); err != nil {
 		return nil, err
 	}
 	rev, err := s.writer.Write(ctx, request)
@@ -54,7 +54,7 @@ type writeMessage interface {
 	GetOptionalTransactionMetadata() *structpb.Struct
 }
 
-func (s *writeService) fillWrite(ctx context.Context, request *write.Request, req writeMessage) error {
+func (s *writeService) fillWrite(ctx context.Context, request *write.Request, req writeMessage, mostPreconditions int) error {
 	*request = write.Request{Updates: make([]tuple.Update, len(req.GetUpdates())), Exact: true}
 	step := pace.Pacer(ctx)
 	for i, update := range req.GetUpdates() {
@@ -77,7 +77,7 @@ func (s *writeService) fillWrite(ctx context.Context, request *write.Request, re
 		}
 	}
 	var err error
-	if request.Preconditions, err = preconditionsOf(req.GetOptionalPreconditions()); err != nil {
+	if request.Preconditions, err = preconditionsOf(req.GetOptionalPreconditions(), mostPreconditions); err != nil {
 		return err
 	}
 	if request.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
@@ -114,7 +114,7 @@ func (s *writeService) DeleteRelationships(ctx context.Context, req *v1.DeleteRe
 	if deletion.Filter, err = filterOf(req.GetRelationshipFilter()); err != nil {
 		return nil, err
 	}
-	if deletion.Preconditions, err = preconditionsOf(req.GetOptionalPreconditions()); err != nil {
+	if deletion.Preconditions, err = preconditionsOf(req.GetOptionalPreconditions(), maxPreconditions); err != nil {
 		return nil, err
 	}
 	if deletion.Metadata, err = metadataOf(req.GetOptionalTransactionMetadata()); err != nil {
@@ -211,10 +211,13 @@ func parseIdempotencyKey(values []string) (write.IdempotencyKey, error) {
 	return key, nil
 }
 
-func preconditionsOf(in []*v1.Precondition) ([]write.Precondition, error) {
-	if len(in) > maxPreconditions {
-		return nil, exceeds("TOO_MANY_PRECONDITIONS_IN_REQUEST", "the number of preconditions", len(in), maxPreconditions,
-			"precondition_count", "maximum_preconditions_allowed")
+func tooManyPreconditions(count, most int) error {
+	return exceeds("TOO_MANY_PRECONDITIONS_IN_REQUEST", "the number of preconditions", count, most, "precondition_count", "maximum_preconditions_allowed")
+}
+
+func preconditionsOf(in []*v1.Precondition, most int) ([]write.Precondition, error) {
+	if len(in) > most {
+		return nil, tooManyPreconditions(len(in), most)
 	}
 	preconditions := make([]write.Precondition, len(in))
 	for i, p := range in {

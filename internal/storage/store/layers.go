@@ -214,8 +214,6 @@ func (b *batch) setManifest(v *Layers, applied tuple.Revision) {
 // Readers see the change before it is durable. That is safe because every change leaves each slot's content
 // as it was, or concerns slots that are not whole. Records wait for the write, but not for the sync.
 func (s *Store) install(edit func(*Layers) (spent []*layer)) error {
-	s.purge.installs.Add(1)
-	defer s.purge.installs.Add(-1)
 	var spent []*layer
 	s.applyMu.Lock()
 	s.headMu.Lock()

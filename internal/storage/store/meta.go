@@ -35,6 +35,8 @@ var (
 	unimportedKey = []byte("Aunimported")
 	// mergedLoadsKey is there from MergeLoads until a Reset.
 	mergedLoadsKey = []byte("Amergedloads")
+	// scrubbedKey is there if no file of Pebble's has rows, not even deleted ones.
+	scrubbedKey = []byte("Ascrubbed")
 
 	timelineStart = []byte{byte(placements)}
 	// unknownLoadsKey holds a revision up to which the store may lack loads. It is absent if the store has them all.
@@ -86,7 +88,7 @@ func (s *Store) SetState(state []byte) error {
 }
 
 // load fills in a store that has just been opened.
-func (s *Store) load() error {
+func (s *Store) load(config Config) error {
 	s.head.Store(&change.Checkpoint{})
 	old := &migration{s}
 	for _, step := range []func() error{
@@ -97,8 +99,10 @@ func (s *Store) load() error {
 			return err
 		}
 	}
-	_, err := s.Sync()
-	return err
+	if _, err := s.Sync(); err != nil {
+		return err
+	}
+	return old.scrub(config)
 }
 
 func (d *database) raiseFormat() error {
@@ -112,6 +116,11 @@ func (d *database) raiseFormat() error {
 	return d.write(pebble.Sync, func(b *batch) {
 		if b.set(formatKey, uvarint(format)); found == 1 {
 			b.set(migratingKey, uvarint(found))
+		}
+		if found == 0 {
+			b.set(scrubbedKey, uvarint(1))
+		} else {
+			b.delete(scrubbedKey)
 		}
 	})
 }

@@ -256,8 +256,8 @@ func (m *merger) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Ti
 				b.imported += l.rowsIn(b.slots)
 			}
 			stale = stale || slices.ContainsFunc(l.tables, func(t boundTable) bool { return t.stale })
-			expired = expired || (l.Last <= m.store.Oldest() && l.hasExpired(oldestTime))
-			wasteful = wasteful || 2*l.Slots.Len() < l.SlotCount || (l.hasLostSlots() && l.Last < m.store.Oldest()) || !l.segment.IsCurrent()
+			expired = expired || (l.aliveAt() <= m.store.Oldest() && l.hasExpired(oldestTime))
+			wasteful = wasteful || 2*l.Slots.Len() < l.SlotCount || (l.hasLostSlots() && l.aliveAt() < m.store.Oldest()) || !l.segment.IsCurrent()
 		}
 		if behind { // Otherwise all the delta's rows are ahead of the disk, and no merge could take them.
 			b.written = written[shard].Rows

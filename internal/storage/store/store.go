@@ -132,23 +132,43 @@ func Open(config Config) (*Store, error) {
 	}
 	s.gate.idle = make(chan struct{})
 	s.layers.Store(new(Layers))
-	dir := s.fs.PathJoin(s.dir, "tuples")
-	sealing, err := s.failure.Seal(s.fs, dir, s.fs.PathJoin(s.dir, "seal"))
-	if err != nil {
+	if err := s.openDatabase(config); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", s.dir, err)
 	}
-	config.FS = sealing
-	s.options = pebbleOptions(config, s.failure)
-	db, err := disk.Open(dir, s.options)
-	if err != nil {
-		return nil, fmt.Errorf("open the store in %s: %w", s.dir, cmp.Or(s.Err(), err))
-	}
-	s.db = db
-	if err := s.load(); err != nil {
+	if err := s.load(config); err != nil {
 		s.closeFiles()
-		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", s.dir, err), db.Close())
+		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", s.dir, err), s.closeDatabase())
 	}
 	return s, nil
+}
+
+func (s *Store) databaseDir() string { return s.fs.PathJoin(s.dir, "tuples") }
+
+func (s *Store) openDatabase(config Config) (err error) {
+	if config.FS, err = s.failure.Seal(s.fs, s.databaseDir(), s.fs.PathJoin(s.dir, "seal")); err != nil {
+		return err
+	}
+	s.options = pebbleOptions(config, s.failure)
+	if s.db, err = disk.Open(s.databaseDir(), s.options); err != nil {
+		return cmp.Or(s.Err(), err)
+	}
+	return nil
+}
+
+// reopenDatabase and closeDatabase are for a store that is being opened.
+func (s *Store) reopenDatabase(config Config) error {
+	if err := cmp.Or(s.closeDatabase(), s.Err()); err != nil {
+		return err
+	}
+	return s.openDatabase(config)
+}
+
+func (s *Store) closeDatabase() error {
+	db := s.db
+	if s.db = nil; db == nil {
+		return nil
+	}
+	return db.Close()
 }
 
 // Compile returns the plan of the Schema record at a revision, given its Text.
