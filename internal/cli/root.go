@@ -41,6 +41,9 @@ type exitStatus int
 
 func (s exitStatus) Error() string { return fmt.Sprint("exit status ", int(s)) }
 
+// printsOnFailure annotates a command with the line that takes the place of its output, whatever it fails of.
+const printsOnFailure = "prints-on-failure"
+
 // Main runs one command line and returns the process's exit code. The first SIGINT or SIGTERM
 // cancels the command's context, so that it can stop cleanly; a second one ends the process.
 func Main(args []string, stdout, stderr io.Writer) int {
@@ -68,7 +71,10 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	if command, _, err := root.Find(args); err == nil {
 		profileOnSignal(ctx, command.Name())
 	}
-	if err := root.ExecuteContext(ctx); err != nil {
+	if command, err := root.ExecuteContextC(ctx); err != nil {
+		if text, prints := command.Annotations[printsOnFailure]; prints {
+			fmt.Fprintln(stdout, text)
+		}
 		if code, ok := errors.AsType[exitStatus](err); ok {
 			return int(code)
 		}

@@ -26,8 +26,11 @@ func newTokenCommand() *cobra.Command {
 		Short: "Print the token of the snapshot at a time",
 		Long: "A check or a lookup with that token as at_exact_snapshot is answered as it would have been then, with the schema\n" +
 			"and the expiries of that time. The time must be in the cluster's history, and the key needs read-schema.",
-		Example: `  zed permission lookup-subjects doc:plan view user --consistency-at-exactly "$(pemba token --at 2030-01-07T09:30:00Z)"`,
-		Args:    cobra.NoArgs,
+		Example: "  token=$(pemba token --at 2030-01-07T09:30:00Z) &&\n" +
+			`    zed permission lookup-subjects doc:plan view user --consistency-at-exactly "$token"`,
+		// Other programs take an empty token for none, and answer about the present.
+		Annotations: map[string]string{printsOnFailure: "no:token"},
+		Args:        cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if request.AsOf, err = parseMoment(at); err != nil {
 				return fmt.Errorf("--at: %w", err)

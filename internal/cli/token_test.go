@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"io"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -35,4 +37,33 @@ func TestTheTokenOfATimeHasTheExpiriesOfThatTime(t *testing.T) {
 			t.Errorf("a time in an outage: %v", err)
 		}
 	})
+}
+
+func TestATimeThatHasJustPassedHasOneSnapshot(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema("definition user {}\ndefinition doc { relation viewer: user }")
+		defer cluster.Voters[0].SlowDisk(700 * time.Millisecond)()
+		for delay := time.Duration(0); delay < 2*time.Second; delay += 150 * time.Millisecond {
+			var writing sync.WaitGroup
+			writing.Go(func() { c.MustWrite(testcluster.Touch("doc:plan#viewer@user:ana")) })
+			time.Sleep(delay)
+			request := loading.Backup{AsOf: time.Now()}
+			first := must.Get(snapshotAt(t.Context(), c.Conn, request))
+			writing.Wait()
+			time.Sleep(3 * time.Second)
+			if second := must.Get(snapshotAt(t.Context(), c.Conn, request)); first.Token != second.Token {
+				t.Errorf("%v is the snapshot of %v at first, and then that of %v", request.AsOf, first.Time, second.Time)
+			}
+		}
+	})
+}
+
+func TestAFailureLeavesNothingThatPassesForNoToken(t *testing.T) {
+	for _, args := range [][]string{{}, {"--at", ""}, {"--at", "Tuesday"}, {"--misspelt"}, {"20m"}} {
+		var out strings.Builder
+		if code := Main(append([]string{"token"}, args...), &out, io.Discard); code == 0 || out.String() != "no:token\n" {
+			t.Errorf("%q ends with %d, and prints %q", args, code, &out)
+		}
+	}
 }

@@ -8,11 +8,11 @@ import (
 	"io"
 	"log/slog"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -25,6 +25,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (
@@ -49,8 +50,9 @@ type Follower struct {
 
 	// now, if set, replaces this machine's clock.
 	now func() time.Time
-	// basing is held while bases are taken or removed.
-	basing sync.Mutex
+	// basing is held while bases are taken or removed. It guards unfinished, the last base if that has failed.
+	basing     sync.Mutex
+	unfinished base
 	// reached is the last whole change that is on the disk.
 	reached atomic.Pointer[trail.Change]
 	// damage has what tend has found wrong with the files of bases, so that it reads each only once.
@@ -135,48 +137,84 @@ func (f *Follower) resume(ctx context.Context, w *changesWriter) error {
 	return w.open(last, c.reached)
 }
 
-// start takes the first base. It reports a wrong endpoint or key at once, and outlasts any later failure, or the lack of a schema.
+// start takes the first base. It reports a wrong endpoint at once, and outlasts the lack of a schema, or any later failure that may pass.
 func (f *Follower) start(ctx context.Context, w *changesWriter) error {
-	if _, err := chooseSnapshot(ctx, f.willing(ctx), loading.Backup{}); err != nil && status.Code(err) != codes.NotFound {
+	nodes, err := f.willing(ctx)
+	if err != nil {
+		return err
+	}
+	if _, err := chooseSnapshot(ctx, nodes, loading.Backup{}); err != nil && status.Code(err) != codes.NotFound {
 		return explain(err, nil)
 	}
-	for warned := false; ; warned = true {
+	warning := rate.Sometimes{Interval: time.Minute}
+	for {
 		b, err := f.takeBase(ctx, loading.Backup{})
 		if err == nil {
 			return w.begin(b.position())
 		}
-		if isOfStorage(err) || errors.Is(err, errNoTime) || !pause.For(ctx, pollInterval) {
+		if isLasting(err) || !pause.For(ctx, pollInterval) {
 			return err
 		}
-		if !warned {
+		warning.Do(func() {
 			f.Logger.Warn("the first base cannot be taken yet, and the backup will keep trying", "cause", err)
-		}
+		})
 	}
 }
 
-// startOver takes a base, and goes on from there. If the cluster gives none, it stays where it was.
+// isLasting reports whether a base would fail in the same way until the operator steps in.
+func isLasting(err error) bool {
+	return isOfStorage(err) || errors.Is(err, errNoTime) || errors.Is(err, errKeyRefused)
+}
+
+// startOver takes a base, and goes on from there. If the cluster gives none for now, it stays where it was.
 func (f *Follower) startOver(ctx context.Context, w *changesWriter) error {
 	f.Logger.Warn("the cluster no longer has the next changes, so the backup will have a gap until a new base", "after", w.last.Time.UTC())
 	b, err := f.takeBase(ctx, loading.Backup{After: w.last.Token})
-	if err != nil {
-		f.Logger.Warn("no base could be taken", "cause", err)
-		return nil
+	switch {
+	case err == nil:
+		return w.begin(b.position())
+	case isLasting(err):
+		return err
 	}
-	return w.begin(b.position())
+	f.Logger.Warn("no base could be taken", "cause", err)
+	return nil
 }
 
-// willing returns the nodes that do not refuse the backup's key or, so that the refusal is reported, all if they all do.
-func (f *Follower) willing(ctx context.Context) []grpc.ClientConnInterface {
-	nodes := slices.DeleteFunc(slices.Clone(f.Nodes), func(node grpc.ClientConnInterface) bool {
-		ctx, cancel := context.WithTimeout(ctx, firstSilence)
-		defer cancel()
-		_, err := loading.Client{Conn: node}.Backup(ctx, loading.Backup{})
-		return status.Code(err) == codes.PermissionDenied || status.Code(err) == codes.Unauthenticated
-	})
-	if len(nodes) == 0 {
-		return f.Nodes
+var errKeyRefused = errors.New("a continuous backup needs a read-only key with no list of types")
+
+// willing returns the nodes that do not refuse the backup's key, or errKeyRefused if they all do.
+func (f *Follower) willing(ctx context.Context) (nodes []grpc.ClientConnInterface, refusal error) {
+	for _, node := range f.Nodes {
+		if err := keyRefusalOf(ctx, node); err != nil {
+			refusal = fmt.Errorf("%w: %w", errKeyRefused, plain(err))
+		} else {
+			nodes = append(nodes, node)
+		}
 	}
-	return nodes
+	if len(nodes) == 0 {
+		return nil, refusal
+	}
+	return nodes, nil
+}
+
+// keyRefusalOf makes the calls that between them need all that a backup does. The export and the
+// request for changes have no token, so a node that takes the key refuses them for that, and does no work.
+func keyRefusalOf(ctx context.Context, node grpc.ClientConnInterface) error {
+	ctx, cancel := context.WithTimeout(ctx, firstSilence)
+	defer cancel()
+	_, chooseErr := loading.Client{Conn: node}.Backup(ctx, loading.Backup{})
+	request := &v1.ExportBulkRelationshipsRequest{Consistency: wire.Exactly(new(v1.ZedToken))}
+	rows, exportErr := v1.NewPermissionsServiceClient(node).ExportBulkRelationships(ctx, request)
+	if exportErr == nil {
+		_, exportErr = rows.Recv()
+	}
+	followErr := receiveChunks(ctx, node, trail.FollowMethod, trail.Follow{}, firstSilence, func([]byte) error { return io.EOF })
+	for _, err := range []error{chooseErr, exportErr, followErr} {
+		if code := status.Code(err); code == codes.PermissionDenied || code == codes.Unauthenticated {
+			return err
+		}
+	}
+	return nil
 }
 
 // errNoTime refuses a base that would pass for any earlier moment.
@@ -185,7 +223,10 @@ var errNoTime = errors.New("the node runs an older release than this program; up
 func (f *Follower) takeBase(ctx context.Context, request loading.Backup) (b base, err error) {
 	f.basing.Lock()
 	defer f.basing.Unlock()
-	nodes := f.willing(ctx)
+	nodes, err := f.willing(ctx)
+	if err != nil {
+		return b, err
+	}
 	snapshot, err := chooseSnapshot(ctx, nodes, request)
 	if err != nil {
 		return b, explain(err, nil)
@@ -195,9 +236,12 @@ func (f *Follower) takeBase(ctx context.Context, request loading.Backup) (b base
 	}
 	b.in, b.revision = f.Storage, token.RevisionOf(snapshot.Token)
 	b.dir = join(f.Dir, fmt.Sprintf(basePattern, b.revision))
-	unfinished, err := f.prepareBase(b.dir)
-	if err == nil {
+	unfinished, err := f.prepareBase(b)
+	if f.unfinished = (base{}); err == nil {
 		b.Manifest, err = f.Storage.save(ctx, nodes, unfinished, snapshot, loading.Member{}, func(int) {})
+		if err != nil && !isOfStorage(err) { // The failure was a node's, so the base has no manifest.
+			f.unfinished = b
+		}
 	}
 	if err == nil && unfinished != b.dir {
 		err = rename(unfinished, b.dir)
@@ -211,12 +255,18 @@ func (f *Follower) takeBase(ctx context.Context, request loading.Backup) (b base
 
 // prepareBase returns the empty directory that a base is to be written in. A bucket cannot rename one, so there a base
 // has its name from the start, and counts once it has its manifest.
-func (f *Follower) prepareBase(dir string) (string, error) {
+func (f *Follower) prepareBase(b base) (string, error) {
 	if f.Storage.Bucket == nil {
 		unfinished := join(f.Dir, unfinishedBase)
 		return unfinished, cmp.Or(os.RemoveAll(unfinished), makeDir(unfinished, syncDir))
 	}
-	return dir, f.Storage.makeWay(dir)
+	// Each try has a new name, so those that fail would pile up for as long as none succeeds.
+	if last := f.unfinished; last.dir != "" && last.revision < b.revision {
+		if err := f.Storage.removeFromBucket(last.dir); err != nil {
+			return "", err
+		}
+	}
+	return b.dir, f.Storage.makeWay(b.dir)
 }
 
 // streak counts the polls that have failed in a row, each at the node after the last.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,8 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 func refusingBases(node grpc.ClientConnInterface) grpc.ClientConnInterface {
@@ -74,4 +77,54 @@ func TestAFollowerEndsIfTheFileThatItWritesIsLost(t *testing.T) {
 			})
 		})
 	}
+}
+
+// withAccess gives the tests' key some access, through a file that can be changed.
+func withAccess(t *testing.T) (_ testcluster.Options, give func(access string)) {
+	path := filepath.Join(t.TempDir(), "keys")
+	give = func(access string) {
+		must.Do(os.WriteFile(path, []byte("backup "+access+" "+testcluster.Key+"\n"), 0o600))
+	}
+	give("read-write")
+	return testcluster.Options{History: time.Minute, Configure: func(c *node.Config) {
+		c.Keys, c.LogTail = must.Get(auth.NewKeyring("", path)), 10*time.Second
+	}}, give
+}
+
+func (f *followed) wantRefusal() {
+	f.Helper()
+	ctx, cancel := context.WithTimeout(f.Context(), time.Minute)
+	defer cancel()
+	if err := f.follower().Run(ctx); ctx.Err() != nil || !strings.Contains(err.Error(), "needs a read-only key") {
+		f.Errorf("the follower ended with %v", err)
+	}
+}
+
+func TestAFollowerWhoseKeyCanNeverTakeABaseEnds(t *testing.T) {
+	options, give := withAccess(t)
+	withFollower(t, options, time.Hour, func(f *followed) {
+		f.settle()
+		for _, access := range []string{"read-only,read-schema:doc,user", "read,read-schema", "export,read-schema", "audit,read-schema", "audit,export"} {
+			give(access)
+			time.Sleep(2 * time.Second)
+			f.dir = f.TempDir()
+			f.wantRefusal()
+		}
+		give("export,audit,read-schema")
+		time.Sleep(2 * time.Second)
+		f.follow()
+		f.settle()
+		f.restored(Until{}).want(viewers(20))
+	})
+}
+
+func TestAFollowerThatNeedsANewBaseEndsIfItMayNotTakeOne(t *testing.T) {
+	options, give := withAccess(t)
+	withFollower(t, options, time.Hour, func(f *followed) {
+		f.settle()
+		f.client.MustWrite(testcluster.Touch(viewers(30)...))
+		give("audit,read-schema")
+		time.Sleep(20 * time.Minute)
+		f.wantRefusal()
+	})
 }

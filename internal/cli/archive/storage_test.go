@@ -19,6 +19,9 @@ import (
 
 	"filippo.io/age"
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testbucket"
@@ -105,6 +108,12 @@ func TestAnEncryptedBackupShowsNothingAndNeedsItsKeys(t *testing.T) {
 	})
 }
 
+type failingExports struct{ grpc.ClientConnInterface }
+
+func (failingExports) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
+	return nil, status.Error(codes.FailedPrecondition, "not now")
+}
+
 func TestBackupsInABucket(t *testing.T) {
 	server, key := testbucket.Start(t), must.Get(age.GenerateHybridIdentity())
 	open := func(t *testing.T, faults func(*http.Request) testbucket.Fault) Storage {
@@ -142,6 +151,24 @@ func TestBackupsInABucket(t *testing.T) {
 			}
 		}
 		f.wantRestored(open(t, testbucket.InTurn()), dir, Until{}, rows)
+	})
+
+	t.Run("first bases that fail", func(t *testing.T) {
+		f, s, dir := start(t, testSchema), open(t, nil), testbucket.URL+"/failing"
+		follower := &Follower{Nodes: []grpc.ClientConnInterface{failingExports{f.Nodes[0]}}, Storage: s, Dir: dir, Logger: slog.New(slog.DiscardHandler)}
+		for range 4 {
+			f.client.MustWrite(testcluster.Touch(rows...))
+			if _, err := follower.takeBase(t.Context(), loading.Backup{}); err == nil {
+				t.Fatal("a base was taken")
+			}
+		}
+		objects := 0
+		for _, base := range must.Get(s.list(dir)) {
+			objects += len(must.Get(s.list(join(dir, base.Name))))
+		}
+		if objects != 1 {
+			t.Errorf("they have left %d objects, and only the last one's schema should be there", objects)
+		}
 	})
 
 	// The first write of a name begins a file of changes, and the fourth lengthens one that has changes already.

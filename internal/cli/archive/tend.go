@@ -89,7 +89,10 @@ func (f *Follower) canAddKeys(ctx context.Context, c continuous, reached *trail.
 	if newest := c.bases[len(c.bases)-1]; newest.hasKeys() || reached.Revision() <= newest.revision {
 		return false
 	}
-	nodes := f.willing(ctx)
+	nodes, err := f.willing(ctx)
+	if err != nil {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxSilence)
 	defer cancel()
 	snapshot, _ := chooseSnapshot(ctx, nodes, loading.Backup{After: reached.Token, Exactly: true}) // It is asked again soon.

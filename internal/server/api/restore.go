@@ -70,19 +70,26 @@ func (s *importService) snapshotToBackUp(ctx context.Context, request loading.Ba
 			return s.proved.Exactly(ctx, revision)
 		}
 	}
+	if !request.AsOf.IsZero() {
+		return s.snapshotAsOf(ctx, tuple.TimeOf(request.AsOf), request.AcceptTimes)
+	}
 	present, err := s.proved.Latest(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case !request.AsOf.IsZero():
-		asOf := tuple.TimeOf(request.AsOf)
-		snap, err := s.Replica.AsOf(ctx, present.Timeless(), asOf)
-		if err != nil || request.AcceptTimes {
-			return snap, err
-		}
-		return snap, s.trail.CheckAsOf(ctx, snap, present.Timeless(), asOf)
 	}
 	return present.Rows()
+}
+
+func (s *importService) snapshotAsOf(ctx context.Context, asOf tuple.Time, acceptTimes bool) (*replica.Snapshot, error) {
+	present, err := s.proved.Past(ctx, asOf)
+	if err != nil {
+		return nil, err
+	}
+	snap, err := s.Replica.AsOf(ctx, present.Timeless(), asOf)
+	if err != nil || acceptTimes {
+		return snap, err
+	}
+	return snap, s.trail.CheckAsOf(ctx, snap, present.Timeless(), asOf)
 }
 
 // beginRestore takes any schema that a cluster may have stored, even one with an arrow that WriteSchema would refuse.

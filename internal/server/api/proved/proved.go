@@ -134,6 +134,21 @@ func (s Source) Latest(ctx context.Context) (Snapshot, error) {
 	return s.prove(head), err
 }
 
+// Past returns a latest snapshot whose time is after a moment. Only then has the log ended that moment:
+// a write that is still being committed may bear an earlier time.
+func (s Source) Past(ctx context.Context, moment tuple.Time) (Snapshot, error) {
+	head, err := s.sync(ctx)
+	if err == nil && head.Time <= moment {
+		head, err = await(ctx, "a snapshot from after that time", func(ctx context.Context) (later *replica.Snapshot, err error) {
+			for later = head; err == nil && later.Time <= moment; {
+				later, err = s.replica.Await(ctx, later.Revision+1)
+			}
+			return later, err
+		})
+	}
+	return s.prove(head), err
+}
+
 // Judge returns a refusal only if the latest snapshot bears it out. What the node's own head passes costs no wait, so
 // it must be judged again where it is used, or be such that no later record refuses it.
 func (s Source) Judge(ctx context.Context, refusal func(*replica.Snapshot) error) error {
