@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -95,7 +96,16 @@ func (d *database) compact(ctx context.Context, start, end []byte) error {
 		return err
 	}
 	defer d.gate.leave()
-	return d.failure.Check(disk.Compact(ctx, d.db, start, end))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() { // Pebble would try a compaction that fails again and again.
+		select {
+		case <-d.Failed():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return cmp.Or(d.failure.Check(disk.Compact(ctx, d.db, start, end)), d.Err())
 }
 
 // within limits an iterator to the keys from lower to before upper.
