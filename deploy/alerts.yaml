@@ -110,8 +110,16 @@ groups:
         expr: increase(pemba_decisions_dropped_total[5m]) > 0
         labels: {severity: warning}
         annotations:
-          summary: The decision log of {{ $labels.instance }} has a gap, because its file is slow or cannot be written.
+          summary: The decision log of {{ $labels.instance }} has a gap, because its file or its bucket is slow or cannot be written.
           runbook: docs/runbooks.md#pembadecisionsdropped
+
+      - alert: PembaDecisionsNotShipped
+        expr: increase(pemba_decisions_failed_uploads_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The decision log of {{ $labels.instance }} does not reach its bucket, and will have a gap once its disk space is used.
+          runbook: docs/runbooks.md#pembadecisionsnotshipped
 
       - alert: PembaBadKeyFile
         expr: pemba_key_file_errors > 0

@@ -27,8 +27,9 @@ func newExplainCommand() *cobra.Command {
 		Use:   "explain",
 		Short: "Show why the checks in some lines of a decision log were answered as they were",
 		Long: "Explain reads lines of a decision log from standard input. It makes each check again at the snapshot that answered it,\n" +
-			"and prints what decided the answer. It skips lookups and errors, and fails if an answer cannot be reproduced.",
-		Example: `  grep '"subjectId":"ana"' decisions.jsonl | tail -1 | pemba explain`,
+			"and prints what decided the answer. It skips lookups, errors and its own replays, and fails if an\n" +
+			"answer cannot be reproduced.",
+		Example: `  grep '"subjectId":"ana"' decisions.jsonl | grep -v '"replay":true' | tail -1 | pemba explain`,
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			conn, err := client.dial()
@@ -43,7 +44,7 @@ func newExplainCommand() *cobra.Command {
 				if err := json.Unmarshal(lines.Bytes(), &e); err != nil && len(bytes.TrimSpace(lines.Bytes())) > 0 {
 					return fmt.Errorf("line %d is not from a decision log: %w", number, err)
 				}
-				if answers[e.Data.Outcome] == 0 {
+				if answers[e.Data.Outcome] == 0 || e.Data.Replay {
 					continue
 				}
 				checks++
@@ -56,7 +57,7 @@ func newExplainCommand() *cobra.Command {
 			case err != nil:
 				return err
 			case checks == 0:
-				return errors.New("the input has no check that was answered")
+				return errors.New("the input has no check that was answered, other than replays")
 			case failed > 0:
 				return fmt.Errorf("%d of %d checks were not explained", failed, checks)
 			}

@@ -29,3 +29,14 @@ func TestADecisionIsExplainedAtItsOwnSnapshotAndWithItsContext(t *testing.T) {
 		}
 	})
 }
+
+func TestExplainSkipsItsOwnReplays(t *testing.T) {
+	cmd := newExplainCommand()
+	cmd.SetArgs([]string{"--key", "secret", "--endpoint", "127.0.0.1:1"})
+	cmd.SetIn(strings.NewReader(`{"data":{"resourceType":"doc","resourceId":"plan","outcome":"allowed","exact":true,"replay":true}}`))
+	cmd.SetOut(t.Output())
+	cmd.SetErr(t.Output())
+	if err := cmd.ExecuteContext(t.Context()); !strings.Contains(fmt.Sprint(err), "no check that was answered") {
+		t.Errorf("got %v", err)
+	}
+}

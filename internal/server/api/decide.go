@@ -52,6 +52,12 @@ func (c *call) recordDecisions(failure *status.Status) {
 		c.recordScanned(d)
 		return
 	}
+	if r, has := c.request.(interface{ GetConsistency() *v1.Consistency }); has {
+		d.Exact = r.GetConsistency().GetAtExactSnapshot() != nil
+	}
+	if r, has := c.request.(interface{ GetWithTracing() bool }); has {
+		d.Replay = d.Exact && r.GetWithTracing()
+	}
 	switch request := c.request.(type) {
 	case *v1.CheckPermissionRequest:
 		response, _ := c.response.(*v1.CheckPermissionResponse)

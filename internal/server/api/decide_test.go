@@ -51,7 +51,8 @@ func logging(t *testing.T, o testcluster.Options) (_ *testcluster.Cluster, logge
 					t.Errorf("the key or the snapshot is missing from %s", line)
 				}
 				lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(path.Base(e.Type), d.ResourceType+":"+d.ResourceID, d.Permission,
-					d.SubjectType+":"+d.SubjectID, d.Outcome, strings.Join(d.Missing, ","), strings.TrimPrefix(fmt.Sprint(d.Results), "0"), d.Code, d.RequestID)), " "))
+					d.SubjectType+":"+d.SubjectID, d.Outcome, strings.Join(d.Missing, ","), strings.TrimPrefix(fmt.Sprint(d.Results), "0"), d.Code, d.RequestID,
+					map[bool]string{true: "exact"}[d.Exact], map[bool]string{true: "replay"}[d.Replay])), " "))
 			}
 		}
 		read[p.Name] = len(text)
@@ -105,6 +106,12 @@ func TestEveryPathLogsWhatItsClientWasToldOnce(t *testing.T) {
 			}
 			expect(each("CheckPermission", "")...)
 		}
+
+		past := checkRequest(wire.Exactly(written), anaMayView)
+		for _, past.WithTracing = range []bool{false, true} {
+			must.Get(c.CheckPermission(ctx, past))
+		}
+		expect("CheckPermission "+told[0]+" exact", "CheckPermission "+told[0]+" exact replay")
 
 		_, body := webOf(t, p, false).post("/access/v1/evaluation",
 			strings.NewReader(`{"subject": {"type": "user", "id": "ana"}, "action": {"name": "view"}, "resource": {"type": "doc", "id": "plan"}}`))

@@ -62,7 +62,8 @@ func (c collector) collectNode(out samples) {
 	if c.Decisions != nil {
 		recorded, dropped := c.Decisions.Counts()
 		out.add(prometheus.CounterValue, "decisions_recorded_total", "Decisions that the decision log has taken.", float64(recorded), nil)
-		out.add(prometheus.CounterValue, "decisions_dropped_total", "Decisions that it had no room for.", float64(dropped), nil)
+		out.add(prometheus.CounterValue, "decisions_dropped_total", "Decisions that it had no room for, in memory or before they were shipped.", float64(dropped), nil)
+		out.add(prometheus.CounterValue, "decisions_failed_uploads_total", "Failures to move one of its files to its bucket.", float64(c.Decisions.FailedUploads()), nil)
 	}
 	if age, known := c.Meter.BackupAge(); known {
 		out.gauge("backup_age_seconds", "How far behind a continuous backup is, if it has not called another node since this one.", age.Seconds())

@@ -39,6 +39,9 @@ type Decision struct {
 	Subject    tuple.Subject
 	// Context is the request's, as a protobuf. Assumed is the value of wire.AssumeHeader.
 	Context, Assumed string
+	// Exact says that the caller chose the snapshot, so the answer may be about the past. Replay says
+	// that it asked for a trace as well, as `pemba explain` does.
+	Exact, Replay bool
 
 	Outcome Outcome
 	// Token names the snapshot of the answer.
@@ -61,6 +64,7 @@ type Event struct {
 		Assumed                                 string
 		// InputsOmitted says that the request had a context or assumed relationships, which were not logged.
 		InputsOmitted bool
+		Exact, Replay bool
 		Outcome       Outcome
 		Token         string
 		Missing       []string
@@ -86,6 +90,12 @@ func (d *Decision) appendData(b, inputs []byte) []byte {
 	b = appendField(b, `,"subjectRelation":`, d.Subject.Relation)
 	b = appendField(append(b, inputs...), `,"outcome":`, string(d.outcome()))
 	b = appendField(b, `,"token":`, d.Token)
+	if d.Exact {
+		b = append(b, `,"exact":true`...)
+	}
+	if d.Replay {
+		b = append(b, `,"replay":true`...)
+	}
 	if d.outcome() == Conditional && len(d.Missing) > 0 {
 		missing, _ := json.Marshal(d.Missing) // Strings do not fail.
 		b = append(append(b, `,"missing":`...), missing...)

@@ -43,14 +43,21 @@ type file struct {
 	closing errgroup.Group
 	// inLine says that a write has failed in the middle of a line, so the rest must go to the same file.
 	inLine bool
+	// isStderr says that the process prints its own messages to the same place.
+	isStderr bool
+	// remove gives up a rotated file for which there is no room.
+	remove func(path string)
 }
 
 // openFile also reports whether the file is new or ends with a stop. It removes half a line that a crash has left.
 func openFile(path string, keepBytes int64) (f *file, complete bool, err error) {
-	f = &file{path: path, keepBytes: keepBytes}
+	f = &file{path: path, keepBytes: keepBytes, remove: func(path string) { _ = os.Remove(path) }} // The next rotation tries again.
+	if f.isStderr, err = shareWithOutputs(path); err != nil {
+		return nil, false, err
+	}
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() { // A pipe, or a link such as /dev/stdout.
 		f.keepBytes = 0
-		f.File, err = os.OpenFile(path, os.O_RDWR|os.O_APPEND, 0) // Opening a pipe only to write would wait for a reader.
+		f.File, err = openStream(path)
 		return f, true, err
 	}
 	if err := f.open(); err != nil {
@@ -107,7 +114,7 @@ func (f *file) Write(lines []byte) (taken int, _ error) {
 		}
 		end := min(taken+pieceBytes, len(lines)) - 1
 		end += bytes.IndexByte(lines[end:], '\n') + 1
-		n, err := f.File.Write(lines[taken:end])
+		n, err := f.writePiece(lines[taken:end])
 		if taken += n; n > 0 {
 			f.inLine = taken < end && lines[taken-1] != '\n'
 		}
@@ -146,7 +153,7 @@ func (f *file) rotateIfDue() error {
 	for _, path := range slices.Backward(f.rotated()) {
 		if info, err := os.Stat(path); err == nil {
 			if roomBytes -= info.Size(); roomBytes < 0 {
-				_ = os.Remove(path) // The next rotation tries again.
+				f.remove(path)
 			}
 		}
 	}
@@ -172,23 +179,35 @@ func (f *file) rotated() (paths []string) {
 // Close returns nil only if all that was written is durable.
 func (f *file) Close() error {
 	err := f.Sync()
-	if errors.Is(err, syscall.EINVAL) { // It is a pipe.
+	if errors.Is(err, syscall.EINVAL) { // It is a pipe or a socket.
 		err = nil
 	}
 	return cmp.Or(err, f.closing.Wait(), f.File.Close())
 }
 
-// markOpen durably makes the file that says that a log is open, and reports whether the last run had left it. It is
-// among the node's data, since a run may have been unable to write anything to the log's own disk.
-func markOpen(path string) (wasOpen bool, _ error) {
+// markOpen durably makes the file that says that a log is open, and reports whether decisions of the last run may be lost.
+// It is among the node's data, since a run may have been unable to write anything to the log's own disk.
+func markOpen(path string) (mayLack bool, _ error) {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return false, err
 	}
-	mark, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-	if err == nil {
-		err = mark.Close()
-	} else if wasOpen = errors.Is(err, fs.ErrExist); wasOpen {
-		err = nil
+	if unshipped, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(string(unshipped)) // It is empty after a crash.
+		mayLack = err != nil
 	}
-	return wasOpen, cmp.Or(err, disk.SyncDir(vfs.Default, filepath.Dir(path)))
+	mark, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return false, err
+	}
+	return mayLack, cmp.Or(mark.Sync(), mark.Close(), disk.SyncDir(vfs.Default, filepath.Dir(path)))
+}
+
+// markClosed removes the mark, unless a file has yet to be shipped. The mark then names that, since the
+// log's disk may not outlast the process. If it fails, the next start records a gap that there was not.
+func markClosed(path, unshipped string) {
+	if unshipped == "" {
+		_ = os.Remove(path)
+	} else {
+		_ = os.WriteFile(path, []byte(unshipped), 0o600)
+	}
 }

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/platform/config"
@@ -36,6 +36,8 @@ const (
 	checkpointInterval = 10 * time.Second
 	// closeTimeout is how long a stop waits for a disk that hangs.
 	closeTimeout = 5 * time.Second
+	// warningTime is the window of the alert PembaDecisionsDropped.
+	warningTime = 5 * time.Minute
 	// markFile is in the node's directory from the start until the last line is durable.
 	markFile   = "decision-log-open"
 	timeFormat = "2006-01-02T15:04:05.000Z"
@@ -55,6 +57,11 @@ type Log struct {
 	logger     *slog.Logger
 	wake       chan struct{}
 	stop, done chan struct{}
+	// failedUploads counts the tries to move a file to the bucket that have failed, and isUnshipped says that the last has.
+	failedUploads atomic.Int64
+	isUnshipped   atomic.Bool
+	// unshippedFile is the oldest that the output has left on the disk as it closed.
+	unshippedFile string
 
 	mu      sync.Mutex // guards the fields below
 	pending []byte
@@ -63,6 +70,10 @@ type Log struct {
 	// gap counts the decisions that have been dropped since the last in pending.
 	gap               int64
 	recorded, dropped int64
+	// unshipped is what has been removed from the disk, and is not yet in a gap.
+	unshipped loss
+	// lostAt is when decisions were last put in a gap.
+	lostAt time.Time
 	// timeText is the time of the millisecond timeMillis.
 	timeMillis int64
 	timeText   []byte
@@ -80,16 +91,16 @@ func Open(c config.DecisionLog, node, dataDir string, logger *slog.Logger) (*Log
 	}
 	var out output = f
 	if c.Bucket != "" {
-		if out, err = startShipping(f, strings.TrimSuffix(c.Bucket, "/")+"/"+node, logger); err != nil {
+		if out, err = startShipping(f, strings.TrimSuffix(c.Bucket, "/")+"/"+node, l); err != nil {
 			return nil, errors.Join(fmt.Errorf("the decision log's bucket: %w", err), f.Close())
 		}
 	}
 	l.mark = filepath.Join(dataDir, markFile)
-	wasOpen, err := markOpen(l.mark)
+	mayLack, err := markOpen(l.mark)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("note that the decision log is open: %w", err), out.Close())
 	}
-	l.start(out, complete && !wasOpen)
+	l.start(out, complete && !mayLack)
 	return l, nil
 }
 
@@ -122,7 +133,7 @@ type output interface {
 func (l *Log) start(out output, complete bool) {
 	l.pending = make([]byte, 0, l.roomBytes+flushBytes)
 	if !complete {
-		l.note(Gap, `"cause":"the previous process did not close the log"`)
+		l.note(Gap, `"cause":"the previous process did not close the log, or its last files are gone"`)
 	}
 	l.note(Started, "")
 	go l.run(out)
@@ -178,12 +189,59 @@ func (l *Log) Counts() (recorded, dropped int64) {
 	return l.recorded, l.dropped
 }
 
+// FailedUploads returns how often a file could not be moved to the bucket.
+func (l *Log) FailedUploads() int64 { return l.failedUploads.Load() }
+
+// Warnings says what status should of a log, which may be nil.
+func (l *Log) Warnings() (found []string) {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.gap > 0 || time.Since(l.lostAt) < warningTime {
+		found = append(found, "The decision log has lost decisions in the last five minutes, because its file or its bucket did not keep up")
+	}
+	if l.isUnshipped.Load() {
+		found = append(found, "The decision log does not reach its bucket. The node's log says why")
+	}
+	return found
+}
+
+func (l *Log) noteUnshipped(lost loss) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	u := &l.unshipped
+	u.decisions, u.inGaps, u.hasUnknown = u.decisions+lost.decisions, u.inGaps+lost.inGaps, u.hasUnknown || lost.hasUnknown
+	l.dropped += lost.decisions
+}
+
+func (l *Log) isStopping() bool {
+	select {
+	case <-l.stop:
+		return true
+	default:
+		return false
+	}
+}
+
 // swap returns the pending events, followed by their gap and by an event of the given kind, if there is one.
 func (l *Log) swap(empty []byte, kind string) (full []byte, gap int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if gap, l.gap = l.gap, 0; gap > 0 {
 		l.note(Gap, fmt.Sprintf(`"cause":"the file did not keep up","dropped":%d`, gap))
+	}
+	const unshipped = `"cause":"earlier files were removed before they reached the bucket"`
+	if count := l.unshipped.decisions + l.unshipped.inGaps; count > 0 {
+		l.note(Gap, fmt.Sprintf(`%s,"dropped":%d`, unshipped, count))
+	}
+	if l.unshipped.hasUnknown {
+		l.note(Gap, unshipped)
+	}
+	gap, l.unshipped = gap+l.unshipped.decisions, loss{}
+	if gap > 0 {
+		l.lostAt = time.Now()
 	}
 	if kind != "" {
 		l.note(kind, fmt.Sprintf(`"recorded":%d,"dropped":%d`, l.recorded, l.dropped))
@@ -212,7 +270,7 @@ func (l *Log) run(out output) {
 		var gap int64
 		buffer, gap = l.swap(buffer[:0], kind)
 		if unreported += gap; unreported > 0 && kind != "" {
-			l.logger.Warn("decisions were not logged, because the file did not keep up", "dropped", unreported)
+			l.logger.Warn("decisions are missing from the log, because its file or its bucket did not keep up", "dropped", unreported)
 			unreported = 0
 		}
 		if !l.write(out, buffer) {
@@ -221,7 +279,7 @@ func (l *Log) run(out output) {
 		}
 	}
 	if out.Close() == nil {
-		_ = os.Remove(l.mark) // If it stays, the next start records a gap that there was not.
+		markClosed(l.mark, l.unshippedFile)
 	}
 }
 

@@ -1,16 +1,20 @@
 package decisions
 
 import (
+	"bufio"
+	"bytes"
 	"cmp"
 	"compress/gzip"
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
-	"log/slog"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"quillhouse.example/pemba/internal/platform/bucket"
@@ -25,28 +29,33 @@ type shipped struct {
 	*file
 	bucket *bucket.Bucket
 	prefix string
-	logger *slog.Logger
 	stop   context.CancelFunc
 	done   chan struct{}
+	log    *Log
+
+	mu sync.Mutex // guards uploading, and is held while a file is given up
+	// uploading is the path of the file that is being shipped.
+	uploading string
 }
 
-func startShipping(f *file, prefix string, logger *slog.Logger) (_ *shipped, err error) {
+func startShipping(f *file, prefix string, l *Log) (_ *shipped, err error) {
 	if !bucket.IsURL(prefix) || f.keepBytes == 0 {
 		return nil, errors.New("a bucket is named as s3://BUCKET/PREFIX, and the log's file must then be a regular one")
 	}
 	running, stop := context.WithCancel(context.Background())
-	s := &shipped{file: f, prefix: strings.TrimSuffix(prefix, "/") + "/", logger: logger, stop: stop, done: make(chan struct{})}
+	s := &shipped{file: f, prefix: strings.TrimSuffix(prefix, "/") + "/", log: l, stop: stop, done: make(chan struct{})}
 	if s.bucket, err = bucket.Open(running, prefix, os.Getenv); err != nil {
 		stop()
 		return nil, err
 	}
-	f.maxAge = shipAfter
+	f.maxAge, f.remove = shipAfter, s.giveUp
 	go func() {
 		defer close(s.done)
 		for wait := time.Second; pause.For(running, wait); {
 			if wait = time.Second; !s.shipAll() {
 				wait = shipAfter
 			}
+			l.isUnshipped.Store(wait == shipAfter)
 		}
 		s.shipAll()
 	}()
@@ -54,10 +63,13 @@ func startShipping(f *file, prefix string, logger *slog.Logger) (_ *shipped, err
 }
 
 func (s *shipped) shipAll() (ok bool) {
+	defer s.setUploading("")
 	for _, path := range s.rotated() {
+		s.setUploading(path)
 		// No other file has this name, so an object that has it is from a try just before a crash.
 		if err := s.upload(path); err != nil && !errors.Is(err, bucket.ErrChanged) {
-			s.logger.Error("a file of the decision log cannot be moved to the bucket, and stays on the disk", "error", err)
+			s.log.failedUploads.Add(1)
+			s.log.logger.Error("a file of the decision log cannot be moved to the bucket, and stays on the disk while there is room", "error", err)
 			return false
 		}
 		_ = os.Remove(path) // If it stays, it is uploaded again.
@@ -65,9 +77,63 @@ func (s *shipped) shipAll() (ok bool) {
 	return true
 }
 
-func (s *shipped) upload(path string) error {
+func (s *shipped) setUploading(path string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.uploading = path
+}
+
+// giveUp removes a file that has not been shipped, and has the log say what was lost. It keeps a file
+// that may yet arrive, and any once the log is stopping, when it may be too late to say so.
+func (s *shipped) giveUp(path string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if path == s.uploading || s.log.isStopping() {
+		return
+	}
+	if lost := lossOf(path); os.Remove(path) == nil {
+		s.log.noteUnshipped(lost)
+	}
+}
+
+// loss is what some files of the log had. Their gaps are lost with them, so those must be told again.
+type loss struct {
+	decisions, inGaps int64
+	// hasUnknown says that there was a gap of unknown size, or a part that could not be read.
+	hasUnknown bool
+}
+
+func lossOf(path string) (lost loss) {
 	content, err := os.Open(path)
 	if err != nil {
+		return loss{hasUnknown: true}
+	}
+	defer content.Close()
+	lines := bufio.NewScanner(content)
+	lines.Buffer(make([]byte, pieceBytes), flushBytes)
+	for count := 0; lines.Scan(); count++ {
+		if count%(pieceBytes>>9) == 0 {
+			runtime.Gosched()
+		}
+		var e Event
+		switch _, kind, _ := bytes.Cut(lines.Bytes(), []byte(`"type":"`)); {
+		case bytes.HasPrefix(kind, []byte("/")):
+			lost.decisions++
+		case json.Unmarshal(lines.Bytes(), &e) != nil, e.Type == Gap && e.Data.Dropped == nil:
+			lost.hasUnknown = true
+		case e.Type == Gap:
+			lost.inGaps += int64(*e.Data.Dropped)
+		}
+	}
+	lost.hasUnknown = lost.hasUnknown || lines.Err() != nil
+	return lost
+}
+
+func (s *shipped) upload(path string) error {
+	content, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) { // It has been given up.
+		return nil
+	} else if err != nil {
 		return err
 	}
 	defer content.Close()
@@ -91,5 +157,8 @@ func (s *shipped) Close() error {
 	}
 	s.stop()
 	<-s.done
+	if left := s.rotated(); len(left) > 0 {
+		s.log.unshippedFile = left[0]
+	}
 	return err
 }

@@ -179,7 +179,8 @@ func (n *Node) assemble(c Config) error {
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Rejoin: c.Rejoin, Format: c.Format, Load: n.Meter.Load,
 		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
 		Complaints: n.complaints, SyncTime: timedFS.SyncTime, Resuming: func() bool { return n.readySeconds.Load() < resumingSeconds },
-		Warnings: n.lookout.warnings, DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
+		Warnings:  func() []string { return append(n.lookout.warnings(), c.Decisions.Warnings()...) },
+		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
 	})
 	n.Status = status.NewGatherer(status.Config{
 		Name: c.Self.Name, Region: c.Self.Region, Endpoint: endpoint, Controller: n.Controller, Head: n.Replica.Head, Voters: c.Voters, Followed: n.Feed.Voters,
