@@ -118,10 +118,10 @@ func (c *call) judge(g *group) (err error) {
 			return err
 		}
 	}
-	if !g.key.May(c.needs) {
+	if c.keyName = g.key.Name; !g.key.May(c.needs) {
 		return g.key.Require(c.needs)
 	}
-	c.firstKey, c.permitted, c.keyName = g.key, g.key, g.key.Name
+	c.firstKey, c.permitted = g.key, g.key
 	if c.headers != nil {
 		if err := c.node.checkExpected(c.headers); err != nil {
 			return err
@@ -312,7 +312,7 @@ func (c *call) release(outcome error, prompt *group) (failure *status.Status) {
 	if c.Tracer != nil || c.isSlow(took) {
 		c.reportEnd(failure.Code(), took)
 	}
-	if c.Decisions != nil && c.Has(methods.Decides) {
+	if c.logsDecisions() {
 		c.recordDecisions(failure)
 	}
 	return failure

@@ -217,8 +217,9 @@ func (k *keyedStream) SendMsg(m any) error {
 			return err
 		}
 	}
-	if k.caller.Decisions != nil && k.caller.Has(methods.Decides) {
+	if k.caller.logsDecisions() {
 		k.caller.results += resultsIn(m)
+		k.caller.watched.note(m)
 	}
 	return k.ServerStream.SendMsg(m)
 }
@@ -226,6 +227,9 @@ func (k *keyedStream) SendMsg(m any) error {
 // RecvMsg looks at the key after the wait.
 func (k *keyedStream) RecvMsg(m any) error {
 	err := k.ServerStream.RecvMsg(m)
+	if err == nil && k.caller.logsDecisions() {
+		k.caller.watched.note(m)
+	}
 	switch {
 	case err != nil:
 		return cmp.Or(k.caller.check(), err)

@@ -198,11 +198,16 @@ func (s *writeService) addRequired(ctx context.Context, c *write.Change, items [
 // requireAll fails unless every check allows.
 func (s *writeService) requireAll(ctx context.Context, at *replica.Snapshot, requests []check.Request) error {
 	outcomes, err := s.checkInReach(ctx, at, requests)
+	for i := range outcomes {
+		outcomes[i].Err = cmp.Or(at.Schema.CheckIDs(requests[i].Resource.ID, requests[i].Subject.ID), outcomes[i].Err)
+	}
+	if c := callerOf(ctx); c.logsDecisions() {
+		c.required, c.readAt = outcomes, s.token(at.Revision)
+	}
 	for i, o := range outcomes {
 		r := &requests[i]
-		failure := cmp.Or(at.Schema.CheckIDs(r.Resource.ID, r.Subject.ID), o.Err)
-		if failure != nil {
-			return conceal(callerOf(ctx).lastKey(), v1.PermissionsService_CheckPermission_FullMethodName, inItem("required_permissions", i, failure))
+		if o.Err != nil {
+			return conceal(callerOf(ctx).lastKey(), v1.PermissionsService_CheckPermission_FullMethodName, inItem("required_permissions", i, o.Err))
 		}
 		if o.Answer != check.Yes {
 			required, answer := keyOf(r.Resource, r.Permission, r.Subject).String(), permissionshipOf(o.Answer).String()

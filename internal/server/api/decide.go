@@ -2,22 +2,27 @@ package api
 
 import (
 	"context"
+	"slices"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/structpb"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/listing"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/server/authzen"
 	"quillhouse.example/pemba/internal/server/decisions"
 	"quillhouse.example/pemba/internal/server/front"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // The decision log gets what the client was told, on the node that the client called. A call's decisions are recorded
-// when it is released, and those of a check stream as each is answered. Nothing here runs unless there is a log.
+// when it is released, however it ended. Only a stream that goes on answering, of checks or of watched checks, records
+// each answer as it is sent. Nothing here runs unless there is a log.
 
 // exchange is what the decision log needs of a handler's call.
 type exchange struct {
@@ -26,6 +31,14 @@ type exchange struct {
 	// readAt names the snapshot of a lookup, and results counts what the lookup has sent.
 	readAt  *v1.ZedToken
 	results int
+	// required holds the outcomes of a change's required permissions at its last attempt, whose snapshot is readAt.
+	required []check.Outcome
+	// watched is nil unless the call is a stream.
+	watched *unanswered
+}
+
+func (c *caller) logsDecisions() bool {
+	return c.Decisions != nil && c.Has(methods.Decides)
 }
 
 var loggedOutcomes = [...]decisions.Outcome{
@@ -47,9 +60,16 @@ func (c *caller) newDecision(ctx context.Context, h headers, failure *status.Sta
 }
 
 func (c *call) recordDecisions(failure *status.Status) {
+	if c.keyName == "" { // Otherwise anybody could crowd decisions out of the log.
+		return
+	}
 	d := c.newDecision(c.ctx, c.headers, failure)
 	if c.checks != nil {
 		c.recordScanned(d)
+		return
+	}
+	defer c.recordRefusedByAuthZEN(d)
+	if c.watched != nil && c.recordUnanswered(d) {
 		return
 	}
 	if r, has := c.request.(interface{ GetConsistency() *v1.Consistency }); has {
@@ -59,21 +79,18 @@ func (c *call) recordDecisions(failure *status.Status) {
 		d.Replay = d.Exact && r.GetWithTracing()
 	}
 	switch request := c.request.(type) {
+	case nil: // It was refused unread. Most changes ask nothing.
+		if failure != nil && c.Effect == methods.OnlyReads {
+			c.Decisions.Record(&d)
+		}
 	case *v1.CheckPermissionRequest:
 		response, _ := c.response.(*v1.CheckPermissionResponse)
 		d.Token = response.GetCheckedAt().GetToken()
 		c.recordCheck(d, request, response)
 	case *v1.CheckBulkPermissionsRequest:
-		response, _ := c.response.(*v1.CheckBulkPermissionsResponse)
-		d.Token = response.GetCheckedAt().GetToken()
-		for i, item := range request.GetItems()[:min(len(request.GetItems()), maxBulkChecks)] {
-			var pair *v1.CheckBulkPermissionsPair
-			if failure == nil {
-				pair = response.GetPairs()[i]
-				d.Failure = failureOf(pair)
-			}
-			c.recordCheck(d, item, pair.GetItem())
-		}
+		c.recordBulk(d, request)
+	case *changing.ChangeRequest:
+		c.recordRequired(d, request)
 	case *listing.FilterRequest:
 		c.recordFilter(d, request)
 	case resourcesMessage:
@@ -86,6 +103,57 @@ func (c *call) recordDecisions(failure *status.Status) {
 	case setMessage:
 		d.Resource, d.Permission = wire.ObjectOf(request.GetResource()), request.GetPermission()
 		c.recordLookup(d, nil)
+	}
+}
+
+// noAnswer stands for the answer of a check that has failed.
+var noAnswer *v1.CheckPermissionResponse
+
+// recordUnanswered records the watched checks that the end of their stream has failed. It reports whether the stream had any checks.
+func (c *call) recordUnanswered(d decisions.Decision) (hasAsked bool) {
+	items, hasAsked := c.watched.take()
+	for i := 0; d.Failure != nil && i < len(items); i++ {
+		c.recordCheck(d, items[i], noAnswer)
+	}
+	return hasAsked
+}
+
+func (c *call) recordRefusedByAuthZEN(d decisions.Decision) {
+	for _, refused := range authzen.RefusedIn(c.ctx) {
+		d.Failure = refused.Failure
+		c.recordCheck(d, refused.Item, noAnswer)
+	}
+}
+
+func (c *call) recordBulk(d decisions.Decision, request *v1.CheckBulkPermissionsRequest) {
+	response, _ := c.response.(*v1.CheckBulkPermissionsResponse)
+	isAnswered := d.Failure == nil
+	d.Token = response.GetCheckedAt().GetToken()
+	for i, item := range request.GetItems()[:min(len(request.GetItems()), maxBulkChecks)] {
+		var pair *v1.CheckBulkPermissionsPair
+		if isAnswered {
+			pair = response.GetPairs()[i]
+			d.Failure = failureOf(pair)
+		}
+		c.recordCheck(d, item, pair.GetItem())
+	}
+}
+
+// recordRequired records a change's required permissions as they were judged, even if it then failed of
+// something else. The retry of a change that was saved is answered from the first, and decides nothing.
+func (c *call) recordRequired(d decisions.Decision, request *changing.ChangeRequest) {
+	items := request.GetRequiredPermissions()
+	isJudged := len(c.required) == len(items)
+	if d.Failure == nil && (!isJudged || slices.ContainsFunc(c.required, func(o check.Outcome) bool { return o.Err != nil || o.Answer != check.Yes })) {
+		return
+	}
+	for i, item := range items[:min(len(items), maxChangeParts)] {
+		setQuestion(&d, item)
+		if isJudged {
+			d.Token = c.readAt.GetToken()
+			setOutcome(&d, &c.required[i])
+		}
+		c.Decisions.Record(&d)
 	}
 }
 
@@ -124,9 +192,13 @@ type answerMessage interface {
 	GetPartialCaveatInfo() *v1.PartialCaveatInfo
 }
 
-func (s *observer) recordCheck(d decisions.Decision, m checkMessage, answer answerMessage) {
+func setQuestion(d *decisions.Decision, m checkMessage) {
 	d.Resource, d.Permission, d.Subject = wire.ObjectOf(m.GetResource()), m.GetPermission(), wire.SubjectOf(m.GetSubject())
 	d.Context, _ = tuple.EncodeContext(m.GetContext()) // If that fails, so has the call.
+}
+
+func (s *observer) recordCheck(d decisions.Decision, m checkMessage, answer answerMessage) {
+	setQuestion(&d, m)
 	d.Outcome, d.Missing = loggedOutcomes[answer.GetPermissionship()], answer.GetPartialCaveatInfo().GetMissingRequiredContext()
 	s.Decisions.Record(&d)
 }

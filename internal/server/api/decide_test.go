@@ -8,6 +8,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -31,7 +32,11 @@ import (
 // logging gives each node a decision log. The function returns, in short, the decisions that a node has logged since it was last called.
 func logging(t *testing.T, o testcluster.Options) (_ *testcluster.Cluster, logged func(*testcluster.Process) []string) {
 	dir, read := t.TempDir(), map[string]int{}
+	configure := o.Configure
 	o.Configure = func(c *node.Config) {
+		if configure != nil {
+			configure(c)
+		}
 		c.Decisions = must.Get(decisions.Open(config.DecisionLog{File: filepath.Join(dir, "{node}")}, c.Self.Name, t.TempDir(), slog.New(slog.DiscardHandler)))
 		t.Cleanup(c.Decisions.Close)
 	}
@@ -47,7 +52,7 @@ func logging(t *testing.T, o testcluster.Options) (_ *testcluster.Cluster, logge
 			var e decisions.Event
 			must.Do(json.Unmarshal([]byte(line), &e))
 			if d := e.Data; d.Outcome != "" {
-				if d.Key != "default" || (d.Token == "" && d.Outcome != decisions.Failed) {
+				if !slices.Contains([]string{"default", "typed", "status"}, d.Key) || (d.Token == "" && d.Outcome != decisions.Failed) {
 					t.Errorf("the key or the snapshot is missing from %s", line)
 				}
 				lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(path.Base(e.Type), d.ResourceType+":"+d.ResourceID, d.Permission,

@@ -75,6 +75,9 @@ func (m *method) unary(handler grpc.MethodHandler) grpc.MethodHandler {
 func (m *method) stream(desc grpc.StreamDesc) grpc.StreamHandler {
 	return func(impl any, stream grpc.ServerStream) error {
 		c := m.newCall(stream.Context())
+		if c.logsDecisions() {
+			c.watched = new(unanswered)
+		}
 		return c.serve(group{}, func() error {
 			err := desc.Handler(impl, &keyedStream{ServerStream: stream, ctx: c.ctx, caller: &c.caller, desc: desc})
 			if m.name == v1.WatchService_Watch_FullMethodName && errors.Is(err, front.ErrIdle) {

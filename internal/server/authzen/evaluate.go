@@ -109,25 +109,33 @@ func (s Service) decideAll(ctx context.Context, request object, items []*structp
 	var checks []*v1.CheckBulkPermissionsRequestItem
 	var tokens []string
 	var undecided []*decision
+	var refused []Refused
+	refuse := func(item *v1.CheckBulkPermissionsRequestItem, err error) decision {
+		refused = append(refused, Refused{item, status.Convert(err)})
+		return failed(status.Convert(err))
+	}
 	for i, item := range items {
 		q, invalid := request.evaluation(item)
 		if err := pay(ctx, q); err != nil {
 			return nil, err
 		}
 		if invalid != nil {
-			decisions[i] = failed(status.Convert(invalid))
+			decisions[i] = refuse(q.item, invalid)
 			continue
 		}
 		checks, tokens, undecided = append(checks, q.item), append(tokens, q.token), append(undecided, &decisions[i])
 	}
 	refusals, covering, err := s.Validate(ctx, checks, tokens)
 	if err != nil {
-		return nil, err
+		for _, r := range refused {
+			checks = append(checks, r.Item)
+		}
+		return nil, s.refuseAll(ctx, err, checks...)
 	}
 	sound := 0
 	for i, refusal := range refusals {
 		if refusal != nil {
-			*undecided[i] = failed(status.Convert(refusal))
+			*undecided[i] = refuse(checks[i], refusal)
 			continue
 		}
 		checks[sound], undecided[sound] = checks[i], undecided[i]
@@ -135,7 +143,7 @@ func (s Service) decideAll(ctx context.Context, request object, items []*structp
 	}
 	// An item's own context must not make its answer older than the batch asked.
 	bulk := &v1.CheckBulkPermissionsRequest{Consistency: atLeastAsFresh(joined(covering, request.token())), Items: checks[:sound]}
-	answers, err := s.Permissions.CheckBulkPermissions(ctx, bulk)
+	answers, err := s.Permissions.CheckBulkPermissions(withRefused(ctx, refused), bulk)
 	for i, pair := range answers.GetPairs() {
 		*undecided[i] = decisionOf(pair.GetItem(), answers.GetCheckedAt())
 		if pair.GetError() != nil {

@@ -166,7 +166,7 @@ func (s Service) searchActions(ctx context.Context, request object) (any, error)
 	}
 	names, at, err := s.permissionsOf(ctx, resource.GetObjectType(), token)
 	if err != nil {
-		return nil, err
+		return nil, s.refuseAll(ctx, err, &v1.CheckBulkPermissionsRequestItem{Resource: resource, Subject: subject, Context: arguments})
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
 	checks := &v1.CheckBulkPermissionsRequest{Consistency: wire.Exactly(at)}

@@ -17,7 +17,7 @@ import (
 // These rows are shared, as by a deprecated method and its successor.
 var (
 	bulkCheck   = Method{Check, budget.Checks, OnlyReads, Decides | Assumes | Bulk | LogsChecks}
-	watchChecks = Method{Check, budget.Watches, OnlyReads, Assumes | Waits | Endless}
+	watchChecks = Method{Check, budget.Watches, OnlyReads, Decides | Assumes | Waits | Endless}
 	lookup      = Method{Lookup, budget.Lookups, OnlyReads, Decides | Assumes}
 	export      = Method{Export, budget.Exports, OnlyReads, LargeReplies}
 	readSchema  = Method{ReadSchema, budget.Reads, OnlyReads, 0}
@@ -64,7 +64,7 @@ var table = map[string]Method{
 	v1.ExperimentalService_ExperimentalDependentRelations_FullMethodName:    readSchema,
 
 	v1.PermissionsService_WriteRelationships_FullMethodName:       {Write, budget.Writes, ChangesOnce, 0},
-	changing.ChangeService_Change_FullMethodName:                  {Write, budget.Writes, ChangesOnce, 0},
+	changing.ChangeService_Change_FullMethodName:                  {Write, budget.Writes, ChangesOnce, Decides},
 	v1.PermissionsService_DeleteRelationships_FullMethodName:      {Delete, budget.Writes, ChangesOnce, 0},
 	v1.SchemaService_WriteSchema_FullMethodName:                   {WriteSchema, budget.Writes, ChangesOnce, SchemaCondition},
 	v1.PermissionsService_ImportBulkRelationships_FullMethodName:  bulkImport,
