@@ -79,15 +79,12 @@ func (c *core) restore(m raftlog.Mark, s *snapshot) {
 
 func (c *core) apply(entries []*raftpb.Entry) error {
 	for _, e := range entries {
-		c.appliedIndex, c.appliedTerm = e.GetIndex(), e.GetTerm()
-		var err error
-		if e.GetType() == raftpb.EntryConfChange {
-			err = c.applyMembers(e)
-		} else if isBatch(e) {
-			err = c.applyBatch(e)
+		batch, err := batchIn(e)
+		if err == nil {
+			err = c.applyEntry(e, batch)
 		}
 		if err != nil {
-			return fmt.Errorf("apply entry %d of the log: %w", e.GetIndex(), err)
+			return err
 		}
 	}
 	if c.raft != nil {
@@ -100,11 +97,32 @@ func (c *core) apply(entries []*raftpb.Entry) error {
 // isBatch tells a batch from a change of members and from the empty entry with which Raft opens a term.
 func isBatch(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 }
 
-func (c *core) applyBatch(e *raftpb.Entry) error {
-	batch, err := sequence.DecodeBatch(e.GetData())
-	if err != nil {
-		return err
+// batchIn decodes an entry's batch, or returns nil if it is none.
+func batchIn(e *raftpb.Entry) (batch *sequence.Batch, err error) {
+	if isBatch(e) {
+		batch, err = sequence.DecodeBatch(e.GetData())
 	}
+	return batch, inEntry(e, err)
+}
+
+func (c *core) applyEntry(e *raftpb.Entry, batch *sequence.Batch) (err error) {
+	c.appliedIndex, c.appliedTerm = e.GetIndex(), e.GetTerm()
+	if e.GetType() == raftpb.EntryConfChange {
+		err = c.applyMembers(e)
+	} else if batch != nil {
+		err = c.applyBatch(e, batch)
+	}
+	return inEntry(e, err)
+}
+
+func inEntry(e *raftpb.Entry, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("apply entry %d of the log: %w", e.GetIndex(), err)
+}
+
+func (c *core) applyBatch(e *raftpb.Entry, batch *sequence.Batch) error {
 	uptime := c.machine.Uptime
 	turned, err := c.machine.Apply(batch)
 	if err != nil {

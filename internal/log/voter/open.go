@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/platform/disk"
@@ -106,37 +105,6 @@ func (v *Voter) load(self Member) (c *core, err error) {
 		return nil, err
 	}
 	return c, nil
-}
-
-// replay rebuilds the state, the window, the keys in memory and those that the index had not stored,
-// from the committed entries on disk. That is the last two minutes or so, however old the log is.
-func (c *core) replay() error {
-	newest := c.log.MarkAtMost(math.MaxUint64)
-	if c.markedIndex = newest.Index; newest.Index == 0 {
-		c.restore(newest, &snapshot{})
-		return nil
-	}
-	s, err := c.snapshotAt(newest)
-	if err != nil {
-		return err
-	}
-	keysStored := max(s.KeysStored, c.keys.Stored(&s.State))
-	from := c.log.MarkAtMost(uint64(min(s.State.RebuiltFrom(), keysStored)))
-	if s, err = c.snapshotAt(from); err != nil {
-		return err
-	}
-	c.restore(from, s)
-	c.keysStored = keysStored
-	for commit := c.log.HardState().GetCommit(); c.appliedIndex < commit; {
-		var entries []*raftpb.Entry
-		if entries, err = c.log.Entries(c.appliedIndex+1, commit+1, maxMessageBytes); err != nil {
-			return err
-		}
-		if err := c.apply(entries); err != nil {
-			return err
-		}
-	}
-	return c.loadUnapplied()
 }
 
 // loggedMembers returns the last members on disk that are known to be committed. The core must not be running.

@@ -32,7 +32,7 @@ type Mark struct {
 }
 
 // Log is a raft.Storage, but for InitialState, since the members are in the caller's state.
-// One goroutine owns it, except that another may call Commit, and any may call Scan.
+// One goroutine owns it, except that another may call Commit, and any may call Scan and ReadDisk.
 type Log struct {
 	*rows
 	hard *raftpb.HardState
@@ -205,31 +205,44 @@ func (l *Log) Entries(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if to > l.lastIndex+1 {
 		return nil, raft.ErrUnavailable
 	}
-	var entries []*raftpb.Entry
-	var size uint64
-	add := func(e *raftpb.Entry) bool {
-		if size += uint64(proto.Size(e)); size > maxBytes && len(entries) > 0 {
-			return false
-		}
-		entries = append(entries, e)
-		return true
-	}
 	if firstCached := l.lastIndex + 1 - uint64(len(l.cached)); from >= firstCached {
+		found := limited{maxBytes: maxBytes}
 		for _, e := range l.cached[from-firstCached : to-firstCached] {
-			if !add(e) {
+			if !found.add(e) {
 				break
 			}
 		}
-		return entries, nil
+		return found.entries, nil
 	}
-	err := l.Scan(from, to, add)
+	entries, err := l.ReadDisk(from, to, maxBytes)
 	for _, e := range entries {
 		l.terms.note(e.GetIndex(), e.GetTerm())
 	}
+	return entries, err
+}
+
+// ReadDisk is Entries for any goroutine that knows them to be on the disk.
+func (l *Log) ReadDisk(from, to, maxBytes uint64) ([]*raftpb.Entry, error) {
+	found := limited{maxBytes: maxBytes}
+	err := l.Scan(from, to, found.add)
 	if errors.Is(err, raft.ErrCompacted) {
 		err = l.Check(fmt.Errorf("%w: entries from %d to %d are missing", disk.ErrCorrupt, from, to))
 	}
-	return entries, err
+	return found.entries, err
+}
+
+// limited gathers entries up to a size, but at least one.
+type limited struct {
+	entries             []*raftpb.Entry
+	sizeBytes, maxBytes uint64
+}
+
+func (l *limited) add(e *raftpb.Entry) bool {
+	if l.sizeBytes += uint64(proto.Size(e)); l.sizeBytes > l.maxBytes && len(l.entries) > 0 {
+		return false
+	}
+	l.entries = append(l.entries, e)
+	return true
 }
 
 // Snapshot implements raft.Storage. The receiver fills in the membership, from the state.

@@ -126,9 +126,12 @@ func (k *keys) add(keyed Keyed, uptime time.Duration) {
 	}
 }
 
-// refitted returns a copy with an eighth more room. Append would double it.
+// roomFor leaves a bucket an eighth more, where append would double it. A start fills
+// all the buckets from nothing, so each also gets a few entries more.
+func roomFor(bucket []entry) int { return len(bucket) + len(bucket)/8 + 6 }
+
 func refitted(bucket []entry) []entry {
-	return append(slices.Grow([]entry(nil), len(bucket)+len(bucket)/8+1), bucket...)
+	return append(slices.Grow([]entry(nil), roomFor(bucket)), bucket...)
 }
 
 func (k *keys) isForgotten(e entry) bool { return int32(e.revision-uint32(k.cohorts[0].first)) < 0 }
@@ -207,7 +210,7 @@ func (k *keys) sweep() {
 		switch {
 		case len(bucket) == 0:
 			bucket = nil
-		case len(bucket) < cap(bucket)*2/3:
+		case roomFor(bucket) < cap(bucket)*3/4:
 			bucket = refitted(bucket)
 		}
 		k.buckets[k.swept] = bucket
