@@ -101,10 +101,11 @@ func (f *memberFlags) host(cmd *cobra.Command, file config.Cluster, name, addres
 		return node.Host{}, err
 	}
 	disk.KeepPrivate(dir)
+	logger := f.log.logger(cmd, "name", name)
 	host := node.Host{
-		FS: disk.Local(), Dir: dir,
+		FS: disk.WaitForRoom(cmd.Context(), disk.Local(), logger), Dir: dir,
 		Network: mesh.TCP{}, Credentials: identity, Bind: f.bindAddress(address), Addr: address,
-		Logger: f.log.logger(cmd, "name", name),
+		Logger: logger,
 	}
 	if f.syncFile != "" {
 		host.FS = local.SlowedDisk(cmd.Context(), host.FS, f.syncFile)

@@ -49,7 +49,8 @@ func newServeCommand() *cobra.Command {
 			}
 			disk.KeepPrivate(filepath.Join(data, node.SingleVoter))
 			disk.KeepPrivate(filepath.Join(data, node.SingleNode))
-			host := node.Host{FS: vfs.Default, Dir: data, Logger: log.logger(cmd)}
+			logger := log.logger(cmd)
+			host := node.Host{FS: disk.WaitForRoom(cmd.Context(), vfs.Default, logger), Dir: data, Logger: logger}
 			return runNode(cmd.Context(), node.StartSingle, node.Config{Host: host}, listen, file)
 		},
 	}

@@ -2,11 +2,13 @@ package voter
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter/fitness"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -161,7 +163,9 @@ func (c *core) publishStatus() {
 	s.ChangingVotes = swapping || (c.changingMembers() && c.proposed.Voters() != c.members.Voters())
 	s.Impairment, s.Outnumbered = c.impairment(c.id), survey.Present() < survey.Quorum()
 	if c.stalled() {
-		s.Problem = stallProblem(c.self.Name)
+		if s.Problem = stallProblem(c.self.Name); c.room.Least() == change.Essential {
+			s.Problem += ", because it is full"
+		}
 	}
 	s.Joining, s.Former = c.joining(), c.former
 	s.Serving, s.StillFor = s.Problem == "", c.uptime()-c.batchAppliedAt
@@ -189,4 +193,4 @@ func (c *core) publishStatus() {
 func stallProblem(name string) string { return "voter " + name + " has a disk that does not answer" }
 
 // Stalled reports whether the voter is waiting for its disk.
-func (s Status) Stalled() bool { return s.Problem == stallProblem(s.Name) }
+func (s Status) Stalled() bool { return strings.HasPrefix(s.Problem, stallProblem(s.Name)) }

@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/platform/disk"
+)
+
+// hogged is a large disk, of which another program may take every byte that is free.
+type hogged struct {
+	vfs.FS
+	full *atomic.Bool
+}
+
+func (d hogged) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.full.Load() {
+		return vfs.DiskUsage{TotalBytes: 100 << 30}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}, nil
+}
+
+// hog restarts a process on such a disk, which it uses as the real program does.
+func hog(ctx context.Context, p *testcluster.Process) (full *atomic.Bool) {
+	full = new(atomic.Bool)
+	refuse := errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch op.Kind { //nolint:exhaustive // The rest take no space.
+		case errorfs.OpCreate, errorfs.OpMkdirAll, errorfs.OpLink, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+			if full.Load() {
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	})
+	p.Stop()
+	p.WrapDisk = func(fs vfs.FS) vfs.FS {
+		return disk.WaitForRoom(ctx, hogged{errorfs.Wrap(fs, refuse), full}, slog.New(slog.DiscardHandler))
+	}
+	p.Start()
+	return full
+}
+
+// withHoggedDisks gives a test a function that fills or frees a process's disk.
+func withHoggedDisks(w *world, regions int, test func(fill func(*testcluster.Process, bool))) {
+	w.Cluster = testcluster.Start(w.T, testcluster.Options{Regions: regions, Delays: true, MemoryBytes: 4 << 20, LogLevel: slog.Level(*logLevel)})
+	fullness := map[*testcluster.Process]*atomic.Bool{}
+	for _, p := range w.Processes() {
+		fullness[p] = hog(w.Context(), p)
+		w.AwaitServing()
+	}
+	test(func(p *testcluster.Process, full bool) { fullness[p].Store(full) })
+}
+
+// TestFullDiskSeeds fills some or all disks to the last byte, under writes. No process may stop, no
+// write may be lost, and writes must go on soon after there is room.
+func TestFullDiskSeeds(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		runSeed(t, fmt.Sprint(seed), seed, func(t *testing.T) {
+			r := &rollbacks{world: &world{T: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), began: time.Now()}}
+			withHoggedDisks(r.world, []int{1, 3}[seed%2], func(fill func(*testcluster.Process, bool)) {
+				for _, p := range r.Nodes {
+					r.clients = append(r.clients, p.Client())
+				}
+				r.clients[0].MustWriteSchema(testcluster.LedgerSchema)
+				for _, victims := range []processes{r.Processes(), r.some(1+r.random.IntN(len(r.Processes())), r.Processes())} {
+					r.whileWriting(func() {
+						for _, p := range victims {
+							r.wait(0, time.Second)
+							fill(p, true)
+						}
+						r.wait(5*time.Second, 90*time.Second)
+						for _, p := range victims {
+							fill(p, false)
+						}
+					})
+					r.expectWritesWithin(10 * time.Second)
+				}
+				r.keepSaved()
+				r.judgeTokens()
+			})
+		})
+	}
+}
+
+func (r *rollbacks) expectWritesWithin(limit time.Duration) {
+	began := time.Now()
+	r.AwaitServing()
+	for _, c := range r.clients {
+		for saved := len(r.saved); len(r.saved) == saved; time.Sleep(100 * time.Millisecond) {
+			if r.writeRow(r.Context(), c); time.Since(began) > limit {
+				r.Fatalf("a node has saved no write %v after there was room", time.Since(began))
+			}
+		}
+	}
+	for _, p := range r.Voters {
+		if err := p.Voter.Err(); err != nil {
+			r.Fatalf("%s has stopped: %v", p.Name, err)
+		}
+	}
+}
+
+func TestStatusSaysThatAVotersDiskIsFull(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, c *testcluster.Cluster) {
+		full := hog(t.Context(), c.Voters[0])
+		c.AwaitServing()
+		full.Store(true)
+		time.Sleep(10 * time.Second)
+		if s := c.Voters[0].Voter.Log.Status(); !s.Stalled() || !strings.HasSuffix(s.Problem, "it is full") {
+			t.Errorf("the voter says %q", s.Problem)
+		}
+	})
+}
+
+// A proof of freshness needs a commit.
+func TestChecksGoOnWhileTheVotersDisksAreFullToTheLastByte(t *testing.T) {
+	knownbug.Expect(t, "full-voters-stop-checks", "the node refuses checks", func(t *testing.T) {
+		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, c *testcluster.Cluster) {
+			full := hog(t.Context(), c.Voters[0])
+			c.AwaitServing()
+			full.Store(true)
+			if time.Sleep(time.Minute); !c.Nodes[0].Node.API.Serving() {
+				t.Error("the node refuses checks")
+			}
+		})
+	})
+}
