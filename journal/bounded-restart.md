@@ -21,6 +21,21 @@ So the leader needs only the keys that were under a minute old at the horizon. T
 One trap: below format 3, a voter that is refilled notes no gap in its index, since the log was never cut past a key that counted. Once such a log is raised, its keys now leave memory at once, and a cut could land on an old entry.
 A voter that had missed the upgrade then applied a retry twice, in `TestTheKeysOfAnOldLogReachAVoterThatMissedItsUpgrade`. So the log is not cut at a mark from before the last raise of its format.
 
+## The figures
+
+Three voters, a node and `pemba bench` shared four cores of a busy machine, on loopback, with 20,000 keyed writes a second. The load then stopped, one voter was killed, and another was killed and started twice. The times are from its start to the next saved keyed write.
+
+| Keyed writes behind it | With the bound alone | With the pipeline too | The voter's resident memory, under the load and after its start |
+|---|---|---|---|
+| 0.6 million | 2.45 s, 2.48 s | | 523 MiB, 373 MiB |
+| 4 million | 3.94 s, 3.66 s | 2.70 s, 2.65 s | 569 MiB, 512 MiB |
+| 12 million, which is ten minutes | | 2.86 s, 3.03 s | 553 MiB, 537 MiB |
+
+The issue asked for an hour, which needs over 30 GB of disk, and was not run. `pemba serve` took a write 2.0 s after its start, with 1.2 million writes at 8,000 a second behind it. The earlier version was not run at these sizes.
+
+The bound alone left 2 million records to replay, in 1.26 to 1.32 s: about a third each to read, to decode and to add the keys. Doing the three at once, and growing the table's small buckets in larger steps, made that 0.43 to 0.57 s.
+On one core it still takes 1.2 s, so the steps gain little by themselves. Opening the index of keys takes another 0.3 s, which its memory bounds.
+
 ## Regaining a watermark
 
 A pause or a jump of a clock drops the watermark, because the process may have been replaced through an override, or put back with its memory. The drop makes its *restart* safe, and does nothing while it runs.
