@@ -31,6 +31,15 @@ func Handle[Request, Reply any](e *Endpoint, name string, handler func(context.C
 	}
 }
 
+// HandleRead is Handle for a handler that changes nothing, so that a panic in it need fail only its call.
+// A request that met a bug would otherwise stop each node that it was tried on.
+func HandleRead[Request, Reply any](e *Endpoint, name string, handler func(context.Context, Request) (Reply, error)) {
+	Handle(e, name, func(ctx context.Context, request Request) (_ Reply, err error) {
+		defer fault.Contain(&err)
+		return handler(ctx, request)
+	})
+}
+
 // Peer tells a handler's callers apart. One that connects again, or makes a bulky call, is another.
 type Peer struct{ stream *Stream }
 

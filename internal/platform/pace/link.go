@@ -1,6 +1,7 @@
 package pace
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	// delayed by over queueDelay. A queue or a long stall does that, and jitter seldom does (journal/refill-jitter.md).
 	echoCount, echoGap = 8, time.Millisecond
 	queueDelay         = 2 * time.Millisecond
+	// A round trip is forgotten after one to two shortestWindows, since a route may grow longer for good.
+	shortestWindow = 10 * time.Second
 	// A sleep takes at least a millisecond, so a link may send what it has saved up in burstTime, and always one frame.
 	burstTime       = 2 * time.Millisecond
 	leastBurstBytes = 32 << 10
@@ -35,8 +38,9 @@ type Link struct {
 	// echoAt is when the next echo is due, unless one is under way.
 	echoAt  time.Time
 	echoing bool
-	// shortest is the round trip with no queue.
-	shortest time.Duration
+	// shortest is the round trip with no queue, and shortestLately the least since the window that ends at windowEnd began.
+	shortest, shortestLately time.Duration
+	windowEnd                time.Time
 	// limited is set if the rate has held a sender back since the last echo. Otherwise there is no reason to raise it.
 	limited bool
 	gain    float64
@@ -99,9 +103,10 @@ func (l *Link) measure(ctx context.Context, prompt time.Duration) {
 	if err != nil {
 		return
 	}
-	if l.shortest == 0 || took < l.shortest {
-		l.shortest = max(took, 1)
+	if began.After(l.windowEnd) {
+		l.shortest, l.shortestLately, l.windowEnd = cmp.Or(l.shortestLately, took), took, began.Add(shortestWindow)
 	}
+	l.shortest, l.shortestLately = min(l.shortest, took), min(l.shortestLately, took)
 	bytesPerSecond := float64(l.limiter.Limit())
 	switch {
 	case took > l.prompt():

@@ -83,3 +83,31 @@ func TestALinkYieldsToLongStalls(t *testing.T) {
 		t.Errorf("it used %.2f of the wire", used)
 	}
 }
+
+func TestALinkRecoversOnceItsRouteHasGrownLonger(t *testing.T) {
+	const frameBytes, bytesPerSecond = 32 << 10, 20 << 20
+	synctest.Test(t, func(t *testing.T) {
+		w, began := &wire{bytesPerSecond: bytesPerSecond}, time.Now()
+		link := NewLink(func(context.Context) error {
+			route := 4 * time.Millisecond
+			if time.Since(began) > time.Second {
+				route *= 3
+			}
+			time.Sleep(route + w.send(0))
+			return nil
+		})
+		sendFor := func(length time.Duration) (sentBytes int) {
+			for end := time.Now().Add(length); time.Now().Before(end); sentBytes += frameBytes {
+				w.send(frameBytes)
+				must.Do(link.Sent(t.Context(), frameBytes))
+				time.Sleep(time.Nanosecond)
+			}
+			return sentBytes
+		}
+		sendFor(25 * time.Second)
+		if used := float64(sendFor(time.Second)) / bytesPerSecond; used < 0.6 {
+			t.Errorf("it uses %.2f of the wire", used)
+		}
+		time.Sleep(time.Second)
+	})
+}

@@ -293,7 +293,9 @@ func (e *Engine) Starting() bool {
 	if !e.warmed.Load() && e.Replica.Ready() {
 		warm := !e.warming() && !e.awaitsFirstRoom() && !e.Replica.AwaitsOwnSlots()
 		needed := e.Replica.Store().IsLoaded() && len(e.Replica.Routes().Placement.Members()) == 1
-		e.warmed.Store(warm || needed)
+		if warm || needed {
+			e.warmed.Store(true)
+		}
 	}
 	return !e.warmed.Load()
 }

@@ -44,9 +44,11 @@ type table struct {
 	// taken has the SHA-256 of every secret, however its line gives it.
 	taken map[[sha256.Size]byte]bool
 	// These are nil unless the file has a line for tokens. The issuers are by their URLs.
-	rules    []tokenRule
-	issuers  map[string]*issuer
+	rules   []tokenRule
+	issuers map[string]*issuer
+	// verdicts outlasts the table, so that a token which was known stays so. edition tells whose each verdict is.
 	verdicts *verdicts
+	edition  uint64
 	// writers has the names of those that may change anything.
 	writers map[string]bool
 	errors  FileErrors
@@ -54,6 +56,13 @@ type table struct {
 
 func newTable() *table {
 	return &table{seed: maphash.MakeSeed(), keys: map[uint64]*Key{}, taken: map[[sha256.Size]byte]bool{}, writers: map[string]bool{}}
+}
+
+// successor returns an empty table for the next version of the file.
+func (t *table) successor() *table {
+	next := newTable()
+	next.seed, next.verdicts, next.edition = t.seed, t.verdicts, t.edition+1
+	return next
 }
 
 func (t *table) add(key *Key) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -87,6 +88,8 @@ type issuer struct {
 	remembered atomic.Pointer[signingKeys]
 	// fetched is the last fetch that succeeded.
 	fetched atomic.Pointer[fetch]
+	// failure is the error of the last fetch that failed.
+	failure atomic.Pointer[error]
 	wanted  chan struct{}
 	// stop ends follow. Only Keyring.Run uses it.
 	stop context.CancelFunc
@@ -123,11 +126,31 @@ func parseSigningKeys(text string) (*signingKeys, error) {
 	next := &signingKeys{text: text}
 	for _, encoded := range set.Keys {
 		var key jose.JSONWebKey
-		if key.UnmarshalJSON(encoded) == nil && key.IsPublic() && key.Use != "enc" { // A key of an unknown kind spoils no other.
+		if key.UnmarshalJSON(withoutCertificates(encoded)) == nil && key.IsPublic() && key.Use != "enc" { // A key of an unknown kind spoils no other.
 			next.keys = append(next.keys, key)
 		}
 	}
 	return next, nil
+}
+
+// withoutCertificates leaves out the fields of a key that no check uses, and for which the library may refuse it.
+func withoutCertificates(key json.RawMessage) []byte {
+	var fields map[string]json.RawMessage
+	_ = json.Unmarshal(key, &fields) // What is no object is no key either.
+	maps.DeleteFunc(fields, func(name string, _ json.RawMessage) bool { return strings.HasPrefix(name, "x5") })
+	plain, _ := json.Marshal(fields) // They have been parsed.
+	return plain
+}
+
+// unusable says why no token of the issuer can be accepted. It is nil until the first fetch has ended.
+func (i *issuer) unusable() error {
+	switch signing, failure := i.signing.Load(), i.failure.Load(); {
+	case signing != nil && len(signing.keys) == 0:
+		return errors.New("its key set has no public key for signatures")
+	case signing == nil && failure != nil:
+		return *failure
+	}
+	return nil
 }
 
 // refresh fetches and adopts the keys, and reports whether they are others than before.
@@ -154,6 +177,7 @@ func (i *issuer) follow(ctx context.Context, changes chan<- struct{}, log *slog.
 		changed, err := i.refresh(ctx)
 		if err != nil {
 			interval = 5 * leastInterval
+			i.failure.Store(&err)
 		}
 		if err != nil && !failed && ctx.Err() == nil {
 			log.Warn("an issuer's keys cannot be fetched, so only those that are known are used", "issuer", i.URL, "error", err)

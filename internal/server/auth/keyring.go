@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,9 +42,9 @@ type Keyring struct {
 	table     atomic.Pointer[table]
 }
 
-// FileErrors is what is wrong with the key file. It quotes nothing from the file, where any word may be a secret.
+// FileErrors is what is wrong with the key file. It quotes no bad line, where any word may be a secret.
 type FileErrors struct {
-	// Count is the number of bad lines, plus one if the file cannot be read.
+	// Count is the number of bad lines and unusable issuers, plus one if the file cannot be read.
 	Count int
 	// Summary describes the first few, and is empty if there are none.
 	Summary string
@@ -85,8 +87,17 @@ func FixedKeyring(text string) *Keyring {
 	return r
 }
 
-// FileErrors returns what is wrong with the key file now.
-func (r *Keyring) FileErrors() FileErrors { return r.table.Load().errors }
+// FileErrors returns what is wrong with the key file now. That includes each issuer for which no signing key is known.
+func (r *Keyring) FileErrors() FileErrors {
+	t := r.table.Load()
+	bad := t.errors
+	for _, url := range slices.Sorted(maps.Keys(t.issuers)) {
+		if err := t.issuers[url].unusable(); err != nil {
+			bad.add(fmt.Sprintf("no token of the issuer %s can be accepted: %v", url, err))
+		}
+	}
+	return bad
+}
 
 // Run follows changes to the key file until ctx ends. A change takes effect at the read after the one that
 // first sees it, so that its writer has time to finish, even if the file has changed again by then. A key is valid
@@ -126,7 +137,7 @@ func (r *Keyring) Run(ctx context.Context, memory Memory, log *slog.Logger) {
 
 // load replaces the keys with those of the file's good lines.
 func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
-	next := newTable()
+	next := r.table.Load().successor()
 	if r.secret != "" {
 		_ = r.addKey(next, nil, &Key{Name: DefaultName, access: access{calls: readWrite}, secret: r.secret}) // It is the first.
 	}
@@ -161,8 +172,14 @@ func (r *Keyring) load(file keyFile) (keys int, bad FileErrors) {
 	return len(next.keys), bad
 }
 
+// isIssuerLine tells such a line from that of a key whose name is "issuer". An issuer that is no URL needs jwks.
 func isIssuerLine(words []string) bool {
-	return len(words) > 1 && words[0] == "issuer" && isURL(words[1])
+	if len(words) < 2 || words[0] != "issuer" {
+		return false
+	}
+	_, notAccess := parseAccess(words[1])
+	hasKeys := slices.ContainsFunc(words[2:], func(word string) bool { return strings.HasPrefix(word, "jwks=") })
+	return isURL(words[1]) || (notAccess != nil && hasKeys)
 }
 
 // addIssuerLine notes an issuer's settings. Those of a bad line are nil, so that its keys are not sought elsewhere.
@@ -253,7 +270,10 @@ func (r *Keyring) addIssuer(to *table, settings map[string]*issuerSettings, url 
 		r.issuers = map[issuerSettings]*issuer{}
 	}
 	if to.issuers == nil {
-		to.issuers, to.verdicts = map[string]*issuer{}, newVerdicts()
+		to.issuers = map[string]*issuer{}
+	}
+	if to.verdicts == nil {
+		to.verdicts = newVerdicts()
 	}
 	r.issuers[*found] = cmp.Or(r.issuers[*found], &issuer{issuerSettings: *found, wanted: make(chan struct{}, 1)})
 	to.issuers[url] = r.issuers[*found]

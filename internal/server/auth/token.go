@@ -2,6 +2,7 @@ package auth
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,9 +20,9 @@ import (
 )
 
 const (
-	// jwtStart is `{"` in base64.
-	jwtStart      = "eyJ"
-	maxTokenBytes = 16 << 10
+	// jwtStart is `{"` in base64. A header with white space there begins with one of spacedStarts.
+	jwtStart, spacedStarts = "eyJ", "eICD"
+	maxTokenBytes          = 16 << 10
 	// clockLeeway lets a token begin early. Its end has none.
 	clockLeeway = time.Minute
 	// A node remembers the verdicts on verdictSets * verdictWays tokens.
@@ -48,8 +49,9 @@ func parseTokenRule(key *Key, words []string) (tokenRule, error) {
 		}
 		rule.claims[name] = value
 	}
-	if audience := rule.claims["aud"]; audience == "" || strings.HasSuffix(audience, "*") || len(rule.claims) < 2 {
-		return rule, errors.New("expected oidc ISSUER aud=AUDIENCE, with no * in that, and at least one other claim, such as sub=NAME")
+	limiting := slices.DeleteFunc(slices.Collect(maps.Values(rule.claims)), func(value string) bool { return value == "*" })
+	if audience := rule.claims["aud"]; audience == "" || strings.HasSuffix(audience, "*") || len(limiting) < 2 {
+		return rule, errors.New("expected oidc ISSUER aud=AUDIENCE, with no * in that, and at least one other claim that is more than a *, such as sub=NAME")
 	}
 	return rule, nil
 }
@@ -82,10 +84,11 @@ type verdict struct {
 	key               *Key
 	refusal           error
 	notBefore, expiry time.Time
-	// The verdict lapses once the issuer, if there is one, has other keys than signing.
+	// The verdict lapses with the table's edition, and once the issuer, if there is one, has other keys than signing.
+	edition uint64
 	issuer  *issuer
 	signing *signingKeys
-	// unknownSince is set if the token names a signing key that the issuer was not known to have then.
+	// unknownSince is set if no key that the issuer was known to have then has signed the token.
 	unknownSince time.Time
 }
 
@@ -101,26 +104,27 @@ func newVerdicts() *verdicts {
 
 // isToken reports whether a secret is meant as a JWT, given that it is not one of the key file's.
 func (t *table) isToken(secret string) bool {
-	return t.verdicts != nil && strings.HasPrefix(secret, jwtStart)
+	return t.issuers != nil && (strings.HasPrefix(secret, jwtStart) || (strings.IndexAny(secret, spacedStarts) == 0 && strings.Count(secret, ".") == 2))
 }
 
 // verdictOn never waits. The hash is the token's under the table's seed.
 func (t *table) verdictOn(token string, hash uint64) *verdict {
 	set := &t.verdicts.sets[hash%verdictSets]
-	place := &set[0]
+	place, wasGood := &set[0], false
 	for i := range set {
 		v := set[i].Load()
 		if v != nil && v.hash == hash && v.token == token { // Nobody can aim at a hash, so the time of this comparison tells nothing.
-			if place = &set[i]; v.issuer == nil || v.issuer.signing.Load() == v.signing {
+			if place = &set[i]; v.edition == t.edition && (v.issuer == nil || v.issuer.signing.Load() == v.signing) {
 				return v
 			}
+			wasGood = v.key != nil
 			break
 		}
 		if worst := place.Load(); v == nil || (worst != nil && v.expiry.Before(worst.expiry)) { // A refusal has no expiry, so it goes first.
 			place = &set[i]
 		}
 	}
-	if t.verdicts.refusals.Tokens() < 1 {
+	if !wasGood && t.verdicts.refusals.Tokens() < 1 {
 		return &verdict{refusal: fault.Unavailable("this node is being sent too many bad tokens to verify a new one; try again")}
 	}
 	v := t.verify(strings.Clone(token))
@@ -138,7 +142,7 @@ func badToken(format string, args ...any) error {
 }
 
 func (t *table) verify(token string) *verdict {
-	v := &verdict{token: token}
+	v := &verdict{token: token, edition: t.edition}
 	if len(token) > maxTokenBytes {
 		v.refusal = badToken("it has over %d bytes", maxTokenBytes)
 		return v
@@ -170,8 +174,8 @@ func (t *table) verify(token string) *verdict {
 	switch known, sound := v.signing.check(signed); {
 	case !known:
 		v.refusal, v.unknownSince = badToken("its issuer has no such signing key"), time.Now()
-	case !sound:
-		v.refusal = badToken("its signature is wrong")
+	case !sound: // The issuer may have replaced the key, and kept its id.
+		v.refusal, v.unknownSince = badToken("its signature is wrong"), time.Now()
 	case standard.Expiry == nil:
 		v.refusal = badToken("it has no expiry")
 	case len(keys) == 0:

@@ -72,8 +72,8 @@ func TestATokenGetsTheKeyOfItsClaimsOnlyIfItIsSound(t *testing.T) {
 		{sign(map[string]any{"exp": time.Now().Unix()}), "Unauthenticated.*expired"},
 		{sign(map[string]any{"nbf": time.Now().Add(time.Hour).Unix()}), "Unauthenticated.*not valid yet"},
 		{sign(map[string]any{"pad": strings.Repeat("x", maxTokenBytes)}), "Unauthenticated.*bytes"},
-		{testissuer.NewKey("1").Sign(claimsWith(nil)), "Unauthenticated.*signature is wrong"},
-		{parts[0] + "." + strings.Split(sign(job), ".")[1] + "." + parts[2], "Unauthenticated.*signature is wrong"},
+		{testissuer.NewKey("1").Sign(claimsWith(nil)), "Unavailable.*asking its issuer"},
+		{parts[0] + "." + strings.Split(sign(job), ".")[1] + "." + parts[2], "Unavailable.*asking its issuer"},
 		{encode(`{"alg":"none"}`) + "." + parts[1] + ".", "Unauthenticated.*not a JWT"},
 		{symmetric.Sign(claimsWith(nil)), "Unauthenticated.*not a JWT"},
 		{testissuer.NewKey("2").Sign(claimsWith(nil)), "Unavailable.*asking its issuer"},
@@ -112,7 +112,7 @@ func TestBadTokensDoNotShutOutAKnownOne(t *testing.T) {
 func TestALineThatCouldLetInTooManyGivesNoKey(t *testing.T) {
 	const start = "web check oidc " + issuerURL
 	for _, text := range []string{
-		start + " aud=pemba\n", start + " sub=web\n", start + " aud=* sub=web\n", start + " aud=pemba sub=\n", start + " aud=pemba sub=a*b\n",
+		start + " aud=pemba\n", start + " sub=web\n", start + " aud=* sub=web\n", start + " aud=pemba sub=\n", start + " aud=pemba sub=*\n", start + " aud=pemba sub=a*b\n",
 		start + " aud=pemba sub=a sub=b\n", start + " aud=pemba sub=shop:*", start + " aud=pemba sub=web ", "web check oidc\n", "web check sha256 ",
 		"web check sha256 abcd\n", "web check oidc http://issuer.test aud=pemba sub=web\n",
 		start + " aud=pemba sub=web\nissuer " + issuerURL + " jwks=http://issuer.test/keys\n", start + " aud=pemba sub=web\nissuer " + issuerURL + " cert=x\n",

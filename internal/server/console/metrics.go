@@ -58,7 +58,7 @@ func (c collector) collectNode(out samples) {
 		prometheus.Labels{"name": routes.Self.Name, "region": routes.Self.Region, "version": c.Version})
 	out.gauge("serving", "1 while the node can answer checks.", oneIf(c.Serving()))
 	out.add(prometheus.CounterValue, "panics_total", "Times that a call hit a bug in Pemba.", float64(fault.Bugs()), nil)
-	out.gauge("key_file_errors", "Bad lines in the key file, plus one if it cannot be read.", float64(c.Keys.FileErrors().Count))
+	out.gauge("key_file_errors", "Bad lines in the key file and unusable issuers, plus one if it cannot be read.", float64(c.Keys.FileErrors().Count))
 	if c.Decisions != nil {
 		recorded, dropped := c.Decisions.Counts()
 		out.add(prometheus.CounterValue, "decisions_recorded_total", "Decisions that the decision log has taken.", float64(recorded), nil)

@@ -115,7 +115,7 @@ func New(cfg Config) http.Handler {
 // authenticate refuses an unknown key as SpiceDB does or, on its paths, as AuthZEN says.
 func (cfg *Config) authenticate(r *http.Request) error {
 	err := cfg.Authenticate(r.Header.Get("Authorization"))
-	if err != nil && strings.HasPrefix(r.URL.Path, authzen.PathPrefix) {
+	if status.Code(err) == codes.PermissionDenied && strings.HasPrefix(r.URL.Path, authzen.PathPrefix) {
 		return status.Error(codes.Unauthenticated, status.Convert(err).Message())
 	}
 	return err

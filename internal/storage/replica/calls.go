@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -22,8 +23,9 @@ const (
 type handler[Request, Reply any] = func(context.Context, Request) (Reply, error)
 
 // call runs a method on a member or, if that is nil, its handler on this node.
-func call[Request, Reply any](ctx context.Context, r *Replica, m *placement.Member, method string, local handler[Request, Reply], request Request) (Reply, error) {
+func call[Request, Reply any](ctx context.Context, r *Replica, m *placement.Member, method string, local handler[Request, Reply], request Request) (_ Reply, err error) {
 	if m == nil {
+		defer fault.Contain(&err)
 		return local(ctx, request)
 	}
 	return mesh.Call[Request, Reply](ctx, r.config.Endpoint, mesh.Named(m.Name, m.Addr), method, request)
