@@ -12,4 +12,4 @@ Found by a reader (a model), in a review of the design.
 
 **Cost.** None.
 
-**Test.** `TestAPanicInAReadFailsOnlyItsCall`. Nothing tests the race.
+**Test.** `TestAPanicInAReadFailsOnlyItsCallUnlessInvariantsAreChecked`. Nothing tests the race.

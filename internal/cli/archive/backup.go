@@ -132,6 +132,9 @@ func (s Storage) save(
 	if part.Of > 1 {
 		m.Format, m.Part, ctx = partFormat, part, metadata.AppendToOutgoingContext(ctx, loading.PartHeader, part.String())
 	}
+	if err := s.compareWithOtherParts(dir, m); err != nil {
+		return m, err
+	}
 	m.SHA256[schemaFile], err = s.writeFile(dir, schemaFile, func(w io.Writer) error {
 		_, err := io.WriteString(w, snapshot.Schema)
 		return err
@@ -170,7 +173,7 @@ func (s Storage) save(
 	}
 	m.Checksum = m.checksum()
 	text, err := json.Marshal(m)
-	if err = cmp.Or(err, s.syncDir(dir)); err != nil {
+	if err = cmp.Or(err, s.syncDir(dir), s.compareWithOtherParts(dir, m)); err != nil {
 		return m, err
 	}
 	return m, s.replaceFile(dir, manifestFile, bytes.NewReader(append(text, '\n')))

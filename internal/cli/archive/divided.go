@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -55,13 +57,30 @@ func (s Storage) BackUpPart(ctx context.Context, nodes []grpc.ClientConnInterfac
 	if err != nil {
 		return m, err
 	}
-	entries, _ := s.list(dir) // Whoever reads the backup reports that.
-	for _, other := range partsIn(entries) {
-		if theirs, err := s.readManifest(partDir(dir, other)); err == nil && !theirs.isPartOf(m) {
-			return m, errors.Join(errOtherBackup(dir, other, part), s.discard(partDir(dir, part)))
-		}
+	if err := s.compareWithOtherParts(partDir(dir, part), m); err != nil { // One may have finished in the same moment.
+		return m, errors.Join(err, s.discard(partDir(dir, part)))
 	}
 	return m, nil
+}
+
+// compareWithOtherParts refuses the part in a directory unless it can be restored with the finished ones beside it.
+// In a bucket a finished part cannot be taken back, so this must come before its manifest.
+func (s Storage) compareWithOtherParts(own string, m Manifest) error {
+	if m.Part.Of <= 1 {
+		return nil
+	}
+	dir := cmp.Or(own[:strings.LastIndex(own, "/")+1], ".")
+	entries, err := s.list(dir)
+	for _, other := range partsIn(entries) {
+		switch theirs, err := s.readManifest(partDir(dir, other)); {
+		case errors.Is(err, errUnfinished):
+		case err != nil:
+			return fmt.Errorf("compare with the other parts: %w", err)
+		case !theirs.isPartOf(m):
+			return errOtherBackup(dir, other, m.Part)
+		}
+	}
+	return err
 }
 
 // isPartOf reports whether two manifests are those of parts of one backup.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
+
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/loading"
@@ -131,5 +133,33 @@ func TestMachinesWithPartsOfDifferentBackupsAreAllRefused(t *testing.T) {
 		}
 		must.Do(errors.Join(restore(right, right, right)...))
 		f.want(rows)
+	})
+}
+
+func TestAPartThatCouldNotBeRestoredWithTheOthersIsRefusedBeforeItsRowsAreWritten(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		f, dir := through(t, cluster.Nodes[0], testSchema), t.TempDir()
+		f.mustLoad(viewers(30))
+		asOf, later := pastMoment(), pastMoment()
+		right := encrypted(t, local, must.Get(age.GenerateHybridIdentity()))
+		take := func(s Storage, asOf time.Time, index int) (rows int, err error) {
+			_, err = s.BackUpPart(f.Context(), f.Nodes, dir, loading.Backup{AsOf: asOf}, loading.Member{Index: index, Of: 2}, func(n int) { rows = n })
+			return rows, err
+		}
+		must.Get(take(right, asOf, 0))
+		for want, wrong := range map[string]struct {
+			in   Storage
+			asOf time.Time
+		}{
+			"give --encryption-key": {local, asOf},
+			"identity":              {encrypted(t, local, must.Get(age.GenerateHybridIdentity())), asOf},
+			"different backups":     {right, later},
+		} {
+			if rows, err := take(wrong.in, wrong.asOf, 1); rows > 0 || err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("it wrote %d rows and gave %v, want %q", rows, err, want)
+			}
+		}
+		must.Get(take(right, asOf, 1))
+		f.wantRestored(right, dir, Until{}, viewers(30))
 	})
 }

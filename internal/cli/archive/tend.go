@@ -22,6 +22,7 @@ const (
 
 // tend takes new bases and removes what is too old, beside the following.
 func (f *Follower) tend(ctx context.Context) error {
+	var needed inventory
 	for pause.For(ctx, min(tendInterval, f.Keep/4)) {
 		c, err := f.Storage.listContinuous(f.Dir)
 		if err != nil {
@@ -32,11 +33,15 @@ func (f *Follower) tend(ctx context.Context) error {
 		}
 		reached := f.reached.Load()
 		oldest := reached.Time.UTC().Add(-f.Keep)
-		if c.needsBase(reached.Revision(), oldest) || f.canAddKeys(ctx, c, reached) {
+		loss := needed.compare(c)
+		if loss != nil {
+			f.Logger.Warn("the backup is damaged, so a new base is being taken", "cause", loss)
+		}
+		if loss != nil || c.needsBase(reached.Revision(), oldest) || f.canAddKeys(ctx, c, reached) {
 			// A base that was ahead of the changes might be of a history that the cluster then loses, and they do not follow.
 			switch _, err := f.takeBase(ctx, loading.Backup{After: reached.Token, Exactly: true}); {
 			case err == nil || ctx.Err() != nil:
-			case !slices.ContainsFunc(c.bases, base.hasItsFiles): // To follow on would tell the cluster that it has a backup.
+			case loss != nil || !slices.ContainsFunc(c.bases, base.hasItsFiles): // To follow on would tell the cluster that it has a backup.
 				return fmt.Errorf("the backup in %s has no sound base, and no new one could be taken: %w", f.Dir, err)
 			default:
 				f.Logger.Warn("no new base could be taken, so the changes go on growing", "cause", err)

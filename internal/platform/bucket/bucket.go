@@ -12,8 +12,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
 	"crypto/tls"
+	"encoding/base64"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -58,7 +60,9 @@ type Bucket struct {
 	stopping context.Context
 	// reached is set once the server has answered.
 	reached atomic.Bool
-	lease   atomic.Pointer[Lease]
+	// unquotes is set once the server has refused an ETag in quotes, as Ceph's does.
+	unquotes atomic.Bool
+	lease    atomic.Pointer[Lease]
 	// Tests lower these.
 	partBytes, pageKeys int
 	leaseTime           time.Duration
@@ -98,14 +102,14 @@ func Open(stopping context.Context, path string, getenv func(string) string) (*B
 	default:
 		b.address = "https://" + name + ".s3." + b.region + ".amazonaws.com"
 	}
-	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.DisableCompression = true
+	// With its own TLS settings it speaks only HTTP/1.1, in which a try that is given up closes its connection.
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: new(tls.Config), DisableCompression: true, IdleConnTimeout: time.Minute}
 	if file := getenv("AWS_CA_BUNDLE"); file != "" {
 		authorities, err := credentials.ReadAuthorities(file)
 		if err != nil {
 			return nil, fmt.Errorf("AWS_CA_BUNDLE: %w", err)
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: authorities}
+		transport.TLSClientConfig.RootCAs = authorities
 	}
 	b.client = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	return b, nil
@@ -212,6 +216,10 @@ func (b *Bucket) try(r request) (answer response, _ error) {
 	for name, value := range r.header {
 		call.Header.Set(name, value)
 	}
+	if r.method == http.MethodPut { // A bucket with Object Lock asks for it.
+		sum := md5.Sum(r.body)
+		call.Header.Set("Content-MD5", base64.StdEncoding.EncodeToString(sum[:]))
+	}
 	hash := sha256.Sum256(r.body)
 	signer := sigv4.New(func(o *v4.SignerOptions) { o.DisableDoublePathEscape, o.AddPayloadHashHeader = true, true })
 	if err := signer.SignRequest(&sigv4.SignRequestInput{Request: call, PayloadHash: hash[:], Credentials: b.credentials, Service: "s3", Region: b.region}); err != nil {
@@ -225,7 +233,11 @@ func (b *Bucket) try(r request) (answer response, _ error) {
 	b.reached.Store(true)
 	limit.Reset(timeFor(reply.ContentLength))
 	answer.header = reply.Header
-	if answer.body, err = io.ReadAll(reply.Body); err != nil {
+	var body io.Reader = reply.Body
+	if reply.ContentLength < 0 { // The completion of an upload may take minutes, and sends white space meanwhile.
+		body = io.TeeReader(body, onWrite(func() { limit.Reset(tryTime) }))
+	}
+	if answer.body, err = io.ReadAll(body); err != nil {
 		return answer, err
 	}
 	// The completion of an upload may fail after it has sent a status of success.
@@ -237,10 +249,21 @@ func (b *Bucket) try(r request) (answer response, _ error) {
 		return answer, nil
 	}
 	_ = xml.Unmarshal(answer.body, failed) // The status may be all that there is.
+	if failed.Code == "PreconditionFailed" {
+		failed.status = http.StatusPreconditionFailed
+	}
 	if region := reply.Header.Get("X-Amz-Bucket-Region"); region != "" && region != b.region {
 		failed.Message = "Set AWS_REGION to " + region
 	}
 	return answer, failed
+}
+
+// onWrite is a writer that only notes each write.
+type onWrite func()
+
+func (note onWrite) Write(data []byte) (int, error) {
+	note()
+	return len(data), nil
 }
 
 // ask is do for a request whose answer is XML.

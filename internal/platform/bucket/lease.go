@@ -27,6 +27,9 @@ type Lease struct {
 	version string
 	// renewedAt is when the last renewal that succeeded began.
 	renewedAt time.Time
+	// failure is that of the last renewal that failed, which ended at failedAt.
+	failure  error
+	failedAt time.Time
 }
 
 // Lock takes the lease at a path. If its last holder was killed, that takes ten seconds. A bucket may hold one at a time.
@@ -58,6 +61,9 @@ func (b *Bucket) Lock(path string) (*Lease, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	if err := l.proveConditions(); err != nil {
+		return nil, err
+	}
 	var held context.Context
 	held, l.stop = context.WithCancel(context.Background())
 	b.lease.Store(l)
@@ -70,18 +76,40 @@ func (b *Bucket) Lock(path string) (*Lease, error) {
 	return l, nil
 }
 
+var errIgnoresConditions = errors.New("the server ignores If-Match or If-None-Match on a write, so a late request could overwrite a newer file; use a server that honours both")
+
+// proveConditions makes a write of each kind that the server must refuse.
+func (l *Lease) proveConditions() error {
+	b := l.bucket
+	for _, condition := range []map[string]string{{"If-None-Match": "*"}, b.ifMatch(`"00000000000000000000000000000000"`)} {
+		_, err := b.do(request{method: http.MethodPut, key: l.key, header: condition, body: []byte(rand.Text()), ofLease: true})
+		if err == nil {
+			return &fs.PathError{Op: "lock", Path: b.root + "/" + l.key, Err: errIgnoresConditions}
+		} else if statusOf(err) != http.StatusPreconditionFailed {
+			return err
+		}
+	}
+	return nil
+}
+
 // confirm returns nil if the lease has most of its time left, and renews it to make it so.
 func (l *Lease) confirm() error {
+	asked := time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if time.Since(l.renewedAt) < l.bucket.leaseTime/4 {
 		return nil
+	}
+	if l.failedAt.After(asked) { // Another renewal would take as long again.
+		return l.failure
 	}
 	began, renewal := time.Now(), &upload{bucket: l.bucket, key: l.key, writeID: rand.Text(), replaces: l.version, ofLease: true}
 	renewal.pending.WriteString(renewal.writeID)
 	version, err := renewal.finish()
 	if err == nil {
 		l.version, l.renewedAt = version, began
+	} else {
+		l.failure, l.failedAt = err, time.Now()
 	}
 	return err
 }

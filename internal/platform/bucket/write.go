@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -94,10 +95,10 @@ func (u *upload) sendPart() error {
 }
 
 // finish returns the object's new version.
-func (u *upload) finish() (version string, err error) {
+func (u *upload) finish() (version string, _ error) {
 	last := request{method: http.MethodPut, key: u.key, header: map[string]string{"If-None-Match": "*"}, ofLease: u.ofLease}
 	if u.replaces != "" {
-		last.header = map[string]string{"If-Match": u.replaces}
+		last.header = u.bucket.ifMatch(u.replaces)
 	}
 	if u.UploadID == "" {
 		last.header[writeIDHeader], last.body = u.writeID, u.pending.Bytes()
@@ -111,6 +112,18 @@ func (u *upload) finish() (version string, err error) {
 			Part    []part
 		}{Part: u.parts})
 	}
+	return u.commit(last)
+}
+
+func (b *Bucket) ifMatch(version string) map[string]string {
+	if b.unquotes.Load() {
+		version = strings.Trim(version, `"`)
+	}
+	return map[string]string{"If-Match": version}
+}
+
+// commit makes an upload's last request, which is conditional, and finds out what became of it.
+func (u *upload) commit(last request) (version string, _ error) {
 	answer, err := u.bucket.do(last)
 	if err == nil && u.UploadID == "" {
 		return answer.header.Get("ETag"), nil
@@ -123,10 +136,14 @@ func (u *upload) finish() (version string, err error) {
 	switch {
 	case err != nil && (u.replaces == "" || !errors.Is(err, fs.ErrNotExist)):
 		return "", err
-	case answer.header.Get(writeIDHeader) != u.writeID:
-		return "", &fs.PathError{Op: "put", Path: u.bucket.root + "/" + u.key, Err: ErrChanged}
+	case answer.header.Get(writeIDHeader) == u.writeID:
+		return answer.header.Get("ETag"), nil
+	case strings.HasPrefix(last.header["If-Match"], `"`) && answer.header.Get("ETag") == u.replaces: // It has refused the very version that it has.
+		u.bucket.unquotes.Store(true)
+		maps.Copy(last.header, u.bucket.ifMatch(u.replaces))
+		return u.commit(last)
 	}
-	return answer.header.Get("ETag"), nil
+	return "", &fs.PathError{Op: "put", Path: u.bucket.root + "/" + u.key, Err: ErrChanged}
 }
 
 // abort frees the parts of an upload. If it fails they only take space.

@@ -3,23 +3,22 @@ package mesh
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/model/invariants"
 )
 
-func TestAPanicInAReadFailsOnlyItsCall(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network := NewMemory()
-		server, client := must.Get(Listen(network.Host("server"), "server", nil)), must.Get(Listen(network.Host("client"), "", nil))
-		defer server.Close()
-		defer client.Close()
-		HandleRead(server, "divide", func(_ context.Context, by int) (int, error) { return 6 / by, nil })
-		if _, err := Call[int, int](t.Context(), client, "server", "divide", 0); err == nil {
-			t.Error("a call that panicked gave no error")
+func TestAPanicInAReadFailsOnlyItsCallUnlessInvariantsAreChecked(t *testing.T) {
+	e := must.Get(Listen(NewMemory().Host("server"), "server", nil))
+	defer e.Close()
+	HandleRead(e, "divide", func(_ context.Context, by int) (int, error) { return 6 / by, nil })
+	var reply *message
+	defer func() {
+		if isFatal := recover() != nil; isFatal != invariants.Enabled || (!isFatal && reply.Err == nil) {
+			t.Errorf("it was fatal: %v, and the reply is %v", isFatal, reply)
 		}
-		if got, err := Call[int, int](t.Context(), client, "server", "divide", 2); got != 3 {
-			t.Errorf("the next call gave %d, %v", got, err)
-		}
-	})
+	}()
+	request := must.Get(messageOf(0))
+	request.Method = "divide"
+	reply = e.answer(t.Context(), request)
 }
