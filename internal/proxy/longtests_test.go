@@ -14,6 +14,7 @@ var longTests = longtest.Only(
 	"TestAWriteOverHTTPGetsItsNodesStatus",
 	"TestCallersThatStallBlockNoCheckOverHTTP",
 	"TestChecksLeaveASilentRegionAndReturn",
+	"TestChecksThatHaveExpiredDoNotHoldUpLaterOnes",
 	"TestChecksThatWaitForATokenHoldUpNoOthers",
 	"TestClientsFollowOnlyWhatContinuesOrIsPromoted",
 	"TestEachCallHasItsOwnCallersKey",
