@@ -14,22 +14,24 @@
 # CRASH=HOST kills that node CRASH_AT seconds into a run's measurement, starts it again at once, and times its return.
 # FAULTS lists events as SECOND:ACTION:WHO, such as "10:KILL:leader 20:start:leader 30:STOP:b 40:CONT:b". WHO is a host, a region, or the first leader
 # that the list names. faults.jq sums up such a run's report. If LOGCHECK names the built tools/logcheck, merge looks for every acknowledged write in the log.
+# From its start, each machine notes every second where its time goes, in LOGS/samples.log, which spent.awk sums up.
+# PROFILE=SECOND:LENGTH takes a CPU profile of this machine's node, voter or proxy during a run, as LOGS/NAME.pprof.
 #
 # For one cell of small machines, set CELLS=1, CAP=none, MEMORY to each node's --memory, and REQUESTS to the number of requests that a check
 # sends to peers, which the floor then sends too. Give each node's machine the step `rest` after `load`: it waits until the node is warm and idle.
 #
-# To rehearse on one machine, use loopback addresses as hosts, and give each its own WORK and its address as BIND. PORT is the first port.
+# To rehearse on one machine, use loopback addresses as hosts, and give each its own WORK, PROXY_PORT and LAG_PORT, and its address as BIND. PORT is the first port.
 set -euo pipefail
 folder=$(realpath "$1") host=$2 step=$3
 shift 3
 : "${PEMBA:=pemba}" "${BENCH:=$PEMBA}" "${WORK:=/var/tmp/pemba-machines}" "${LOGS:=$WORK}" "${TUPLES:=200000000}" "${SEED:=1}" "${CELLS:=2}"
 : "${SCENARIOS=huge-group,hot-folder,deep,new-enemy,onboarding}" "${WARMUP:=10}" "${DURATION:=30}" "${FLOOR:=10}" "${LEAD:=22}" "${CAP:=memory}" "${CRASH_AT:=10}"
-export PEMBA_KEY=benchmark PEMBA_ROUTING_KEY=benchmark-routing
+export PEMBA_KEY=benchmark PEMBA_ROUTING_KEY=benchmark-routing PEMBA_PROFILES=$WORK/profiles
 : "${PORT:=7000}" "${BIND:=0.0.0.0}" "${COUNTED:=subproblems_|checks_total|fetches_total}"
-voter_port=$PORT node_port=$((PORT + 1)) api_port=$((PORT + 51)) echo_port=$((PORT + 57)) lag_port=$((PORT + 58))
-proxy_port=$((PORT + 60)) records_port=$((PORT + 80))
+voter_port=$PORT node_port=$((PORT + 1)) api_port=$((PORT + 51)) echo_port=$((PORT + 57)) lag_port=${LAG_PORT:-$((PORT + 58))}
+proxy_port=${PROXY_PORT:-$((PORT + 60))} records_port=$((PORT + 80))
 records=$WORK/records
-mkdir -p "$records" "$WORK/pids"
+mkdir -p "$records" "$WORK/pids" "$PEMBA_PROFILES"
 
 # hosts ROLE [REGION] lists machines, and joined PORT makes one comma-separated word of its input's lines.
 hosts() { awk -v role="$1" -v region="${2:-}" '$3 == role && (region == "" || $2 == region) { print $1 }' "$folder/machines"; }
@@ -155,11 +157,35 @@ faults() {
 	done
 }
 
+# profile TIME NAME takes the PROFILE, whose second counts from that time.
+profile() {
+	local process=${role/generator/proxy} pid
+	sleep_until $(($1 + ${PROFILE%:*}))
+	pid=$(cat "$WORK/pids/$process")
+	kill -USR1 "$pid" && sleep "${PROFILE#*:}" && kill -USR2 "$pid" && sleep 2
+	mv "$PEMBA_PROFILES/$process-$pid.pprof" "$LOGS/$2.pprof"
+}
+
+# sample prints the kernel's counters every second, as lines of "TIME NAME COUNTS...".
+sample() {
+	while sleep 1; do
+		# A process that has ended has no file, and cat goes on without it.
+		cat /proc/{stat,net/dev,diskstats} $(sed 's|.*|/proc/&/stat|' "$WORK"/pids/*) 2>/dev/null |
+			awk -v now="$EPOCHREALTIME" -v names="$(cd "$WORK/pids" && grep -H . -- * | paste -sd:)" '
+				BEGIN { for (n = split(names, pair, ":"); n > 0; n -= 2) name[pair[n]] = pair[n - 1] }
+				$1 == "cpu" { print now, "machine", $2 + $3, $4 + $7 + $8, $6, $9, $5 }
+				$1 ~ /:$/ && $11 > 0 { print now, "net:" $1, $2, $3, $10, $11 }
+				$3 ~ /^([sv]d[a-z]|nvme.n.)$/ { print now, "disk:" $3, $6 * 512, $10 * 512, $13 }
+				$2 ~ /^\(/ { print now, name[$1], $14, $15, $12, $24 }' OFMT=%.0f || true
+	done
+}
+
 start() {
 	printf 'benchmark read-write %s\n' "$PEMBA_KEY" >"$WORK/keys"
 	if "$PEMBA" proxy --help >/dev/null 2>&1; then echo "proxy route $PEMBA_ROUTING_KEY" >>"$WORK/keys"; fi
 	describe >"$WORK/cluster.yaml"
 	launch records python3 -m http.server -b "$BIND" -d "$records" $records_port
+	launch samples "$0" "$folder" "$host" sample
 	case $role in
 	voter) launch_voter ;;
 	node) start_node ;;
@@ -184,6 +210,7 @@ run() {
 	if [[ -n ${REQUESTS:-} ]]; then pattern=(--requests "$REQUESTS"); fi
 	if [[ $host == "${CRASH:-}" ]]; then crash $((start + WARMUP + CRASH_AT)) & fi
 	if [[ -n ${FAULTS:-} && $role =~ voter|node ]]; then faults $((start + WARMUP)) & fi
+	if [[ -n ${PROFILE:-} && $role != control ]]; then profile $((start + WARMUP)) "$name" & fi
 	case $role in
 	voter) "$BENCH" bench cpu "${times[@]}" "${record[@]}" --role other ;;
 	node)
@@ -207,7 +234,7 @@ run() {
 # floor NAME RATE [FLAGS] times a bare echo between the same machines.
 floor() {
 	local start
-	start=$(agree "$1.floor")
+	start=$(LEAD=6 agree "$1.floor")
 	if [[ $role == generator ]]; then
 		"$BENCH" bench floor --echo "$(hosts node "$region" | joined $echo_port)" --region "$region" --rate "$2" --part "$part" "${@:3}" \
 			--start "$start" --warmup 2s --duration "${FLOOR}s" --record "$records/$1.floor" || true
@@ -237,7 +264,7 @@ merge() {
 }
 
 case $step in
-start | stop) "$step" ;;
+start | stop | sample) "$step" ;;
 erase) stop && rm -rf "$WORK"/{data,state,records} ;;
 load | rest) if [[ $role == node ]]; then "$step" "$@"; fi ;;
 proxy | direct) run "$@" ;;
