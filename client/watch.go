@@ -32,7 +32,8 @@ type Watcher struct {
 	added   int
 
 	mu sync.Mutex // guards watched and unread
-	// watched has the indexes that were added and not removed. The node may answer others until it reads their removal.
+	// watched has the indexes that were added and not removed, and whether each has had an answer.
+	// The node may answer others until it reads their removal.
 	watched map[int]bool
 	// unread has each check's newest answer, until Next takes it. So a slow reader is never given old news.
 	unread map[int]Answer
@@ -83,8 +84,8 @@ func (w *Watcher) receive() {
 				allowed := change.GetPermissionship() == v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION
 				answer.Result = Result{allowed, change.GetMissingRequiredContext(), Token(response.GetCheckedAt().GetToken())}
 			}
-			if w.watched[answer.Index] {
-				w.unread[answer.Index] = answer
+			if _, isWatched := w.watched[answer.Index]; isWatched {
+				w.watched[answer.Index], w.unread[answer.Index] = true, answer
 			}
 		}
 		w.mu.Unlock()
@@ -93,7 +94,8 @@ func (w *Watcher) receive() {
 }
 
 // Next waits for answers that are new or have changed, and returns them in the order of their indexes.
-// After an error no earlier answer may be trusted, and the watcher has ended. It gives one after 5 s without word from its node.
+// After an error no earlier answer may be trusted, and the watcher has ended. It gives one after 5 s
+// without word from its node, or without the first answer of a check.
 func (w *Watcher) Next() ([]Answer, error) {
 	for w.ctx.Err() == nil {
 		w.mu.Lock()
@@ -145,10 +147,24 @@ func (w *Watcher) Add(checks ...Check) (first int, _ error) {
 	first, w.added = w.added, w.added+len(checks)
 	w.mu.Lock()
 	for index := first; index < w.added; index++ {
-		w.watched[index] = true
+		w.watched[index] = false
 	}
 	w.mu.Unlock()
+	from, to := first, w.added
+	time.AfterFunc(watching.MaxSilence, func() { w.requireAnswers(from, to) })
 	return first, w.send(requests...)
+}
+
+// requireAnswers ends the watcher if a check in a range of indexes has had no answer.
+func (w *Watcher) requireAnswers(from, to int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for index := from; index < to; index++ {
+		if isAnswered, isWatched := w.watched[index]; isWatched && !isAnswered {
+			w.end(status.Errorf(codes.Unavailable, "the node has not answered the watched check %d within %v", index, watching.MaxSilence))
+			return
+		}
+	}
 }
 
 // Remove stops watching some checks. No call of Next that begins after Remove has returned gives an answer for them.

@@ -23,6 +23,34 @@ A checkpoint cannot prove that its reader is not far behind. We considered addin
 
 There are two methods because HTTP/1.1 is not reliably two-way, and because the proxy can try a call with one request on another node.
 
+## Slow checks, and requests that wait
+
+Testers showed that one goroutine for a stream's rounds, and one for its requests, let a revocation wait for up to 92 s while checkpoints kept coming ([1](bugs/added-checks-wait-unwatched.md), [2](bugs/busy-watcher-takes-one-add-a-round.md), [3](bugs/watched-revocation-waits-for-round.md)).
+
+Two promises pull against each other. A change must be sent within a second, and a checkpoint is exact at one snapshot. Once a change at a later snapshot has been sent, a slow round at an earlier one can have no checkpoint.
+So if the costly checks take over a second, and other answers change more often than that, no checkpoint can cover them all. Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| Let a checkpoint mean "right at this snapshot or a later one" | Rejected. It weakens a promise, and a stream's last token could be older than a revocation that it had reported |
+| End the stream | Rejected as the only remedy. One costly check would close every editor on its stream every 5 s |
+| Send the change, make the slow checks afresh, and after 4 s give the unfinished ones an error | Chosen. An error is no answer, so the checkpoint stays exact, and only the costly checks fail closed |
+
+A check that waits for a peer gets no such error. Its node may be at fault, so the stream ends, and the client tries another.
+
+A check is slow if a *hurried* try fails: one of over 4,096 steps or 250 µs, or one that waits for 100 ms. Every slow check is hurried again before it is made in full, so no verdict outlives its cause.
+
+"Every check sent before a checkpoint" cannot be taken to the letter: with fully consistent adds every 20 ms, some request is always waiting for the leader. So a checkpoint waits for the requests that had arrived when it fell due, and the clients time each check's first answer themselves.
+
+| 95,000 checks with a small condition, on four cores of a crowded machine, one run each | A round |
+|---|---|
+| Before, as the tester measured it | 2 s |
+| Four steps side by side | 1.4 s |
+| With work set aside for each check's conditions | 0.2 s |
+
+We had guessed that the round was bound by one core. Most of its time went into a goroutine and a turn at the governor for nearly every check, since a batch's conditions share one small allowance.
+Another wrong step was to answer a large add with no checkpoint. The first checkpoint then needed two passes, and the client gave up.
+
 ## The quota
 
 Charging each round's checks with the ordinary refusal would end a stream whenever the key's other calls had used its rate. So the charge is never refused. What is limited is the number that a key watches on a node, to its rate.

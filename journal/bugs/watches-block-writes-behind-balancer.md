@@ -1,6 +1,6 @@
 # Behind a balancer that ends HTTP/2, 100 watches hung every write
 
-State: fixed for watches. Other streams are not counted, since they end.
+State: fixed for watches. [A later fix](watchers-fill-the-connection.md) counts every stream, on every link.
 
 **Found by** an independent tester (a model), working on the proxy.
 

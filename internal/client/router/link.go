@@ -56,10 +56,8 @@ type link struct {
 	received atomic.Int64
 	// held counts the pending checks, and lastProgress is a progress. Routing reads both without the lock.
 	held, lastProgress atomic.Int32
-	// watches counts the open calls of Watch.
-	watches atomic.Int32
-	// direct is set as the link is admitted, if its address is the node's own and not a balancer's.
-	direct bool
+	// streams has an element for each standard stream that is open. It is made as the link is admitted.
+	streams chan struct{}
 	// busy repeats queue.isBusy for routing.
 	busy     atomic.Bool
 	position position

@@ -100,7 +100,11 @@ func (r *Router) learn(from *link, said *checkstream.Directory) error {
 	home := g.home()
 	m := d.placement.Member(said.Node)
 	if !admitted {
-		from.direct = !from.node.endpoint || (m != nil && m.API == from.node.addr)
+		room := balancedStreams
+		if isDirect := !from.node.endpoint || (m != nil && m.API == from.node.addr); isDirect {
+			room = directStreams
+		}
+		from.streams = make(chan struct{}, room)
 	}
 	if m != nil {
 		g.admitted[from.node.addr] = m.Region

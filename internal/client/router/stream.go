@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/methods"
@@ -58,9 +57,7 @@ func (s *stream) open() error {
 			cancel()
 			l.release()
 		})
-		if s.isWatch() {
-			context.AfterFunc(try, func() { l.watches.Add(-1) })
-		}
+		context.AfterFunc(try, func() { <-l.streams })
 		s.link, s.cancel = l, cancel
 		s.tries++
 		err = s.watched(func() error {
@@ -80,38 +77,48 @@ func (s *stream) open() error {
 	}
 }
 
-func (s *stream) isWatch() bool { return methods.Of(s.method).Memory == budget.Watches }
+// Streams may last for ever, and gRPC queues the calls past a connection's limit. So streams get
+// only half of that limit, which is a node's own or the usual one of a balancer that ends HTTP/2.
+const directStreams, balancedStreams = 2048, 50
 
-// holdLink is the router's, except that a watch waits for a link that has room for it.
+// streamPatience is how long a stream waits for another to end, before it asks for a new link.
+const streamPatience = 250 * time.Millisecond
+
+// holdLink is the router's, except that it waits for a link with room for a stream, and takes that room.
 func (s *stream) holdLink() (*link, error) {
 	r := s.router
 	for expires := time.Now().Add(CheckTimeout); ; {
 		changed := r.outage.nextChange()
 		l, err := r.holdLink(s.ctx, s.tries)
-		if err != nil || !s.isWatch() || l.addWatch() {
+		if err != nil || s.awaitRoom(l, changed) {
 			return l, err
 		}
-		l.watches.Add(-1)
 		l.release()
 		if err := r.hopeless(expires); err != nil {
 			return nil, err
 		}
-		r.awaitChange(s.ctx, changed, expires)
 	}
 }
 
-// manyWatches is half of the calls that a balancer which ends HTTP/2 usually allows on a connection. gRPC queues any past that limit.
-const manyWatches = 50
-
-// addWatch counts a watch, and reports whether the link has room for it. Watches last for ever, so a link that may
-// pass through a balancer takes only so many, and then leaves all later calls to a new one.
-func (l *link) addWatch() (fits bool) {
-	watches := l.watches.Add(1)
-	if watches < manyWatches || l.direct {
+// awaitRoom reports whether it has taken room on a link. It gives up when the links change.
+func (s *stream) awaitRoom(l *link, changed <-chan struct{}) bool {
+	select {
+	case l.streams <- struct{}{}:
 		return true
+	default:
 	}
-	pause.Wake(l.renew)
-	return watches == manyWatches
+	if methods.Of(s.method).Has(methods.Endless) { // So, probably, are those that it would wait for.
+		pause.Wake(l.renew)
+	}
+	select {
+	case l.streams <- struct{}{}:
+		return true
+	case <-time.After(streamPatience):
+		pause.Wake(l.renew)
+	case <-changed:
+	case <-s.ctx.Done():
+	}
+	return false
 }
 
 func (s *stream) mayRetry(err error) bool {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/lab/must"
@@ -19,7 +20,10 @@ import (
 // watchBehindBalancer opens watches at an interval, through a balancer that ends HTTP/2 and allows 100 calls on a connection.
 // It requires a write to succeed after that, and returns how many watches have not heard of it a second later.
 func watchBehindBalancer(t *testing.T, cluster *testcluster.Cluster, interval time.Duration) (silent int) {
-	const watches = 150
+	return writeBesideWatches(t, behindBalancer(t, cluster), 150, interval)
+}
+
+func behindBalancer(t *testing.T, cluster *testcluster.Cluster) *router.Router {
 	node, protocols := cluster.Nodes[0], new(http.Protocols)
 	node.Client().MustWriteSchema("definition user {} definition doc { relation viewer: user }")
 	protocols.SetUnencryptedHTTP2(true)
@@ -43,8 +47,13 @@ func watchBehindBalancer(t *testing.T, cluster *testcluster.Cluster, interval ti
 		}
 		return cluster.Network.Host(testcluster.ClientHost).Dial(ctx, "balancer")
 	}}))}
-	r, heard := a.open(), make(chan struct{}, watches)
+	r := a.open()
 	a.expect(r, "definition doc")
+	return r
+}
+
+func writeBesideWatches(t *testing.T, r *router.Router, watches int, interval time.Duration) (silent int) {
+	heard := make(chan struct{}, watches)
 	for range watches {
 		go func() {
 			if watch, err := v1.NewWatchServiceClient(r).Watch(t.Context(), &v1.WatchRequest{}); err == nil && watch.RecvMsg(new(v1.WatchResponse)) == nil {
@@ -77,4 +86,29 @@ func TestWatchesDoNotFillTheConnectionThatWritesNeed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStreamsThatEndDoNotFillThatConnectionEither(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		r := behindBalancer(t, cluster)
+		for range 150 { // None has sent its request.
+			go func() {
+				_, _ = r.NewStream(t.Context(), &grpc.StreamDesc{ServerStreams: true}, v1.PermissionsService_LookupResources_FullMethodName)
+			}()
+		}
+		writeBesideWatches(t, r, 0, 0)
+	})
+}
+
+func TestWatchesDoNotFillAConnectionStraightToANode(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{MemoryBytes: 4 << 30}, func(t *testing.T, cluster *testcluster.Cluster) {
+		node := cluster.Nodes[0]
+		node.Client().MustWriteSchema("definition user {} definition doc { relation viewer: user }")
+		a := &addresses{T: t, group: must.Get(router.NewGroup(router.Config{Endpoints: []string{"node:1"}, Plaintext: true, Dial: node.Dial}))}
+		r := a.open()
+		a.expect(r, "definition doc")
+		if silent := writeBesideWatches(t, r, 4200, 0); silent > 0 {
+			t.Errorf("%d watches have not begun", silent)
+		}
+	})
 }

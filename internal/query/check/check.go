@@ -34,6 +34,9 @@ type Request struct {
 	Client string
 	// Lenient asks what the answer would be if no ban applied and every condition held. It is for explanations, never for access.
 	Lenient bool
+	// Hurried has CheckAll give the check up, with ErrCostly or ErrWaits, rather than let it hold up
+	// others. The checks of one call are all hurried, or none is.
+	Hurried bool
 	// MaxSteps, unless it is zero, lowers the limit on a long pass. A check that would take more fails with eval.ErrTooLong.
 	MaxSteps int32
 	// Known, unless it is nil, holds outcomes for this subject and context at the check's snapshot.

@@ -194,6 +194,9 @@ func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, reque
 	if len(requests) > firstWindow { // Fewer end before their snapshot can be removed.
 		defer e.Replica.Pin(snapshot.Revision)()
 	}
+	if len(requests) > 0 && requests[0].Hurried {
+		return e.checkHurried(ctx, snapshot, requests)
+	}
 	outcomes, err := e.checkTogether(ctx, snapshot, requests)
 	if err != nil || len(requests) == 1 || !slices.ContainsFunc(outcomes, func(o Outcome) bool { return o.crowded }) {
 		return outcomes, err

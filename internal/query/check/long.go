@@ -41,7 +41,11 @@ func (t *task) runLong() {
 	step := pace.Pacer(e.Replica.Store().Governor().Begin(ctx, t.owner(ctx)))
 	u := &turn{spare: spareWork}
 	defer e.endTurn(u)
+	began := e.clock()
 	t.pass(eval.Effort{Steps: int(cmp.Or(t.request.MaxSteps, MaxSteps)), Pause: func() error {
+		if t.request.Hurried && e.clock()-began > hurriedTime {
+			return eval.ErrTooLong
+		}
 		step()
 		return t.overdue(e.clock())
 	}}, u)
@@ -79,6 +83,9 @@ func (t *task) passAgain() bool {
 // fifty checks, and waits for the skeleton after all. So after each of those, others give up sooner for a while.
 func (t *task) passQuickly(u *turn) bool {
 	e, walks := t.engine, t.isAheadOfSkeleton()
+	if t.request.Hurried {
+		u.spare = max(u.spare, hurriedWork)
+	}
 	effort := eval.Effort{Steps: e.Thresholds.QuickSteps, Spare: &u.spare}
 	if walks {
 		effort.Steps = e.walkSteps()

@@ -2,13 +2,17 @@ package api
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/query/check"
+	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // Headers are those of a call on a fast path.
@@ -48,4 +52,25 @@ func (s *Server) StreamServer(ctx context.Context, authorization string) (func(m
 		}
 		return replies
 	}, c.caller.check()
+}
+
+// MakeWatchedChecksCostly has a watched check of a resource such as doc:costly300ms take one of two processors for that long.
+// No work takes any time on a simulated clock.
+func (s *Server) MakeWatchedChecksCostly() {
+	checkAll, processors := s.watched.checkAll, make(chan struct{}, 2)
+	s.watched.checkAll = func(ctx context.Context, at *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
+		outcomes, err := checkAll(ctx, at, requests)
+		for i := range outcomes {
+			switch cost, isCostly := strings.CutPrefix(requests[i].Resource.ID, "costly"); {
+			case isCostly && requests[i].Hurried:
+				outcomes[i] = check.Outcome{Err: check.ErrCostly}
+			case isCostly:
+				took, _ := time.ParseDuration(cost)
+				processors <- struct{}{}
+				pause.For(ctx, took)
+				<-processors
+			}
+		}
+		return outcomes, err
+	}
 }

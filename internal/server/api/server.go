@@ -87,6 +87,7 @@ type Server struct {
 	permissions permissionsService
 	schemas     *schemaService
 	watches     *watchService
+	watched     *watchedService
 	audit       *auditService
 	drain       context.CancelFunc
 }
@@ -136,6 +137,7 @@ func New(cfg Config) *Server {
 		},
 		schemas: &schemaService{snapshots: snaps, retries: retries, writer: writer, turns: newSchemaTurns()},
 		watches: &watchService{readiness: ready, stretches: newStretches(cfg.Budget.Open("all watchers", budget.Watches))},
+		watched: &watchedService{gate: g, checkAll: g.checkInReach},
 		audit:   &auditService{snaps, cfg.Keys, cfg.Meter, trail},
 	}
 	mesh.Handle(cfg.Endpoint, handoverMethod, s.permissions.takeOver)
@@ -162,7 +164,7 @@ func (s *Server) Register(registrar grpc.ServiceRegistrar) {
 	listing.RegisterListServiceServer(guarded, s.permissions.lookupService)
 	changing.RegisterChangeServiceServer(guarded, s.permissions.writeService)
 	reducing.RegisterTokenServiceServer(guarded, &tokenService{snapshots: s.schemas.snapshots})
-	watching.RegisterWatchedCheckServiceServer(guarded, &watchedService{gate: s.gate})
+	watching.RegisterWatchedCheckServiceServer(guarded, s.watched)
 	guarded.RegisterService(checkStreamDesc, s.permissions.checkService)
 	guarded.RegisterService(loadingDesc, s.permissions.importService)
 	guarded.RegisterService(auditDesc, s.audit)
