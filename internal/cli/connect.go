@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"quillhouse.example/pemba/internal/client/outcome"
 	"quillhouse.example/pemba/internal/protocol/wire"
 
 	pemfiles "quillhouse.example/pemba/internal/platform/credentials"
@@ -123,7 +124,7 @@ func (f *clientFlags) dial(more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return grpc.NewClient(f.endpoint, slices.Concat(options, more, []grpc.DialOption{leaveFrozenNodes(), reconnectSoon()})...)
+	return grpc.NewClient(f.endpoint, slices.Concat(options, outcome.DialOptions(), more, []grpc.DialOption{leaveFrozenNodes(), reconnectSoon()})...)
 }
 
 // leaveFrozenNodes fails a connection's calls with UNAVAILABLE once its node has stopped answering pings.
@@ -145,19 +146,15 @@ func (f *clientFlags) dialOptions(endpoint string) ([]grpc.DialOption, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := insecure.NewCredentials()
-	if f.usesTLS(endpoint) {
-		config, err := f.tlsConfig()
-		if err != nil {
-			return nil, err
-		}
-		transport = credentials.NewTLS(config)
+	options := []grpc.DialOption{grpc.WithPerRPCCredentials(wire.Bearer(key)), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes))}
+	if !f.usesTLS(endpoint) { // A web proxy would see the key.
+		return append(options, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy()), nil
 	}
-	return []grpc.DialOption{
-		grpc.WithTransportCredentials(transport),
-		grpc.WithPerRPCCredentials(wire.Bearer(key)),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
-	}, nil
+	config, err := f.tlsConfig()
+	if err != nil {
+		return nil, err
+	}
+	return append(options, grpc.WithTransportCredentials(credentials.NewTLS(config))), nil
 }
 
 // isLoopback reports whether HOST:PORT can only name this machine.

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/client/outcome"
 	"quillhouse.example/pemba/internal/cluster/status"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -107,7 +108,7 @@ func erase(ctx context.Context, conn grpc.ClientConnInterface, names []string, w
 	if code := grpcstatus.Code(err); len(objects) > 1 && (code == codes.ResourceExhausted || strings.Contains(grpcstatus.Convert(err).Message(), "preconditions")) {
 		return "", fmt.Errorf("%w; nothing was erased, and fewer objects at a time may fit", err)
 	}
-	return reply.GetWrittenAt().GetToken(), err
+	return reply.GetWrittenAt().GetToken(), outcome.OfOnlyTry(err)
 }
 
 // isUnnamed reports whether reads show that no relationship names an object.

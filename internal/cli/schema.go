@@ -16,11 +16,11 @@ import (
 	"github.com/cenkalti/backoff/v7"
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/cli/preview"
+	"quillhouse.example/pemba/internal/client/outcome"
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
@@ -167,11 +167,13 @@ const schemaTries = 6
 // sendSchema repeats a write that no node was available for, under one idempotency key.
 func sendSchema(ctx context.Context, conn grpc.ClientConnInterface, text string) (*v1.WriteSchemaResponse, error) {
 	ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, rand.Text())
+	var sent outcome.Tries
 	written, err := backoff.Retry(ctx, func() (written *v1.WriteSchemaResponse, err error) {
 		if err = router.ConfirmSchemaCondition(ctx, conn, v1.SchemaService_WriteSchema_FullMethodName); err == nil {
 			written, err = v1.NewSchemaServiceClient(conn).WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: text})
+			sent.Note(err)
 		}
-		if err != nil && status.Code(err) != codes.Unavailable {
+		if err != nil && !outcome.MayPass(err) {
 			err = backoff.Permanent(err)
 		}
 		return written, err
@@ -179,7 +181,7 @@ func sendSchema(ctx context.Context, conn grpc.ClientConnInterface, text string)
 	if err != nil {
 		err = backoff.AsRetryError(err).LastErr
 	}
-	return written, err
+	return written, sent.Report(err)
 }
 
 // locateRefusal gives a node's refusal of a text its place in the files, if they show the same mistake by themselves.

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"quillhouse.example/pemba/internal/client/outcome"
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -101,9 +102,12 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 		return account == callers, err
 	}
 	relay := httputil.ReverseProxy{
-		Rewrite: rewrite, Transport: k, ErrorLog: errorLog,
+		Rewrite: func(r *httputil.ProxyRequest) { rewrite(method, r) }, Transport: k, ErrorLog: errorLog,
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, failure error) { err = failure },
 		ModifyResponse: func(response *http.Response) error {
+			if err := outcome.ProveHTTP(method, response); err != nil {
+				return err
+			}
 			response.Header.Del(front.RequestID) // The proxy's own port repeats it.
 			if response.ContentLength < 0 {
 				// The relay would flush such a response from a timer that is due at once, which can crash the race detector (see pause.For).
@@ -116,7 +120,8 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 	return account == callers, statusOf(err).Err()
 }
 
-func rewrite(r *httputil.ProxyRequest) {
+func rewrite(method string, r *httputil.ProxyRequest) {
+	outcome.NameHTTP(method, r.Out.Header)
 	r.Out.URL.RawQuery = r.In.URL.RawQuery
 	for _, name := range []string{"Expect", "Upgrade", "Connection"} { // These are for the proxy's own port.
 		r.Out.Header.Del(name)

@@ -1,10 +1,11 @@
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
-import { isIP } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
-import { checkServerIdentity, type PeerCertificate } from "node:tls";
 import * as grpc from "@grpc/grpc-js";
 import type { IMessageType, PartialMessage } from "@protobuf-ts/runtime";
+import { Channels } from "./channels.js";
+import { encode, requireFields } from "./encoding.js";
+import { codeOf, failure, invalid } from "./errors.js";
 import { OneToken } from "./messages.js";
 
 export interface Options {
@@ -24,42 +25,23 @@ const readTries = 4;
 /** A write is tried for this long, and no try is saved this long after it was sent. */
 const writeMs = 60_000;
 
-export function failure(code: grpc.status, details: string, cause?: unknown): Error & { code: grpc.status } {
-  return Object.assign(new Error(`${code} ${grpc.status[code]}: ${details}`, { cause }), { code, details });
-}
+/** A node repeats this header. So an error without it is of the connection or of a balancer, which may have passed the call on. */
+const requestID = "x-request-id";
+const isFromNode = (error: unknown) => (error as grpc.ServiceError).metadata?.get(requestID).length > 0;
 
-const codeOf = (error: unknown) => (error as grpc.ServiceError).code;
+const isPrintable = (text: unknown) => typeof text === "string" && /^[ -~]+$/.test(text);
 const pause = (tries: number) => sleep(Math.random() * Math.min(20 * 4 ** tries, 1000));
-export const encoder = <T extends object>(type: IMessageType<T>) => (message: PartialMessage<T>) => Buffer.from(type.toBinary(type.create(message)));
-export const decoder = <T extends object>(type: IMessageType<T>) => (bytes: Buffer) => type.fromBinary(bytes);
-
-/** The encoder drops what it does not know, so a misplaced precondition, context or expiry would be left out of a write that is saved. */
-function refuseUnknownFields(type: IMessageType<any>, message: any, path = "the request"): void {
-  if (typeof message !== "object" || message instanceof Date) {
-    throw failure(grpc.status.INVALID_ARGUMENT, `${path} must be a ${type.typeName}; nothing was written`);
-  }
-  for (const [name, value] of Object.entries<any>(message)) {
-    if (value == null || name === "oneofKind") continue;
-    if (type.fields.some((field) => field.oneof === name)) {
-      refuseUnknownFields(type, value, path);
-      continue;
-    }
-    const field = type.fields.find((field) => field.localName === name);
-    if (!field) throw failure(grpc.status.INVALID_ARGUMENT, `${path} has "${name}", which is no field of ${type.typeName}; nothing was written`);
-    const inner = field.kind === "map" ? field.V : field;
-    if (inner.kind !== "message") continue;
-    for (const item of field.kind === "map" || field.repeat ? Object.values(value) : [value]) refuseUnknownFields(inner.T(), item, name);
-  }
-}
 
 function keyReader({ key, keyFile }: Options): () => string {
   if (!key === !keyFile) throw new Error("give the client either a key or a keyFile");
   let [secret, readAt] = [(key ?? readFileSync(keyFile!, "utf8")).trim(), performance.now()];
+  if (secret && !isPrintable(secret)) throw new Error("the key must be printable ASCII");
   return () => {
     if (keyFile && performance.now() - readAt > 1000) {
       readAt = performance.now();
       try {
-        secret = readFileSync(keyFile, "utf8").trim() || secret;
+        const next = readFileSync(keyFile, "utf8").trim();
+        if (isPrintable(next)) secret = next;
       } catch {} // The last key may still be good.
     }
     return secret;
@@ -68,25 +50,20 @@ function keyReader({ key, keyFile }: Options): () => string {
 
 /** Connection makes calls with the key, and tries them again where that is safe. */
 export class Connection {
-  readonly credentials: grpc.ChannelCredentials;
+  readonly channels: Channels;
+  /** For any client that is to make its calls under the key, on these channels. */
   readonly settings: grpc.ClientOptions;
-  readonly client: grpc.Client;
+  readonly #brief: grpc.Client;
+  readonly #streaming: grpc.Client;
   readonly #timeoutMs: number;
 
   constructor(options: Options) {
-    const [key, loopback] = [keyReader(options), /^(localhost|127(\.\d+){3}|\[::1\]):/.test(options.endpoint)];
+    requireFields(options, "the client's options", ["endpoint", "key", "keyFile", "ca", "plaintext", "timeoutMs"]);
+    const key = keyReader(options);
     this.#timeoutMs = options.timeoutMs ?? 5000;
-    const host = options.endpoint.replace(/:\d+$/, "").replace(/^\[|\]$/g, "");
-    // gRPC would send an IP address as the server's name, which TLS forbids. So it sends another, and the address is checked here.
-    const byAddress = isIP(host) ? { checkServerIdentity: (_: string, certificate: PeerCertificate) => checkServerIdentity(host, certificate) } : undefined;
-    const plaintext = options.plaintext ?? (loopback && !options.ca);
-    this.credentials = plaintext ? grpc.credentials.createInsecure() : grpc.credentials.createSsl(options.ca, null, null, byAddress);
-    this.settings = {
-      ...(byAddress && { "grpc.ssl_target_name_override": "pemba" }),
-      "grpc.service_config": JSON.stringify({ loadBalancingConfig: [{ round_robin: {} }], methodConfig: [] }),
-      "grpc.initial_reconnect_backoff_ms": 100,
-      "grpc.max_reconnect_backoff_ms": 1000,
-      "grpc.keepalive_time_ms": 10_000,
+    this.channels = new Channels(options);
+    const brief: grpc.ClientOptions = {
+      channelOverride: this.channels.main,
       interceptors: [(call, next) => new grpc.InterceptingCall(next(call), {
         start(metadata, listener, start) {
           metadata.set("authorization", `Bearer ${key()}`);
@@ -94,24 +71,38 @@ export class Connection {
         },
       })],
     };
-    this.client = new grpc.Client(options.endpoint, this.credentials, this.settings);
+    this.settings = { ...brief, callInvocationTransformer: this.channels.place };
+    this.#brief = new grpc.Client(options.endpoint, this.channels.credentials, brief);
+    this.#streaming = new grpc.Client(options.endpoint, this.channels.credentials, this.settings);
+  }
+
+  #requireOpen(): void {
+    if (this.channels.closed) throw failure(grpc.status.CANCELLED, "the client is closed");
+  }
+
+  /** Opens a stream, which takes requests that have been encoded. */
+  stream<Response extends object>(method: string, type: IMessageType<Response>): grpc.ClientDuplexStream<Buffer, Response> {
+    this.#requireOpen();
+    return this.#streaming.makeBidiStreamRequest(method, (bytes: Buffer) => bytes, (bytes) => type.fromBinary(bytes));
   }
 
   /** Makes one try, and returns all its responses. */
-  #try<Request extends object, Response extends object>(
-    method: string, types: [IMessageType<Request>, IMessageType<Response>], request: PartialMessage<Request>, headers: Record<string, string> = {},
-  ): Promise<Response[]> {
-    const metadata = new grpc.Metadata();
+  async #try<Response extends object>(method: string, request: Buffer, type: IMessageType<Response>, headers: Record<string, string> = {}): Promise<Response[]> {
+    this.#requireOpen();
+    const [metadata, options] = [new grpc.Metadata(), { deadline: Date.now() + this.#timeoutMs }];
     for (const [name, value] of Object.entries(headers)) metadata.set(name, value);
-    return this.client.makeServerStreamRequest(method, encoder(types[0]), decoder(types[1]), request, metadata, { deadline: Date.now() + this.#timeoutMs }).toArray();
+    const responses = await this.#brief.makeServerStreamRequest(method, () => request, (bytes) => type.fromBinary(bytes), request, metadata, options).toArray();
+    if (responses.length === 0) throw failure(grpc.status.UNAVAILABLE, "the call ended with no response");
+    return responses;
   }
 
   async read<Request extends object, Response extends object>(
     method: string, types: [IMessageType<Request>, IMessageType<Response>], request: PartialMessage<Request>,
   ): Promise<Response[]> {
+    const encoded = encode(types[0], request);
     for (let tries = 1; ; tries++) {
       try {
-        return await this.#try(method, types, request);
+        return await this.#try(method, encoded, types[1]);
       } catch (error) {
         if (codeOf(error) !== grpc.status.UNAVAILABLE || tries === readTries) throw error;
         await pause(tries);
@@ -119,18 +110,21 @@ export class Connection {
     }
   }
 
-  /** Applies a request once, and returns its token. */
-  async write<Request extends object>(method: string, type: IMessageType<Request>, request: PartialMessage<Request>, key: string = randomUUID()): Promise<string> {
-    refuseUnknownFields(type, request);
-    request = type.create(request); // The caller may change its own while the tries go on.
+  /** Applies a request once, and returns its token. It reports a refusal only if a node has refused every try. */
+  async write<Request extends object>(method: string, type: IMessageType<Request>, request: PartialMessage<Request>, key?: string): Promise<string> {
+    const encoded = encode(type, request);
+    key ??= randomUUID();
+    if (!isPrintable(key) || !key.trim()) throw invalid("an idempotency key must be a string of printable ASCII, and not blank");
+    this.#requireOpen();
     for (let tries = 1, end = performance.now() + writeMs; ; tries++) {
       try {
-        const [response] = await this.#try(method, [type, OneToken], request, { "idempotency-key": key, "pemba-not-after": `+${(Date.now() + writeMs) * 1000}` });
+        const headers = { "idempotency-key": key, "pemba-not-after": `+${(Date.now() + writeMs) * 1000}`, [requestID]: randomUUID() };
+        const [response] = await this.#try(method, encoded, OneToken, headers);
         return response.token!.token;
       } catch (error) {
-        const unsettled = [grpc.status.UNAVAILABLE, grpc.status.DEADLINE_EXCEEDED, grpc.status.CANCELLED, grpc.status.INTERNAL, grpc.status.UNKNOWN].includes(codeOf(error));
-        if (!unsettled && tries === 1) throw error;
-        if (!unsettled || performance.now() > end) { // A refusal speaks only for its own try.
+        const passing = [grpc.status.UNAVAILABLE, grpc.status.DEADLINE_EXCEEDED, grpc.status.CANCELLED, grpc.status.INTERNAL, grpc.status.UNKNOWN].includes(codeOf(error));
+        if (!passing && tries === 1 && isFromNode(error)) throw error; // A refusal speaks only for its own try.
+        if (!passing || this.channels.closed || performance.now() > end) {
           throw failure(grpc.status.UNAVAILABLE, `the write may or may not be saved; its last try got: ${(error as Error).message}`, error);
         }
         await pause(tries);

@@ -89,6 +89,13 @@ export const WatchChecksRequest = message<WatchChecksRequest>("WatchChecksReques
 export const WatchChecksResponse = message<WatchChecksResponse>("WatchChecksResponse", {
   checkedAt: token,
   changes: list(nested(message<CheckChange>("CheckChange", {
-    index: number, permissionship: number, error: nested(message("Status", { code: number, message: text })), missing: list(text),
+    index: number, permissionship: number, error: nested(message("Failure", { code: number, message: text })), missing: list(text),
   }))),
+});
+
+export const Status = message<{ code: number; message: string; details: { typeUrl: string; value: Uint8Array }[] }>("Status", {
+  code: number, message: text, details: list(nested(message("Any", { typeUrl: text, value: scalar(ScalarType.BYTES) }))),
+});
+export const ErrorInfo = message<{ reason: string; domain: string; metadata: { key: string; value: string }[] }>("ErrorInfo", {
+  reason: text, domain: text, metadata: list(nested(message("Entry", { key: text, value: text }))),
 });

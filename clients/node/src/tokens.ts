@@ -1,6 +1,10 @@
 import { v1 } from "@authzed/authzed-node";
+import { requireToken } from "./types.js";
 
-export const partsOf = (token = ""): string[] => (token === "" ? [] : token.split("."));
+export function partsOf(token?: string): string[] {
+  requireToken(token, "a token");
+  return token ? token.split(".") : [];
+}
 
 /** Returns a token that stands for all of some tokens. A node judges each, so they may come from anywhere. */
 export function join(...tokens: (string | undefined)[]): string {

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
+	"quillhouse.example/pemba/internal/client/outcome"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/succession"
@@ -238,8 +239,11 @@ func (g *Group) dial(addr, via string, received *atomic.Int64, more ...grpc.Dial
 	if g.config.Dial != nil {
 		options = append(options, grpc.WithContextDialer(g.config.Dial))
 	}
+	if g.isPlaintext(addr) { // A web proxy would see the key.
+		options = append(options, grpc.WithNoProxy())
+	}
 	options = append(options, grpc.WithChainUnaryInterceptor(confirmUnary), grpc.WithChainStreamInterceptor(confirmStream))
-	return grpc.NewClient("passthrough:///"+via, slices.Concat(options, more, g.config.DialOptions)...)
+	return grpc.NewClient("passthrough:///"+via, slices.Concat(options, outcome.DialOptions(), more, g.config.DialOptions)...)
 }
 
 type countingTransport struct {

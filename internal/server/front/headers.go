@@ -10,18 +10,15 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 	"google.golang.org/grpc/metadata"
+
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
-// RequestID is the header by which a caller names a call. The response repeats it, unless it is over maxRequestIDBytes.
-const (
-	RequestID         = "x-request-id"
-	maxRequestIDBytes = 256
-)
+// RequestID is the header that a response repeats. Clients know a node's answer by it.
+const RequestID = wire.RequestID
 
 // IsRequestID reports whether a value of that header is fit to repeat.
-func IsRequestID(id string) bool {
-	return id != "" && len(id) <= maxRequestIDBytes && httpguts.ValidHeaderFieldValue(id)
-}
+func IsRequestID(id string) bool { return wire.IsRequestID(id) }
 
 // echo completes the headers of a response, and its trailers, where SpiceDB's clients look.
 func (r *request) echo(block []byte) []byte {
