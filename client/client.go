@@ -49,8 +49,9 @@ type Config struct {
 type Client struct {
 	// router is under the present key.
 	router atomic.Pointer[router.Router]
-	// stopRereading, if there is a key file, returns once the routers of earlier keys are closed.
-	stopRereading func()
+	// stop ends the goroutines of tending, which close the routers of earlier keys.
+	stop    context.CancelFunc
+	tending sync.WaitGroup
 	// idleWaits holds empty waits, whose checks have ended.
 	idleWaits sync.Pool
 }
@@ -70,17 +71,19 @@ func New(config Config) (*Client, error) {
 	}
 	c := new(Client)
 	c.router.Store(group.Open("Bearer " + key))
+	var ctx context.Context
+	ctx, c.stop = context.WithCancel(context.Background())
+	c.tending.Go(func() { group.FollowWithoutKey(ctx) })
 	if config.KeyFile != "" {
-		c.stopRereading = c.rereadKey(group, config, key)
+		c.tending.Go(func() { c.rereadKey(ctx, group, config, key) })
 	}
 	return c, nil
 }
 
 // Close ends the client's connections. Calls in flight fail.
 func (c *Client) Close() {
-	if c.stopRereading != nil {
-		c.stopRereading()
-	}
+	c.stop()
+	c.tending.Wait()
 	c.router.Load().Close()
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"os"
 	"strings"
-	"sync"
 	"time"
 
 	"quillhouse.example/pemba/internal/client/router"
@@ -39,25 +38,17 @@ func (c *Config) readKey() (string, error) {
 }
 
 // rereadKey moves the client's new calls to each key that its file comes to hold. A file that cannot be read changes nothing.
-func (c *Client) rereadKey(group *router.Group, config Config, key string) (stop func()) {
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() {
-		for pause.For(ctx, rereadInterval) {
-			next, err := config.readKey()
-			if err != nil || next == key {
-				continue
-			}
-			key = next
-			old := c.router.Swap(group.Open("Bearer " + key))
-			running.Go(func() {
-				pause.For(ctx, oldKeyTime)
-				old.Close()
-			})
+func (c *Client) rereadKey(ctx context.Context, group *router.Group, config Config, key string) {
+	for pause.For(ctx, rereadInterval) {
+		next, err := config.readKey()
+		if err != nil || next == key {
+			continue
 		}
-	})
-	return func() {
-		cancel()
-		running.Wait()
+		key = next
+		old := c.router.Swap(group.Open("Bearer " + key))
+		c.tending.Go(func() {
+			pause.For(ctx, oldKeyTime)
+			old.Close()
+		})
 	}
 }

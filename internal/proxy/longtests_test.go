@@ -7,6 +7,7 @@ import (
 )
 
 var longTests = longtest.Only(
+	"TestAClientWhoseKeyHasLapsedStillTellsAnOldCopyFromItsCluster",
 	"TestALostRegionsChecksMoveFailNoneAndComeHome",
 	"TestANodeThatHasRefusedAKeyCarriesOutNothingUnderIt",
 	"TestASilentRegionsNodesAreFoundOutTogetherAndItsChecksGoToOwnersElsewhere",

@@ -104,6 +104,7 @@ func New(c Config) (*Proxy, error) {
 	p.setHealth(false)
 	p.tending.Go(p.watchHealth)
 	p.tending.Go(p.watchKeys)
+	p.tending.Go(func() { group.FollowWithoutKey(p.stopping) })
 	return p, nil
 }
 

@@ -54,7 +54,8 @@ const (
 	SecretHeader = "pemba-secret"
 	// ChallengeHeader may be on a health check, which needs no key.
 	ChallengeHeader = "pemba-challenge"
-	// ProofHeader answers that, beside HistoryHeader.
+	// ProofHeader answers that, beside HistoryHeader. On the health check itself it is a ClientProof,
+	// which asks for a greeting without SecretHeader.
 	ProofHeader = "pemba-proof"
 )
 
@@ -81,6 +82,9 @@ func (p Position) EpochOf(cluster string) (_ token.EpochID, ok bool) {
 	epoch, err := strconv.ParseUint(text, 16, 32)
 	return token.EpochID(epoch), err == nil && p.History == History(cluster, token.EpochID(epoch))
 }
+
+// ClientProof shows that whoever sends a challenge has been greeted by the cluster. No node's Proof equals it.
+func ClientProof(secret, challenge string) string { return Proof(secret, challenge, "client", "") }
 
 // Proof shows that whoever answers a challenge knows a secret, and is meant to be at an address.
 func Proof(secret, challenge, history, addr string) string {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/hmac"
 	"crypto/rand"
 	"fmt"
 	"net/http"
@@ -176,13 +177,30 @@ func (s *greeter) greetOverHTTP(ctx context.Context, request, response http.Head
 	return nil
 }
 
-// prove answers a call's challenge, if it has one.
+// prove answers a call's challenge, if it has one. It also greets a client that once had a key, and
+// now has none with which to learn the newest token.
 func (s *greeter) prove(ctx context.Context) error {
-	challenge := incoming{ctx}.Header(checkstream.ChallengeHeader)
+	header := incoming{ctx}.Header
+	challenge := header(checkstream.ChallengeHeader)
 	if challenge == "" || s.Replica.Cluster() == nil {
 		return nil
 	}
 	history := s.history()
 	proof := checkstream.Proof(s.proofSecret(), challenge, history, s.Replica.Routes().Self.API)
-	return grpc.SetHeader(ctx, metadata.Pairs(checkstream.HistoryHeader, history, checkstream.ProofHeader, proof))
+	md := metadata.Pairs(checkstream.HistoryHeader, history)
+	if s.canAnswer() && hmac.Equal([]byte(header(checkstream.ProofHeader)), []byte(checkstream.ClientProof(s.proofSecret(), challenge))) {
+		cluster := s.succession()
+		relation, err := s.relationTo(ctx, checkstream.ParsePosition(header(checkstream.PositionHeader)))
+		if err != nil {
+			return err
+		}
+		md = s.greeting(cluster, false, "")
+		md.Set(checkstream.RelationHeader, string(relation))
+		md.Delete(checkstream.SecretHeader) // The proof may have been overheard.
+		if s.history() != history {
+			return checkstream.ErrOtherHistory
+		}
+	}
+	md.Set(checkstream.ProofHeader, proof)
+	return grpc.SetHeader(ctx, md)
 }
