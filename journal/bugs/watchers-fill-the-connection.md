@@ -13,3 +13,5 @@ State: fixed.
 **Cost.** Through a balancer, or a name that is not the node's own address, the 51st lookup or export at once waits until another ends, or for a new link.
 
 **Tests.** `TestWatchesDoNotFillAConnectionStraightToANode` and `TestStreamsThatEndDoNotFillThatConnectionEither` fail without the fix, and so does "open streams leave room for a write" in Node.js.
+
+The fix made `TestNoWayPassesOffAPartOfAnAnswer` hang, since its proxy now has two links. A retry went to the second, whose reader slept in the test's slow connection. gRPC spins between a failed write and the failed read, so the simulated clock never woke that reader. The test's reset now ends the sleep. Its rate, its moment and its checks are unchanged.

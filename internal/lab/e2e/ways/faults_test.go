@@ -198,7 +198,7 @@ func TestNoWayPassesOffAPartOfAnAnswer(t *testing.T) {
 		whole := s.connect()
 		s.slow.Store(true)
 		time.AfterFunc(time.Second, func() {
-			s.reset.Store(true)
+			close(s.reset)
 			s.Nodes[0].Crash()
 		})
 		cut := 0

@@ -55,7 +55,8 @@ type scene struct {
 	reached atomic.Pointer[testcluster.Cluster]
 	alone   bool
 	// slow and reset are for nodeConn.
-	slow, reset atomic.Bool
+	slow  atomic.Bool
+	reset chan struct{}
 	// admin calls the last node.
 	admin *testcluster.Client
 	ways  []way
@@ -77,6 +78,7 @@ func simulate(t *testing.T, regions int, alone bool, test func(*scene)) {
 	testcluster.Simulate(t, s.options, func(t *testing.T, cluster *testcluster.Cluster) {
 		s.T, s.Cluster, s.admin = t, cluster, cluster.Nodes[len(cluster.Nodes)-1].Client()
 		s.reached.Store(cluster)
+		s.reset = make(chan struct{})
 		s.admin.MustWriteSchema(oldSchema)
 		s.token = s.admin.MustWrite(testcluster.Touch(grant)).GetToken()
 		test(s)
@@ -124,13 +126,19 @@ type nodeConn struct {
 func (c nodeConn) Read(into []byte) (int, error) {
 	const byteTime = 30 * time.Microsecond
 	n, err := c.Conn.Read(into[:min(len(into), 2<<10)])
-	if c.scene.slow.Load() && !c.scene.reset.Load() {
-		time.Sleep(time.Duration(n) * byteTime)
+	if c.scene.slow.Load() {
+		// A reset ends the wait. gRPC spins between a failed write and the failed read, and the simulated clock would stand still.
+		select {
+		case <-time.After(time.Duration(n) * byteTime):
+		case <-c.scene.reset:
+		}
 	}
-	if c.scene.reset.Load() {
+	select {
+	case <-c.scene.reset:
 		return 0, syscall.ECONNRESET
+	default:
+		return n, err
 	}
-	return n, err
 }
 
 // connect opens every way, and sees that each works.
