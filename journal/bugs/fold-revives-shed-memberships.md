@@ -8,8 +8,8 @@ Found by a reader of the code (a model), and shown on real processes by an indep
 
 **Cause.** A shedding raised an epoch, and then cleared the subjects' pages. A fold read the epoch and a user's links without the lock. If it began during the clearing, it saw the new epoch and the old links, and wrote those into the emptied graph. The revocation was ignored, since the graph kept no subjects then, and the later reading of subjects only added links. The record was saved, and copied to peers.
 
-**Fix.** A fold that has overlapped any part of a shedding is not installed. The saved skeleton has a new format, so a file that an earlier program wrote is thrown away with its changes, and neither program sends its file to the other.
+**Fix.** All work that is prepared outside the lock now takes a [ticket](../skeleton-upkeep.md#one-ticket) under it, and one function installs it unless a shedding has voided that. The saved skeleton has a new format, so a file that an earlier program wrote is thrown away with its changes, and neither program sends its file to the other.
 
 **Cost.** At its first start after the upgrade, a node reads its skeleton from the cell, or copies it from a node that has been upgraded already. A rollback does the same.
 
-**Test.** `TestAFoldThatOverlapsASheddingLeavesNoMembershipBehind` stops a fold at each of its steps, and lets it go on in the midst of a shedding. `TestTheFilesOfVersion7AreThrownAway` starts on files that version 7 wrote.
+**Test.** `TestNoWorkThatOverlapsASheddingLeavesAMembershipBehind` stops a fold, a read, an overlay, a sweep and a save at each of their steps, and lets each go on in the midst of a shedding. `TestTheFilesOfVersion7AreThrownAway` starts on files that version 7 wrote.

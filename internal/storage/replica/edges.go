@@ -34,6 +34,8 @@ type EdgeQuery struct {
 	Staged []store.ImportID
 	// Urgent has an import read without giving way to checks, on half of the cores.
 	Urgent bool
+	// MostReaders, unless it is zero, bounds the goroutines that read, each of which holds a page.
+	MostReaders int
 }
 
 // edgesRequest names kinds by their filters, so it depends on no plan.
@@ -60,6 +62,9 @@ func (r *Replica) EachEdge(ctx context.Context, q EdgeQuery, visit func([]list.E
 	count := runtime.GOMAXPROCS(0)
 	if q.Urgent || q.Staged != nil {
 		count = (count + 1) / 2
+	}
+	if q.MostReaders > 0 {
+		count = min(count, q.MostReaders)
 	}
 	for reader := range count {
 		var slots ident.SlotSet

@@ -33,6 +33,7 @@ const (
 var (
 	errStopped   = errors.New("changes are not being recorded")
 	errSlowDisk  = errors.New("the disk is too slow for them")
+	errPieceFull = errors.New("the piece is as large as a file may be")
 	errOvergrown = errors.New("they have outgrown what they belong to")
 )
 
@@ -327,16 +328,22 @@ func (c *Changes) noteWritten(ctx context.Context, p *piece, written header, sto
 	return nil
 }
 
-// readGap returns the changes that an earlier process had not written when it ended.
+// readGap returns the first file's worth of the changes that an earlier process had not written when it ended.
 func (c *changesConfig) readGap(ctx context.Context, after Stamp, through *replica.Snapshot) (*piece, error) {
 	p := newPiece(&replica.Snapshot{Revision: after.Revision}, through.Plan, nil)
 	p.through = through
-	return p, c.Log.Replay(ctx, after.Revision, through, func(record *list.Resolved) error {
-		if p.add(record, c.Keeps); len(p.body) > c.MaxBytes {
-			return errOvergrown
+	err := c.Log.Replay(ctx, after.Revision, through, func(record *list.Resolved) error {
+		if p.add(record, c.Keeps); len(p.body) < c.FileBytes {
+			return nil
 		}
-		return nil
+		// The piece is under the later plan, and its stamp says so.
+		p.through = &replica.Snapshot{Revision: record.Revision, SchemaRevision: through.SchemaRevision, Plan: through.Plan}
+		return errPieceFull
 	})
+	if errors.Is(err, errPieceFull) {
+		return p, nil
+	}
+	return p, err
 }
 
 func (c *changesConfig) file(end tuple.Revision) File {

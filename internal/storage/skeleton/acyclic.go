@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"quillhouse.example/pemba/internal/platform/branchless"
 	"quillhouse.example/pemba/internal/platform/hugepage"
 )
 
@@ -19,6 +20,14 @@ const (
 // or very long chain above them, and joins their connected parts.
 func (r *relabeller) settleAcyclic(c crew) {
 	r.crew = c
+	isNested := make([]bool, len(r.nodes))
+	for block := range isNested {
+		isNested[block] = r.entryPage(Vertex(block*BlockSize), Up).Load() != nil
+		r.pages += int(branchless.Bit(isNested[block]))
+	}
+	if r.chargeFor(new(climb)); r.isFull {
+		return
+	}
 	// Cores would queue to allocate pages one by one. A lone goroutine works beside checks, where a large block would stall those.
 	cutBytes := 0
 	if c.size > 1 {
@@ -27,7 +36,7 @@ func (r *relabeller) settleAcyclic(c crew) {
 	_ = c.each(len(r.nodes), func(pace func()) func(int) error {
 		var pages hugepage.Cutter[relabelled]
 		return func(block int) error {
-			if r.entryPage(Vertex(block*BlockSize), Up).Load() != nil {
+			if isNested[block] {
 				r.nodes[block] = (*[BlockSize]relabelled)(pages.Cut(nil, BlockSize, cutBytes))
 				pace()
 			}
@@ -60,7 +69,6 @@ func (r *relabeller) settleAcyclic(c crew) {
 // acyclicClimb is one goroutine's. Several may climb from the same group, and the one that sets its order settles it.
 type acyclicClimb struct {
 	*relabeller
-	scratch Scratch
 	// parents is a stack.
 	parents []Vertex
 	settled uint32
@@ -85,7 +93,7 @@ func (a *acyclicClimb) level(v Vertex, depth int) (level uint16, ok bool) {
 			a.parents = append(a.parents, parent)
 		}
 	}
-	a.eachEverPinned(&a.scratch, v, Up, addParent)
+	a.eachEverPinned(v, Up, addParent)
 	a.eachComing(v, Up, addParent)
 	for _, parent := range a.parents[start:] {
 		above, ok := a.level(parent, depth+1)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -15,8 +14,8 @@ import (
 )
 
 const (
-	// editBytes is what an edit without a condition takes.
-	editBytes = (editHeader + linkHeader) * wordBytes
+	// editBytes is what an edit takes, with its chain and without the text of a condition.
+	editBytes = (editHeader+linkHeader)*wordBytes + chainBytes
 	// A commit yields after each turnLinks edits, which take some 4 ms. On a node that has one thread and no time to spare,
 	// each yield can cost it 10 ms, while checks with fresh tokens do without the skeleton.
 	turnLinks = 1 << 15
@@ -39,8 +38,9 @@ type ahead struct {
 
 	// The follower's lock guards these. sizeBytes is its part of the graph's.
 	sizeBytes int
-	counts    [directions]int
-	expires   time.Time
+	// counts has its links, and recordBytes about what they will add to records.
+	counts, recordBytes [directions]int
+	expires             time.Time
 	// isLabelled is set once the labels allow for its nesting. Later relabellings then do too.
 	isLabelled bool
 }
@@ -89,7 +89,7 @@ func (f *follower) beginAhead(parts []store.ImportID) *ahead {
 	for _, k := range f.through.Plan.Kinds {
 		wanted = append(wanted, wantedLinks{k, allDirections})
 	}
-	a := &ahead{parts: parts, read: f.newRead(f.through.Revision, wanted), ready: make(chan struct{})}
+	a := &ahead{parts: parts, read: f.newRead(f.ticket(&f.premises.part[innerPart]), f.through.Revision, wanted), ready: make(chan struct{})}
 	f.aheads = append(f.aheads, a)
 	return a
 }
@@ -97,7 +97,7 @@ func (f *follower) beginAhead(parts []store.ImportID) *ahead {
 func (f *follower) loadAhead(a *ahead) error {
 	for _, table := range byResourceType(slices.Collect(maps.Keys(a.read.lanes))) {
 		query := replica.EdgeQuery{Revision: a.read.revision, Kinds: table, Staged: a.parts}
-		if err := f.keeper.config.Source.EachEdge(a.read.ctx, query, func(edges []list.Edge) error { return f.addAhead(a, edges) }); err != nil {
+		if err := f.keeper.eachEdge(a.read.ctx, query, func(edges []list.Edge) error { return f.addAhead(a, edges) }); err != nil {
 			return err
 		}
 	}
@@ -111,7 +111,7 @@ func (f *follower) addAhead(a *ahead, edges []list.Edge) error {
 	if err != nil {
 		return err
 	}
-	err = f.lockedFor(a.read, func() error {
+	err = f.install(a.read.ticket, func() error {
 		if f.resizeAhead(a, a.sizeBytes+a.count(edges)); !f.hasRoomAhead() {
 			return errFull
 		}
@@ -119,9 +119,6 @@ func (f *follower) addAhead(a *ahead, edges []list.Edge) error {
 	})
 	if err != nil {
 		return err
-	}
-	for i := range edges { // They would keep their whole page in memory.
-		edges[i].Caveat, edges[i].Context = strings.Clone(edges[i].Caveat), strings.Clone(edges[i].Context)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -136,12 +133,24 @@ func (a *ahead) count(edges []list.Edge) (sizeBytes int) {
 		for d := range directions {
 			if kept.Has(d) {
 				a.counts[d]++
+				a.recordBytes[d] += recordBytes(edges[i].Payload)
 				sizeBytes += stagedBytes(edges[i].Payload)
 			}
 		}
 	}
 	return sizeBytes
 }
+
+// recordBytes returns about what a link adds to a record.
+func recordBytes(p tuple.Payload) int {
+	if p == (tuple.Payload{}) {
+		return linkBytes
+	}
+	return linkWords(&Link{Payload: p}) * wordBytes
+}
+
+// editsBytes allows for the records too, since a slab of edits is freed only when all of them have been folded.
+func (a *ahead) editsBytes(d Direction) int { return a.counts[d]*editBytes + 2*a.recordBytes[d] }
 
 // stagedBytes allows for the slack of slices that double, and for the map of the links that have payloads.
 func stagedBytes(p tuple.Payload) int {
@@ -224,11 +233,11 @@ func (f *follower) takeAhead(parts []store.ImportID) *ahead {
 func (f *follower) applyAhead(a *ahead, rows *imported, revision tuple.Revision) (unread []wantedLinks, _ error) {
 	var edited DirectionSet
 	err := f.write(func() {
-		spareEdits := (f.keeper.config.MaxBytes - int(f.keeper.sizeBytes.Load())) / editBytes
-		if inner := a.counts[Down] + a.counts[Up]; inner == 0 || (inner <= spareEdits && len(f.reads[innerPart]) == 0) {
-			edited, spareEdits = edited.with(Down).with(Up), spareEdits-inner
+		spareBytes := f.keeper.config.MaxBytes - int(f.keeper.sizeBytes.Load())
+		if inner := a.editsBytes(Down) + a.editsBytes(Up); inner == 0 || (inner <= spareBytes && len(f.reads[innerPart]) == 0) {
+			edited, spareBytes = edited.with(Down).with(Up), spareBytes-inner
 		}
-		if a.counts[Member] == 0 || (a.counts[Member] <= spareEdits && !rows.large) {
+		if a.counts[Member] == 0 || (a.editsBytes(Member) <= spareBytes && !rows.large) {
 			edited = edited.with(Member)
 		}
 		f.graph.importing, f.lastImport = true, revision
@@ -243,12 +252,15 @@ func (f *follower) applyAhead(a *ahead, rows *imported, revision tuple.Revision)
 		return nil, err
 	}
 	err = f.locked(func() error {
-		if !edited.Has(Member) && f.keepsSubjects {
+		// An overlay stays until all of it has been written.
+		hasRoom := f.graph.Bytes+a.recordBytes[Member] <= withSlack(f.keeper.config.MaxBytes)
+		if !edited.Has(Member) && f.keepsSubjects && hasRoom {
 			f.overlay(a, revision)
+			edited = edited.with(Member)
 		} else {
 			f.resizeAhead(a, 0)
 		}
-		unread = f.tracks.lacking(rows.kinds, a.read.tracks, edited.with(Member))
+		unread = f.tracks.lacking(rows.kinds, a.read.tracks, edited)
 		f.keeper.readAhead.Add(1)
 		return f.checkSize()
 	})

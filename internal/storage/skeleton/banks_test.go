@@ -71,7 +71,6 @@ func TestAnAdditionKeepsTheEditsThatComeWhileItIsPrepared(t *testing.T) {
 	for i := range want {
 		want[i] = map[Edge]bool{}
 	}
-	a := new(blockAddition)
 	for round := range Edge(6) {
 		var staged stagedBlock
 		for i := range want {
@@ -83,18 +82,21 @@ func TestAnAdditionKeepsTheEditsThatComeWhileItIsPrepared(t *testing.T) {
 			}
 		}
 		staged.sort(func() {})
-		staged.copyInto(a, g.width)
-		a.prepare(g, first, Member)
+		a := g.beginBlock(first, Member)
+		if a.add(&staged, 1, 0); a.prepare(0) != BlockSize {
+			t.Fatal("the links are more than a piece")
+		}
 		for range 30 {
-			if i := random.IntN(BlockSize); a.added[i].Len() > 0 {
-				e := a.added[i].Plain.At(0)
+			if i := random.IntN(BlockSize); !a.added[i].isEmpty() {
+				_, e := splitPair(a.added[i].pairs[0])
 				g.edit(first+Vertex(i), Member, Edit{Link: Link{Edge: e}, remove: true}, 2)
 				delete(want[i], e)
 			}
 		}
-		if g.addBeneath(a, first, Member, 1); len(a.laidOut) == 0 || len(a.others) == 0 {
+		if g.installPiece(a); len(a.laidOut) == 0 || len(a.others) == 0 {
 			t.Fatalf("%d records were laid out, and %d were not", len(a.laidOut), len(a.others))
 		}
+		a.end()
 	}
 	liveWords, links := 0, 0
 	for i := range want {
@@ -130,7 +132,8 @@ func TestACrewGivesTheLevelsAndPartsThatOneGoroutineDoes(t *testing.T) {
 				g.edit(vertices[n], Up, Edit{Link: Link{Edge: g.Edge(0, vertices[parent])}}, 1)
 			}
 		}
-		alone, shared := g.newRelabeller(func() {}), g.newRelabeller(func() {})
+		f := followerOf(t, g)
+		alone, shared := f.newRelabeller(func() {}), f.newRelabeller(func() {})
 		shared.settleAcyclic(crew{4, func() func() { return func() {} }})
 		early := shared.count
 		alone.compute()

@@ -23,7 +23,7 @@ func FuzzDecodeBlocks(f *testing.F) {
 	encode := func(g *Graph, d *description) []byte {
 		var file bytes.Buffer
 		out := saved.NewEncoder(&file, "")
-		g.encodeBlocks(context.Background(), out, d, func() {})
+		g.encodeBlocks(context.Background(), out, d, nil, func() {})
 		must.Do(out.Finish())
 		return file.Bytes()
 	}

@@ -13,6 +13,9 @@ import (
 // A graph's shape says how many bits each of the two takes.
 type Edge uint64
 
+// pastEdges comes after every edge.
+const pastEdges Edge = 1 << edgeBits
+
 // Lane stands for a kind of relationship among those of one type and direction.
 type Lane uint32
 

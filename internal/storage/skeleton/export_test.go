@@ -31,7 +31,7 @@ func (k *Keeper) BrokenNestings() (broken int) {
 	defer f.mu.Unlock()
 	g := f.graph
 	for child := range Vertex(g.blocks * BlockSize) {
-		g.eachEver(&g.scratch, child, Up, func(parent Vertex) {
+		g.eachEver(child, Up, func(parent Vertex) {
 			if g.Label(parent) == 0 || !g.Label(parent).MayHold(g.Label(child)) {
 				broken++
 			}
@@ -46,6 +46,16 @@ func (k *Keeper) LimitNarrowGraphs(bits int) {
 	defer k.mu.Unlock()
 	k.laneBits = WordBits - bits
 }
+
+// LimitPieces gives the graphs that begin later pieces of so many bytes, unless that is zero.
+func (k *Keeper) LimitPieces(sizeBytes int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.pieceBytes = sizeBytes
+}
+
+// ChargedBytes returns what its work holds beside the graphs.
+func (k *Keeper) ChargedBytes() int { return int(k.chargedBytes.Load()) }
 
 // LinkBytes returns the width of the graph that serves.
 func (k *Keeper) LinkBytes() int { return int(k.published().graph.width) }
@@ -207,16 +217,18 @@ func (k *Keeper) FreeUnderReaders() {
 func (g *Graph) moveAndPoison(v Vertex, d Direction) {
 	move := func(c chain) {
 		if words, at := g.entry(c.vertex, c.direction); !at.IsInline() {
-			record, edits := g.splitChain(words, at, 0)
-			g.rewrite(c.vertex, c.direction, new(Scratch).Read(words, record, 0), edits)
+			r := rewriting{vertex: c.vertex, direction: c.direction}
+			g.replaceRecord(&r, r.draft(&builder{graph: g, time: g.expiredBy()}, words, at, false))
 		}
 	}
 	const fewChains = 64
 	p := partOf(d)
 	g.slabBytes = leastSlabWords * wordBytes // A slab may be made at each step.
-	if _, at := g.entry(v, d); at.edited() && len(g.chains) <= fewChains {
+	if _, at := g.entry(v, d); at.edited() && g.chains.count <= fewChains {
 		g.closeCurrent(&g.edits[p])
-		for _, c := range g.chains {
+		for range g.chains.count {
+			c := g.popChain()
+			g.pushChain(c)
 			move(c)
 		}
 	}
@@ -268,7 +280,7 @@ func (v View) reachedFrom(h *hub, first Vertex, d Direction) []Vertex {
 	reached := []Vertex{first}
 	for i := 0; i < len(reached); i++ {
 		words, at := r.Entry(reached[i], d)
-		h.eachNext(v.Graph, new(Scratch).Read(words, at, v.Revision), d, func(next Vertex) {
+		h.eachNext(v.Graph, new(Scratch).Read(words, at, v.Revision).Plain, d, func(next Vertex) {
 			if !slices.Contains(reached, next) {
 				reached = append(reached, next)
 			}

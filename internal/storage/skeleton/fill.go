@@ -2,10 +2,11 @@ package skeleton
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -24,12 +25,12 @@ type loader struct {
 	part     part
 	read     *read
 
-	queues      [stripeCount]stripeQueue
+	queues [stripeCount]stripeQueue
+	// queuedBytes also counts the links that are being written.
 	queuedBytes atomic.Int64
 	// turns counts the stripes that have had theirs.
 	turns atomic.Int64
-	// additions holds blockAdditions, and garbageShare is the graph's, as of the last of those.
-	additions    sync.Pool
+	// garbageShare is the graph's, as of the last piece.
 	garbageShare atomic.Int64
 
 	mu sync.Mutex // Guards these.
@@ -41,11 +42,19 @@ type loader struct {
 	wrote bool
 }
 
-func (l *loader) locked(step func() error) error { return l.follower.lockedInTurn(l.read, step) }
+func newLoader(f *follower, p part, r *read) *loader {
+	l := &loader{follower: f, part: p, read: r}
+	for i := range l.queues {
+		l.queues[i].writing = semaphore.NewWeighted(1)
+	}
+	return l
+}
+
+func (l *loader) install(step func() error) error { return l.follower.install(l.read.ticket, step) }
 
 // crew returns as many goroutines as the read's source has.
 func (l *loader) crew() crew {
-	size := runtime.GOMAXPROCS(0)
+	size := workers(l.follower.keeper.config.MaxBytes)
 	if l.read.imported {
 		size = (size + 1) / 2
 	}
@@ -121,7 +130,7 @@ func (f *follower) number(r *read, edges []list.Edge, by growth, pace func()) (_
 			if k := some[i/2].Kind; v == 0 && err == nil {
 				t := [...]*plan.Type{k.Relation.Type, k.Subject}[i%2]
 				if v = g.tryIntern(t, id, &added); v == 0 {
-					err = f.lockedInTurn(r, func() (err error) {
+					err = f.install(r.ticket, func() (err error) {
 						v, err = g.intern(t, id)
 						return cmp.Or(err, f.countAdded(&added))
 					})
@@ -143,13 +152,13 @@ func (f *follower) number(r *read, edges []list.Edge, by growth, pace func()) (_
 // countAdded is the writer's. It moves to the graph what has been added beside it, and fails if that has filled the budget.
 func (f *follower) countAdded(added *Usage) error {
 	f.graph.Objects, f.graph.Bytes, *added = f.graph.Objects+added.Objects, f.graph.Bytes+added.Bytes, Usage{}
-	return f.checkRoom()
+	return f.checkRoom(f.keeper.config.MaxBytes)
 }
 
-// checkRoom fails a read that has filled the budget.
-func (f *follower) checkRoom() error {
+// checkRoom fails a read that has filled a budget.
+func (f *follower) checkRoom(maxBytes int) error {
 	f.reserve(f.graph.Bytes)
-	if f.graph.Bytes > f.keeper.config.MaxBytes || len(f.graph.slabs) > fullSlabs {
+	if f.graph.Bytes > maxBytes || len(f.graph.slabs) > fullSlabs {
 		return errFull
 	}
 	return nil
@@ -173,10 +182,12 @@ func (l *loader) writeNextStripe(pace func()) error {
 
 func (l *loader) writeStripe(stripe int, pace func()) (err error) {
 	queue := &l.queues[stripe]
-	queue.writing.Lock()
-	defer queue.writing.Unlock()
+	if err := queue.writing.Acquire(l.read.ctx, 1); err != nil {
+		return err
+	}
+	defer queue.writing.Release(1)
 	chunks, sizeBytes := queue.take()
-	l.queuedBytes.Add(-int64(sizeBytes))
+	defer l.queuedBytes.Add(-int64(sizeBytes))
 	var staged stagedLinks
 	for i := 0; i < len(chunks) && sizeBytes > 0; i++ {
 		staged.addAll(chunks[i], stripeCount)
@@ -194,43 +205,39 @@ func (l *loader) write(staged stagedLinks, first, stride int, pace func()) error
 			if block == nil || partOf(d) != l.part || block[d].isEmpty() {
 				continue
 			}
-			if err := l.writeBlock(Vertex((first+i*stride)*BlockSize), d, &block[d]); err != nil {
+			if err := l.writeBlock(Vertex((first+i*stride)*BlockSize), d, &block[d], pace); err != nil {
 				return err
 			}
-			pace()
 		}
 	}
 	return nil
 }
 
-func (l *loader) writeBlock(first Vertex, d Direction, links *stagedBlock) error {
-	f, g := l.follower, l.follower.graph
-	a := l.additions.Get().(*blockAddition)
-	defer l.additions.Put(a)
-	links.copyInto(a, g.width)
-	f.rewritingOf(first).Lock()
-	defer f.rewritingOf(first).Unlock()
-	pin := g.readers.Pin()
-	defer pin.Release()
-	a.garbageShare = int(l.garbageShare.Load())
-	a.prepare(g, first, d)
-	return l.locked(func() error {
+func (l *loader) writeBlock(first Vertex, d Direction, links *stagedBlock, pace func()) error {
+	g := l.follower.graph
+	a := g.beginBlock(first, d)
+	defer a.end()
+	a.add(links, l.read.revision, int(l.garbageShare.Load()))
+	before := func() {
 		if l.read.imported { // An import's links would mislead readers of the snapshots before it.
 			g.raiseOldest(l.part, l.read.revision)
 		}
-		g.addBeneath(a, first, d, l.read.revision)
+	}
+	after := func() error {
 		l.garbageShare.Store(int64(g.garbageShare()))
 		l.wrote = true
 		return l.checkSize()
-	})
+	}
+	return l.follower.rewriteBlock(l.read.ticket, a, before, after, pace)
 }
 
-// checkSize lets an overlay pass, which takes more room than the records that replace it.
+// checkSize allows an overlay the budget's slack, since it takes more room than the records that replace it.
 func (l *loader) checkSize() error {
-	if l.read.overlaid != nil && len(l.follower.graph.slabs) <= fullSlabs {
-		return nil
+	maxBytes := l.follower.keeper.config.MaxBytes
+	if l.read.overlaid != nil {
+		maxBytes = withSlack(maxBytes)
 	}
-	return l.follower.checkRoom()
+	return l.follower.checkRoom(maxBytes)
 }
 
 // pacer does not give way to checks if the read is urgent, or on a node that has no skeleton yet.
@@ -258,9 +265,9 @@ func (l *loader) finish() error {
 		if err := l.relabel(pace); err != nil {
 			return err
 		}
-		return l.locked(l.checkSize) // Labels may be a fifth of what groups take.
+		return l.install(l.checkSize) // Labels may be a fifth of what groups take.
 	}
-	err := l.locked(func() error {
+	err := l.install(func() error {
 		for _, n := range l.nestings {
 			f.graph.noteNesting(n.parent, n.child)
 		}

@@ -3,7 +3,6 @@ package skeleton
 import (
 	"cmp"
 	"context"
-	"errors"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,7 +14,6 @@ import (
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -25,13 +23,9 @@ import (
 const (
 	// sliceLinks is about the most that is done at once under the lock that the log needs: some 100 µs.
 	sliceLinks = 2048
-	// changeBytes is about what a change in the backlog takes.
-	changeBytes = 128
 	// ImportWait is how long the log's records wait behind an import. No check may be answered at an older snapshot.
 	ImportWait = 5 * time.Second
 )
-
-var errBehind = errors.New("it has fallen too far behind the log")
 
 // follower is one graph's way through the log.
 //
@@ -62,17 +56,21 @@ type follower struct {
 	wakeReader [parts]chan struct{}
 
 	// The keeper's lock guards these. While behind is set, the log only adds to the backlog.
-	behind       bool
-	backlog      []batch
-	backlogBytes int
+	behind  bool
+	backlog []batch
+	// backlogCharge is also for the batch that is being applied.
+	backlogCharge charge
 
 	// One of rewriting is held to replace a record, from before it is read. It is taken before mu.
 	rewriting [256]sync.Mutex
+	// rewritingLarge is held as well for a record that is larger than a piece. It is taken between the two.
+	rewritingLarge sync.Mutex
 	// relabelling is held from the beginning of a relabelling to its end. It is taken before mu.
 	relabelling *semaphore.Weighted
 
-	mu      sync.Mutex // Guards the rest, and writing to the graph.
-	through *replica.Snapshot
+	mu       sync.Mutex // Guards the rest, and writing to the graph.
+	through  *replica.Snapshot
+	premises premises
 	// applying is set while some of the changes after through have been made, so that no track may begin.
 	applying bool
 	// restored is set if the graph came from the file. While replaying is set, it is exact for no snapshot.
@@ -105,6 +103,8 @@ type batch struct {
 	// imported is set if the last record is an import that may concern the graph.
 	imported *imported
 	replans  bool
+	// sizeBytes is what it has been charged in the backlog.
+	sizeBytes int
 }
 
 type imported struct {
@@ -127,6 +127,7 @@ type stamped struct {
 func newFollower(ctx context.Context, k *Keeper, head *replica.Snapshot, omitted omissions) *follower {
 	f := &follower{keeper: k, began: time.Now(), wake: make(chan struct{}, 1), through: head, omitted: omitted, cut: map[string]bool{}}
 	f.cluttered, f.relabelling = make(chan *replica.Snapshot, 1), semaphore.NewWeighted(1)
+	f.backlogCharge.keeper = k
 	f.ctx, f.end = context.WithCancelCause(ctx)
 	for p := range parts {
 		f.wakeReader[p] = make(chan struct{}, 1)
@@ -140,7 +141,7 @@ func (f *follower) beginGraph() {
 	k := f.keeper
 	s := shapeFor(k.numbers, max(laneBitsFor(f.wanted, f.mayKeepSubjects()), k.laneBits), k.config.MaxBytes)
 	s.BankBits = cmp.Or(k.bankBits, bankBitsFor(min(k.numbers, k.config.MaxBytes/objectBytes), len(f.wanted.Plan.Types)))
-	f.tracks, f.graph = newTracks(s.LaneBits), newGraph(f.through.Revision, s, k.config.MaxBytes, k.config.MaxObjects)
+	f.tracks, f.graph = newTracks(s.LaneBits), k.newGraph(f.through.Revision, s)
 	f.extendPart(innerPart, nil)
 	f.relayOut()
 	f.publish()
@@ -171,12 +172,8 @@ func (f *follower) write(step func()) error {
 
 // follow takes the log's next batch, and does not keep its changes. The caller holds the keeper's lock.
 func (f *follower) follow(b batch) error {
-	if f.backlogBytes > f.keeper.config.MaxBytes {
-		return errBehind
-	}
 	if f.behind || b.imported != nil || len(b.changes) > sliceLinks {
-		f.postpone(b)
-		return nil
+		return f.postpone(b)
 	}
 	return f.locked(func() error {
 		if err := f.apply(b.changes, allDirections); err != nil {
@@ -185,18 +182,6 @@ func (f *follower) follow(b batch) error {
 		f.advance(b.head)
 		return nil
 	})
-}
-
-// postpone adds to the backlog. Plain batches are joined, since each one that is published wakes all the checks that wait.
-func (f *follower) postpone(b batch) {
-	f.behind, f.backlogBytes = true, f.backlogBytes+len(b.changes)*changeBytes
-	if last := len(f.backlog) - 1; last >= 0 && f.backlog[last].isPlain() && b.isPlain() {
-		f.backlog[last].changes, f.backlog[last].head = append(f.backlog[last].changes, b.changes...), b.head
-	} else {
-		b.changes = slices.Clone(b.changes)
-		f.backlog = append(f.backlog, b)
-	}
-	pause.Wake(f.wake)
 }
 
 // apply makes changes whose kinds are of the layout's plan, in some directions.
@@ -266,7 +251,10 @@ func (f *follower) replan(old *plan.Plan) {
 }
 
 // relayOut makes the layout follow a change of the tracks.
-func (f *follower) relayOut() { f.layout = f.wanted.over(&f.tracks, f.graph.subjectEpoch.Load()) }
+func (f *follower) relayOut() {
+	f.premises.layout.void()
+	f.layout = f.wanted.over(&f.tracks, f.graph.subjectEpoch.Load())
+}
 
 // reveal is relayOut, for readers too. It may be called while later changes are being made.
 func (f *follower) reveal() {
@@ -289,7 +277,8 @@ func (f *follower) replace(next *published) {
 
 // reserve tells the keeper what the graph takes.
 func (f *follower) reserve(sizeBytes int) {
-	f.keeper.config.Reserve(int(f.keeper.sizeBytes.Add(int64(sizeBytes - f.reservedBytes))))
+	f.keeper.sizeBytes.Add(int64(sizeBytes - f.reservedBytes))
+	f.keeper.reserve()
 	f.reservedBytes = sizeBytes
 }
 
@@ -308,11 +297,7 @@ func (f *follower) checkSize() error {
 
 // catchUp works through the backlog.
 func (f *follower) catchUp() error {
-	for {
-		b, ok := f.nextBatch()
-		if !ok {
-			return nil
-		}
+	for b, ok := f.nextBatch(0); ok; b, ok = f.nextBatch(b.sizeBytes) {
 		f.mu.Lock()
 		f.applying = true
 		f.mu.Unlock()
@@ -338,19 +323,7 @@ func (f *follower) catchUp() error {
 			return err
 		}
 	}
-}
-
-func (f *follower) nextBatch() (b batch, ok bool) {
-	f.keeper.mu.Lock()
-	defer f.keeper.mu.Unlock()
-	if f.behind = len(f.backlog) > 0; !f.behind {
-		f.backlog = nil
-		f.committing.Store(false)
-		return b, false
-	}
-	b, f.backlog[0], f.backlog = f.backlog[0], batch{}, f.backlog[1:]
-	f.backlogBytes -= len(b.changes) * changeBytes
-	return b, true
+	return nil
 }
 
 func (f *follower) applyAll(changes []stamped, in DirectionSet) error {
@@ -406,17 +379,18 @@ func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread 
 	ctx, cancel := context.WithDeadline(f.ctx, rows.at.Add(ImportWait))
 	defer cancel()
 	made := map[*plan.Kind]DirectionSet{}
+	var foldedBytes atomic.Int64 // Their records will be there beside the edits for a time.
 	for _, table := range byResourceType(kinds) {
 		query := replica.EdgeQuery{Revision: revision, Kinds: table, Imported: true, Urgent: true}
-		err := f.keeper.config.Source.EachEdge(ctx, query, func(edges []list.Edge) error {
-			changes := make([]stamped, len(edges))
+		err := f.keeper.eachEdge(ctx, query, func(edges []list.Edge) error {
+			changes, sizeBytes := make([]stamped, len(edges)), 0
 			for i, e := range edges {
-				changes[i] = stamped{Edge: e, revision: revision}
+				changes[i], sizeBytes = stamped{Edge: e, revision: revision}, sizeBytes+2*recordBytes(e.Payload)
 			}
 			if err := f.applyAll(changes, quick); err != nil {
 				f.end(err)
 			}
-			if int(f.keeper.sizeBytes.Load()) > f.keeper.config.MaxBytes {
+			if int(f.keeper.sizeBytes.Load()+foldedBytes.Add(int64(sizeBytes))) > f.keeper.config.MaxBytes {
 				return errFull // A read takes a tenth of the room that edits do.
 			}
 			return ctx.Err()

@@ -111,7 +111,9 @@ type Graph struct {
 	table   atomic.Pointer[SlabTable]
 	// oldest is the first revision that each part is exact for. It rises before any later change gets into a record.
 	oldest [parts]atomic.Uint64
-	// subjectEpoch rises before subjects are dropped, and after.
+	// oldestTime is that of the oldest snapshot. It rises after the revisions do.
+	oldestTime atomic.Int64
+	// subjectEpoch rises before subjects are dropped. It is for views: the writer's own work has tickets.
 	subjectEpoch atomic.Uint64
 	// labelEpoch is odd while the labels may be wrong, and changes whenever one that a reader may rely on does.
 	labelEpoch    atomic.Uint64
@@ -138,19 +140,17 @@ type Graph struct {
 	idCutter     hugepage.Cutter[ident.ID]
 	entryCutters [parts]hugepage.Cutter[entries]
 	labelCutter  hugepage.Cutter[labelPage]
-	oldestTime   tuple.Time
 	// blocks is above the index of every block. Some below it may not have been made.
 	blocks, maxBlocks int
 	// subjectBlocks counts those that have no entries down. Their types have had no relations, so their objects are only subjects.
 	subjectBlocks int
 	Usage
-	// chains lists the vertices that have edits. spareChains is empty, and has the memory of the last fold's list.
-	chains, spareChains []chain
+	// chains lists the vertices that have edits.
+	chains chainQueue
 	labelling
 	// While importing is set, the nesting edges of new edits are only gathered. No reader can see those, unlike a read's.
 	importing bool
 	imported  []nesting
-	scratch   Scratch
 	// later is room for the edits of one chain.
 	later []Entry
 }
@@ -169,13 +169,6 @@ func (u *Usage) count(d Direction, links int) {
 	}
 }
 
-type chain struct {
-	vertex    Vertex
-	direction Direction
-	// first is the revision of its oldest edit.
-	first tuple.Revision
-}
-
 func newGraph(at tuple.Revision, s shape, maxBytes, maxObjects int) *Graph {
 	g := &Graph{vertexBits: uint(s.VertexBits), lastVertex: 1<<s.VertexBits - 1, width: s.width(), blocks: 1}
 	g.bankBits, g.banks = uint(s.BankBits), make([]bank, 1<<s.BankBits)
@@ -183,7 +176,7 @@ func newGraph(at tuple.Revision, s shape, maxBytes, maxObjects int) *Graph {
 		g.banks[i].free, g.banks[i].mixed, g.banks[i].blocks = map[string]*span{}, map[string]int{}, 1
 	}
 	g.maxBytes, g.blockBytes = maxBytes, min(maxBytes/slabShare, hugepage.BlockBytes)
-	g.slabBytes = g.blockBytes
+	g.slabBytes, g.pieceBytes = g.blockBytes, pieceBytes
 	g.maxBlocks = min(1<<max(0, s.VertexBits-blockBits), shelves*shelfSize-1) // The number after the last must not wrap round.
 	if maxObjects > 0 {
 		g.maxBlocks = min(g.maxBlocks, 1+maxObjects/BlockSize)
@@ -371,7 +364,6 @@ func (g *Graph) change(from Vertex, d Direction, e Edit, revision tuple.Revision
 // dropSubjects drops all links of the member direction.
 func (g *Graph) dropSubjects() {
 	g.subjectEpoch.Add(1)
-	defer g.subjectEpoch.Add(1) // A fold that has read the epoch meanwhile may have read old links too.
 	for b := range g.blocks {
 		if invariants.Enabled {
 			g.interleave()

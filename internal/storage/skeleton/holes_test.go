@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"testing"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -24,14 +25,15 @@ type churn struct {
 	*Graph
 	random   *rand.Rand
 	revision tuple.Revision
-	scratch  Scratch
+	folding  folding
 }
 
 const churnedVertices = 500
 
-func newChurn() *churn {
+func newChurn(t *testing.T) *churn {
 	c := &churn{Graph: newGraph(0, shape{VertexBits: 24, LaneBits: 8}, 32<<20, 0), random: rand.New(rand.NewPCG(1, 2))}
 	c.addBlock(0)
+	c.folding = folding{follower: followerOf(t, c.Graph), builder: builder{graph: c.Graph}, due: make([]chain, 0, Overlap)}
 	return c
 }
 
@@ -42,15 +44,18 @@ func (c *churn) second(payload tuple.Payload) {
 		c.revision++
 		c.edit(Vertex(BlockSize+from), Down, Edit{Link: Link{Edge(1 + c.random.IntN(4+from/4)), payload}, remove: c.random.IntN(2) == 0}, c.revision)
 	}
-	for _, each := range c.forget(before, 0) {
-		folding := c.prepareFold(&c.scratch, each, before)
-		c.fold(&folding)
-		c.scratch.Reset()
+	c.forget(before, 0)
+	c.folding.through[innerPart], c.folding.left = before, c.chains.count
+	for c.folding.left > 0 {
+		c.folding.takeDue()
+		for _, each := range c.folding.due {
+			must.Do(c.folding.foldChain(each))
+		}
 	}
 }
 
 func TestSteadyEditsAllocateNextToNothingAndFillTheirOwnHoles(t *testing.T) {
-	c := newChurn()
+	c := newChurn(t)
 	for range 200 {
 		c.second(tuple.Payload{})
 	}
@@ -72,7 +77,7 @@ func TestSteadyEditsAllocateNextToNothingAndFillTheirOwnHoles(t *testing.T) {
 }
 
 func TestTheTextOfAConditionOutlastsItsReading(t *testing.T) {
-	c, want := newChurn(), tuple.Payload{Caveat: "weekday", Context: `{"day": 3}`}
+	c, want := newChurn(t), tuple.Payload{Caveat: "weekday", Context: `{"day": 3}`}
 	var kept []tuple.Payload
 	for second := range 100 {
 		if second%10 == 0 {

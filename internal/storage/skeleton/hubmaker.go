@@ -62,7 +62,7 @@ func (m *hubMaker) gather(h *hub, d Direction) (links int) {
 		words, at := m.Entry(m.groups[i].Vertex, d)
 		if first := int32(len(m.links)); links+at.Weight(words) <= hubLinks {
 			links += at.Weight(words)
-			h.eachNext(m.Graph, m.scratch.Read(words, at, m.Revision), d, m.link)
+			h.eachNext(m.Graph, m.scratch.readUnguarded(words, at, m.Revision), d, m.link)
 			m.groups[i].first, m.groups[i].next, m.groups[i].end = first, first, int32(len(m.links))
 			m.scratch.Reset()
 		}

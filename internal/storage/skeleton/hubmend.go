@@ -91,15 +91,15 @@ func (m *mender) settle(first doubt) (unsettled uint64) {
 func (m *mender) eachCell(from *hubCell, d Direction, visit func(*hubCell)) {
 	words, at := m.entry(from.group, d)
 	if m.links -= 1 + at.Weight(words); m.links >= 0 {
-		m.hub.eachNext(m.Graph, m.hubs.scratch.Read(words, at, m.revision), d, func(next Vertex) { visit(m.hub.sides[m.side].cell(next)) })
+		m.hub.eachNext(m.Graph, m.hubs.scratch.readUnguarded(words, at, m.revision), d, func(next Vertex) { visit(m.hub.sides[m.side].cell(next)) })
 		m.hubs.scratch.Reset()
 	}
 }
 
-// eachNext visits the groups of a hub's set that those of a group's links lead to which have no payloads.
-func (h *hub) eachNext(g *Graph, links Links, d Direction, visit func(Vertex)) {
+// eachNext visits the groups of a hub's set that a group's plain links lead to.
+func (h *hub) eachNext(g *Graph, links Edges, d Direction, visit func(Vertex)) {
 	moves := h.layout.Sets[h.set].Moves[d]
-	for e := range links.Plain.All {
+	for e := range links.All {
 		if slices.Contains(moves.Along(g.Lane(e)), h.set) {
 			visit(g.Target(e))
 		}

@@ -149,10 +149,12 @@ func (f *follower) replaceHub(place *hubPlace) error {
 	defer place.isDue.Store(false)
 	g, made := f.graph, new(hub)
 	var at View
+	var t ticket
 	err := f.locked(func() error {
 		// While changes are being applied, some cuts have passed already.
 		if made.set, made.centres = place.nextCentres(f.layout); made.centres != nil && !f.applying {
 			at, g.hubs.cuts = View{Graph: g, Layout: f.layout, Revision: f.through.Revision}, []nesting{}
+			t = f.ticket(&f.premises.layout)
 		}
 		return nil
 	})
@@ -165,8 +167,8 @@ func (f *follower) replaceHub(place *hubPlace) error {
 	f.keeper.yield()
 	links := int64(made.links)
 	place.price.Store(min(max(priceGrowth*place.price.Load(), leastLinkPrice*links), mostLinkPrice*links))
-	return f.locked(func() error {
-		if !at.Exact() || f.layout != at.Layout {
+	put := func(isRight bool) {
+		if !isRight { // It still shows what the next will cost.
 			made.live.Store(0)
 		}
 		for _, cut := range g.hubs.cuts {
@@ -178,8 +180,11 @@ func (f *follower) replaceHub(place *hubPlace) error {
 		g.putHub(place, made)
 		g.limitHubs(f.keeper.config.MaxBytes)
 		f.reserve(g.Bytes)
+	}
+	if f.install(t, func() error { put(at.Exact()); return nil }) == nil {
 		return nil
-	})
+	}
+	return f.write(func() { put(false) })
 }
 
 // putHub replaces a place's hub. Either may be nil.

@@ -1,6 +1,7 @@
 package skeleton
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -73,10 +74,10 @@ type Keeper struct {
 	// replaced is notified whenever a follower publishes, or is dropped.
 	replaced pause.Signal
 	wake     chan struct{}
-	// sizeBytes is the sum of the followers'.
-	sizeBytes atomic.Int64
-	saves     atomic.Int64
-	readAhead atomic.Int64
+	// sizeBytes is the sum of the followers' graphs, and chargedBytes that of all charges.
+	sizeBytes, chargedBytes atomic.Int64
+	saves                   atomic.Int64
+	readAhead               atomic.Int64
 	// unsaved records the log's changes since the last save.
 	unsaved *saved.Changes
 	// yield is called between the slices of a flood, and of other work that must not give way to checks.
@@ -92,8 +93,8 @@ type Keeper struct {
 	changes []stamped
 	// omitted is what has not fitted under the head's plan.
 	omitted omissions
-	// The next graph has at least so many numbers. Only tests set the least bits of its lanes, and those of its banks.
-	numbers, laneBits, bankBits int
+	// The next graph has at least so many numbers. Only tests set the least bits of its lanes, those of its banks, and the size of its pieces.
+	numbers, laneBits, bankBits, pieceBytes int
 	// failingSince is when the attempts that have all failed began. No other begins before retryAt.
 	failingSince, retryAt time.Time
 	// copyable is set if a peer's file is to be tried before the next graph, and copiedAt is when that was last done.
@@ -132,6 +133,12 @@ func NewKeeper(config Config) *Keeper {
 		config.Peers.ShareSaved(FileName, k.writeCopy)
 	}
 	return k
+}
+
+// eachEdge reads with no more goroutines than the budget has room for.
+func (k *Keeper) eachEdge(ctx context.Context, q replica.EdgeQuery, visit func([]list.Edge) error) error {
+	q.MostReaders = workers(k.config.MaxBytes)
+	return k.config.Source.EachEdge(ctx, q, visit)
 }
 
 func (k *Keeper) published() *published {
@@ -243,6 +250,8 @@ func (k *Keeper) drop(f *follower, cause error) {
 	} else {
 		k.serving.Store(nil)
 	}
+	f.backlog = nil
+	f.backlogCharge.release()
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.replace(nil)
@@ -356,6 +365,12 @@ func (k *Keeper) begin(ctx context.Context, hasTurn bool) *follower {
 	f.beginGraph()
 	k.add(f)
 	return f
+}
+
+func (k *Keeper) newGraph(at tuple.Revision, s shape) *Graph {
+	g := newGraph(at, s, k.config.MaxBytes, k.config.MaxObjects)
+	g.pieceBytes = cmp.Or(k.pieceBytes, g.pieceBytes)
+	return g
 }
 
 // add has a follower told of the log. The caller holds k.mu.

@@ -29,20 +29,22 @@ func (f *follower) labelAhead(a *ahead) error {
 
 // labelTouched ends a relabelling of the hierarchies that some edges lie in. It calls installed as the writer, unless they are too large.
 func (f *follower) labelTouched(r *relabeller, edges []nesting, installed func()) error {
+	defer r.charge.release()
 	fits := r.computeTouched(edges)
-	return cmp.Or(f.installNew(r, r.pace), f.write(func() {
+	return unlessOvertaken(cmp.Or(f.installNew(r, r.pace), f.install(r.ticket, func() error {
 		if r.endTouched(fits) {
 			installed()
 			f.publish()
 		}
-	}))
+		return nil
+	})))
 }
 
 // beginLabelAhead waits until no import is being applied. It returns nil if inner links are being read, which ends with new labels.
 func (f *follower) beginLabelAhead(a *ahead) (r *relabeller, err error) {
 	for {
 		isApplying := false
-		err = f.lockedFor(a.read, func() error {
+		err = f.install(a.read.ticket, func() error {
 			if isApplying = f.applying; f.mayRelabel() {
 				r = f.beginRelabel(f.pacer(false))
 				r.coming = append(r.coming, a.links)
@@ -100,7 +102,8 @@ func (f *follower) labelImport() error {
 			edges = g.passLabelled(edges)
 		}
 		if len(edges) > sliceLinks {
-			r, g.sinceRelabel = g.newRelabeller(runtime.Gosched), nil
+			f.premises.labels.void()
+			r, g.sinceRelabel = f.newRelabeller(runtime.Gosched), nil
 		}
 	})
 	if r != nil {
@@ -114,21 +117,24 @@ func (f *follower) labelImport() error {
 // are far larger than the import, only the groups that had no label get theirs, and the edges that join them to others are left.
 func (f *follower) labelMany(r *relabeller, edges []nesting) error {
 	g := f.graph
+	defer func() { r.charge.release() }()
 	r.isAwaited = true
 	afresh := r.computeTouched(edges)
 	if !afresh {
-		if err := f.write(func() { r = g.newRelabeller(runtime.Gosched) }); err != nil {
+		r.charge.release()
+		if err := f.write(func() { r = f.newRelabeller(runtime.Gosched) }); err != nil {
 			return err
 		}
 		r.computeNew(edges)
 	}
-	return cmp.Or(f.installNew(r, func() {}), f.write(func() {
+	return cmp.Or(f.installNew(r, func() {}), f.install(r.ticket, func() error {
 		if g.parts += r.foundParts; afresh {
 			r.installTouched()
 		}
 		if r.owesRegions {
 			g.wear = max(g.wear, g.labelled/wornShare+1)
 		}
+		return nil
 	}))
 }
 

@@ -135,7 +135,7 @@ func (g *Graph) flood(links int, mayOverrun bool) bool {
 		}
 		g.changed = g.changed[1:]
 		// Links that are no nesting lead to vertices with no label, or raise one needlessly, which is safe.
-		g.eachEver(&g.scratch, v, d, func(next Vertex) {
+		g.eachEver(v, d, func(next Vertex) {
 			if parent, child := d.orient(v, next); g.Label(next) != 0 {
 				g.unflooded = append(g.unflooded, nesting{parent, child})
 			}
@@ -178,23 +178,28 @@ func (g *Graph) changeLabel(v Vertex, l Label, toward Direction) {
 	}
 }
 
-// eachEver visits the far ends of all the links that a vertex has at any revision.
-func (g *Graph) eachEver(s *Scratch, v Vertex, d Direction, visit func(Vertex)) {
+// eachEver visits the far ends of all the links that a vertex has at any revision. It may repeat those that have edits.
+func (g *Graph) eachEver(v Vertex, d Direction, visit func(Vertex)) {
 	pin := g.readers.Pin()
 	defer pin.Release()
-	g.eachEverPinned(s, v, d, visit)
+	g.eachEverPinned(v, d, visit)
 }
 
 // eachEverPinned is eachEver for the holder of a pin. Cores that took one for each vertex would spend their time on its counter.
-func (g *Graph) eachEverPinned(s *Scratch, v Vertex, d Direction, visit func(Vertex)) {
-	defer s.Reset()
+func (g *Graph) eachEverPinned(v Vertex, d Direction, visit func(Vertex)) {
 	words, at := g.entry(v, d)
-	links := s.Read(words, at, ever)
-	for e := range links.Plain.All {
+	for at.edited() {
+		before, _, link := at.lastEdit(words)
+		if at = before; nameLen(link) != removal {
+			visit(g.Target(linkEdge(link)))
+		}
+	}
+	rest := sequenceOf(words, at, new([8]byte))
+	for e := range rest.plain.All {
 		visit(g.Target(e))
 	}
-	for _, link := range links.Guarded {
-		visit(g.Target(link.Edge))
+	for rest.guarded > 0 {
+		visit(g.Target(linkEdge(rest.cutGuarded())))
 	}
 }
 

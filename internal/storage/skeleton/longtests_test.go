@@ -12,6 +12,7 @@ var longTests = longtest.Only(
 	"TestAGroupOfManySubgroupsIsNeverReadThrough",
 	"TestALargeUnionIsSearchedAmongManySmallOnes",
 	"TestALongRunIsTestedAgainstTheSubjectsFewSets",
+	"TestAGraphInTinyPiecesMatchesTheReference",
 	"TestAMeshThatChangesWhileItIsSavedIsRestoredExactly",
 	"TestARestoredSkeletonTellsApartTheHierarchiesOfAnImportThatItMissed",
 	"TestASchemaThatWantsMoreThanFitsLeavesTheRestServing",
@@ -35,6 +36,7 @@ var longTests = longtest.Only(
 	"TestLabelsStayRightWhileTheLogOvertakesLabellingAhead",
 	"TestLongRunsOfAListMatchTheReferenceInABatch",
 	"TestNestingComesFirstInASmallBudget",
+	"TestNoWorkThatOverlapsASheddingLeavesAMembershipBehind",
 	"TestOwningManyFoldersCostsNoSearchOfGroups",
 	"TestNoReaderSeesMemoryThatIsFreedUnderIt",
 	"TestRandomCasesMatchTheReference",
@@ -42,9 +44,11 @@ var longTests = longtest.Only(
 	"TestRandomCasesMatchTheReferenceWhileLinksAreLacking",
 	"TestReadersAreRightWhileTheLogEdits",
 	"TestReadingSubjectsTakesLittleMoreRoomThanKeepingThem",
+	"TestRecordsOfAnySizeKeepTheirLinksInPiecesOfAnySize",
 	"TestSearchesFromBothEndsMatchTheReferenceAsLabelsChange",
 	"TestTheHighestNumbersAndLanesAreSearchedLikeAnyOthers",
 	"TestTheStepsOfACheckFollowItsSmallerSide",
+	"TestUpkeepHoldsLittleMoreMemoryThanItHasReserved",
 )
 
 func TestMain(m *testing.M)         { longTests.Run(m) }

@@ -79,19 +79,18 @@ func (r *Reading) MemberLinks(s *Scratch, subject Vertex) (Links, bool) {
 }
 
 func (o *overlay) linksOf(s *Scratch, subject Vertex, w width) Links {
-	pairs, guarded := o.links.of(subject, Member)
-	start := len(s.plain)
-	for _, pair := range pairs {
+	run, start := o.links.of(subject, Member), len(s.plain)
+	for _, pair := range run.pairs {
 		_, edge := splitPair(pair)
 		s.plain = w.append(s.plain, edge)
 	}
-	return Links{w.edgesOf(s.plain[start:]), guarded}
+	return Links{w.edgesOf(s.plain[start:]), run.guarded}
 }
 
 // overlay makes an import's links to subjects count from a revision on, and has them written into the records later.
 func (f *follower) overlay(a *ahead, revision tuple.Revision) {
 	f.graph.addOverlay(overlay{revision, a.links})
-	r := f.newRead(revision, nil)
+	r := f.newRead(f.ticket(&f.premises.part[subjectPart]), revision, nil)
 	r.imported, r.overlaid = true, a
 	if f.enqueue(subjectPart, r); len(f.reads[subjectPart]) > manyImports { // Each check looks in them all.
 		f.hurryOverlays(subjectPart)

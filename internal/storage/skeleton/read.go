@@ -65,10 +65,8 @@ type read struct {
 	overlaid *ahead
 	// urgent is set if checks lack links that they have had, until it has ended. Each then costs so much more that they would leave it no time.
 	urgent atomic.Bool
-	// turn lets one of its goroutines at a time compete with the log for the follower's lock.
-	turn sync.Mutex
-	// ctx ends once the links are no longer wanted.
-	ctx    context.Context
+	// Its ticket ends once the links are no longer wanted.
+	ticket
 	cancel context.CancelFunc
 }
 
@@ -131,7 +129,7 @@ func (f *follower) schedule(p part, wanted []wantedLinks, revision tuple.Revisio
 	for _, w := range wanted {
 		inPart = append(inPart, wantedLinks{w.kind, w.in & p.directions()})
 	}
-	r := f.newRead(revision, inPart)
+	r := f.newRead(f.ticket(&f.premises.part[p]), revision, inPart)
 	if r.tracks == nil {
 		r.cancel()
 		return false
@@ -148,8 +146,8 @@ func (f *follower) schedule(p part, wanted []wantedLinks, revision tuple.Revisio
 	return true
 }
 
-// newRead returns one of those links that the graph keeps.
-func (f *follower) newRead(revision tuple.Revision, wanted []wantedLinks) *read {
+// newRead returns one of those links that the graph keeps. It ends with a ticket, if not before.
+func (f *follower) newRead(t ticket, revision tuple.Revision, wanted []wantedLinks) *read {
 	r := &read{revision: revision, time: f.through.Time, lanes: map[*plan.Kind]*Lanes{}, since: time.Now()}
 	for _, w := range wanted {
 		l := new(Lanes)
@@ -160,30 +158,14 @@ func (f *follower) newRead(revision tuple.Revision, wanted []wantedLinks) *read 
 			}
 		}
 	}
-	r.ctx, r.cancel = context.WithCancel(f.ctx)
+	r.ctx, r.cancel = context.WithCancel(t.ctx)
+	r.turn = new(sync.Mutex)
 	return r
 }
 
 func (f *follower) enqueue(p part, r *read) {
 	f.reads[p] = append(f.reads[p], r)
 	pause.Wake(f.wakeReader[p])
-}
-
-// lockedFor runs a step as the graph's writer, unless a read's links are no longer wanted.
-func (f *follower) lockedFor(r *read, step func() error) error {
-	return f.locked(func() error {
-		if err := r.ctx.Err(); err != nil {
-			return err
-		}
-		return step()
-	})
-}
-
-// lockedInTurn is lockedFor, for one of a read's many goroutines.
-func (f *follower) lockedInTurn(r *read, step func() error) error {
-	r.turn.Lock()
-	defer r.turn.Unlock()
-	return f.lockedFor(r, step)
 }
 
 // release ends a read, which is its part's first.
@@ -216,7 +198,8 @@ func (f *follower) keepReading(p part) error {
 		if !r.imported {
 			wholeTime, lastWhole = wholeTime+time.Since(began), time.Now()
 		}
-		if err := f.locked(func() error { return f.endRead(p, r, err) }); err != nil {
+		// If the ticket is void, the part has been dropped meanwhile.
+		if err := unlessOvertaken(f.install(r.ticket, func() error { return f.endRead(p, r, err) })); err != nil {
 			return err
 		}
 	}
@@ -285,14 +268,14 @@ func (f *follower) load(p part, r *read) error {
 	if err := f.weighRead(p, r); err != nil {
 		return err
 	}
-	l := &loader{follower: f, part: p, read: r, additions: sync.Pool{New: func() any { return new(blockAddition) }}}
+	l := newLoader(f, p, r)
 	if r.overlaid != nil {
 		return l.writeOverlay()
 	}
 	tables := byResourceType(slices.Collect(maps.Keys(r.lanes)))
 	for i, table := range tables {
 		query := replica.EdgeQuery{Revision: r.revision, Kinds: table, Imported: r.imported, Urgent: r.imported}
-		err := f.keeper.config.Source.EachEdge(r.ctx, query, l.add)
+		err := f.keeper.eachEdge(r.ctx, query, l.add)
 		if err == nil {
 			err = l.flush()
 		}
@@ -308,9 +291,6 @@ func (f *follower) load(p part, r *read) error {
 
 // endRead makes a read's tracks whole, or does without them. Its error ends the graph.
 func (f *follower) endRead(p part, r *read, failure error) error {
-	if r.ctx.Err() != nil {
-		return nil // The part has been dropped meanwhile.
-	}
 	switch {
 	case failure == nil:
 		for _, t := range r.tracks {
@@ -359,8 +339,8 @@ func (f *follower) giveUpReads(failure error) error {
 		for _, t := range r.tracks {
 			t.lost = true
 		}
-		r.cancel()
 	}
+	f.premises.part[innerPart].void()
 	f.reads[innerPart] = nil
 	f.reveal()
 	return nil

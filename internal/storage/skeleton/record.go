@@ -25,11 +25,6 @@ type Links struct {
 // Len returns the number of links.
 func (l Links) Len() int { return l.Plain.Len() + len(l.Guarded) }
 
-func (l Links) has(e Edge) bool {
-	_, guarded := position(l.Guarded, e)
-	return guarded || l.Plain.Has(e)
-}
-
 // Edit sets or removes one link.
 type Edit struct {
 	Link
@@ -221,7 +216,8 @@ func appendLink(words []uint32, e *Edit) []uint32 {
 	}
 	words = appendWide(append(words, uint32(e.Edge), uint32(e.Edge>>WordBits)<<nameBits|caveatLen, uint32(len(e.Context))), uint64(e.Expires))
 	text := bytesOf(words[len(words):end])
-	copy(text[copy(text, e.Caveat):], e.Context)
+	text = text[copy(text, e.Caveat):]
+	clear(text[copy(text, e.Context):])
 	return words[:end]
 }
 
@@ -229,6 +225,13 @@ func linkEdge(words []uint32) Edge { return Edge(words[0]) | Edge(words[1]>>name
 
 // nameLen returns the length of a link's caveat's name, or removal.
 func nameLen(words []uint32) uint32 { return words[1] % (1 << nameBits) }
+
+// isPlain reports whether a link is no removal, and has no payload.
+func isPlain(words []uint32) bool { return nameLen(words)|words[2]|words[3]|words[4] == 0 }
+
+func hasExpired(link []uint32, by tuple.Time) bool {
+	return tuple.Payload{Expires: tuple.Time(wide(link[3:]))}.ExpiredAt(by)
+}
 
 // read takes a link that is no removal. It copies no text: words that hold any are never reused.
 func (l *Link) read(words []uint32) {
@@ -259,36 +262,28 @@ func putEditHeader(room []uint32, words *SlabTable, before Entry, revision tuple
 	return room[editHeader:editHeader]
 }
 
-// recordOf returns the entry of a vertex that has the links, but for its position, and how many words they take there.
-func recordOf(old Entry, l Links) (at Entry, size int) {
+// recordOf returns the entry of a vertex that has a draft's links, but for its position, and how many words they take there.
+func recordOf(old Entry, l *Stored) (at Entry, size int) {
 	switch at = old & hashMask; {
 	case l.Len() == 0:
 		return at, 0
-	case len(l.Guarded) == 0 && l.Plain.Len() == 1 && l.Plain.At(0) < 1<<positionBits:
-		return at | 1<<positionBits | Entry(l.Plain.At(0)), 0
-	case len(l.Guarded) == 0 && l.Plain.Len() > 1 && l.Plain.Len() <= maxShort:
-		return at | Entry(l.Plain.Len())<<positionBits, l.Plain.words()
+	case l.end == 0 && l.plain.Len() == 1 && l.plain.At(0) < 1<<positionBits:
+		return at | 1<<positionBits | Entry(l.plain.At(0)), 0
+	case l.end == 0 && l.plain.Len() > 1 && l.plain.Len() <= maxShort:
+		return at | Entry(l.plain.Len())<<positionBits, l.plain.words()
 	}
-	size = recordHeader + l.Plain.words() + indexWords(len(l.Guarded))
-	for i := range l.Guarded {
-		size += linkWords(&l.Guarded[i])
-	}
-	return at.weighing(l.Len()) | longFlag, size
+	return at.weighing(l.Len()) | longFlag, recordHeader + l.plain.words() + len(l.index) + len(l.words)
 }
 
-func appendRecord(room []uint32, at Entry, l Links) {
-	if !at.IsShort() {
-		room = append(room, uint32(l.Plain.Len()), uint32(len(l.Guarded)))
+// appendRecord writes a draft's links. The room must suffice.
+func appendRecord(room []uint32, at Entry, l *Stored) {
+	if at.IsShort() {
+		l.plain.appendTo(room)
+		return
 	}
-	room = l.Plain.appendTo(room)
-	index, first := len(room), len(room)+indexWords(len(l.Guarded))
-	room = room[:first]
-	for i, link := range l.Guarded {
-		if i > 0 && i%indexStride == 0 {
-			room[index+i/indexStride-1] = uint32(len(room) - first)
-		}
-		room = appendLink(room, &Edit{Link: link})
-	}
+	room = l.plain.appendTo(append(room, uint32(l.plain.Len()), uint32(l.end)))
+	room = room[len(room) : len(room)+len(l.index)+len(l.words)]
+	copy(room[copy(room, l.index):], l.words)
 }
 
 // measure returns the words of a record that is not inline, and whether any of them hold text.
@@ -297,8 +292,29 @@ func (at Entry) measure(words *SlabTable) (size int, hasText bool) {
 		return at.shortWords(words), false
 	}
 	r := storedIn(words.from(at.position()), words.width)
-	for range r.end {
-		size += storedWords(r.words[size:])
-	}
+	_, rest := r.seek(pastEdges)
+	size = len(r.words) - len(rest)
 	return recordHeader + r.plain.words() + len(r.index) + size, size > r.end*linkHeader
+}
+
+// recordBytes returns the size of a record that has no edits.
+func (at Entry) recordBytes(words *SlabTable) int {
+	if at.IsInline() {
+		return at.ShortLen() * int(words.width)
+	}
+	size, _ := at.measure(words)
+	return size * wordBytes
+}
+
+// hasExpiredLinks is for a record that has no edits.
+func (at Entry) hasExpiredLinks(words *SlabTable, by tuple.Time) bool {
+	if at.IsShort() {
+		return false
+	}
+	for rest := storedIn(words.from(at.position()), words.width).sequence(); rest.guarded > 0; {
+		if hasExpired(rest.cutGuarded(), by) {
+			return true
+		}
+	}
+	return false
 }

@@ -93,12 +93,14 @@ func TestTheRunsOfARecordAreReadInPlace(t *testing.T) {
 			}
 		}
 		all.Plain = g.width.edgesOf(plain)
-		at, size := recordOf(0, all)
+		b := builder{graph: g}
+		drafted := b.build(func() { b.addOverlaid(sequence{plain: all.Plain}, stagedRun{guarded: all.Guarded}) })
+		at, size := recordOf(0, &drafted.Stored)
 		if at.IsShort() {
 			continue
 		}
 		record := make([]uint32, size)
-		appendRecord(record[:0], at, all)
+		appendRecord(record[:0], at, &drafted.Stored)
 		var s Scratch
 		for l := range Lane(lanes + 1) {
 			run, want := storedIn(record, g.width).Run(g, l), g.Run(all, l)

@@ -89,7 +89,7 @@ func (r *relabeller) findRegions(groups []Vertex, sample uint64) map[Vertex]int 
 		if i%BlockSize == 0 {
 			r.pace()
 		}
-		r.eachEver(&r.scratch, v, Up, func(parent Vertex) {
+		r.eachEver(v, Up, func(parent Vertex) {
 			if sampleOf(parent, v) != sample || r.labelPlace(parent) == nil {
 				return
 			}
@@ -154,6 +154,6 @@ func (r *relabeller) spreadRegions(changed []Vertex, d Direction) {
 		changed = changed[:len(changed)-1]
 		l := Label(r.labelPlace(v).Load())
 		regions := [...]Label{Down: l >> partBits, Up: ^l >> missedShift}[d] % (1 << regionBits)
-		r.eachEver(&r.scratch, v, d, func(next Vertex) { changed = r.appendMarked(changed, next, d, regions) })
+		r.eachEver(v, d, func(next Vertex) { changed = r.appendMarked(changed, next, d, regions) })
 	}
 }

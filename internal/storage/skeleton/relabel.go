@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"quillhouse.example/pemba/internal/platform/hugepage"
 )
@@ -14,10 +15,14 @@ type relabeller struct {
 	*Graph
 	pace func()
 	// crew takes the steps that can be shared. Unless it is replaced, it is one goroutine that calls pace.
-	crew    crew
-	scratch Scratch
+	crew   crew
+	ticket ticket
 	// nodes has a page for each block that has a nested vertex.
 	nodes []*[BlockSize]relabelled
+	// charge is for so many pages and for the stacks. isFull is set once it has had to give up for want of room.
+	charge charge
+	pages  int
+	isFull bool
 	// count is how many vertices it has reached. It gives up past limit.
 	count, limit uint32
 	labels       []*labelPage
@@ -56,7 +61,7 @@ const settled = math.MaxUint32
 // beginRelabel is the writer's.
 func (f *follower) beginRelabel(pace func()) *relabeller {
 	f.graph.sinceRelabel = []nesting{}
-	r := f.graph.newRelabeller(pace)
+	r := f.newRelabeller(pace)
 	for _, a := range f.aheads {
 		if a.isLabelled {
 			r.coming = append(r.coming, a.links)
@@ -65,9 +70,11 @@ func (f *follower) beginRelabel(pace func()) *relabeller {
 	return r
 }
 
-func (g *Graph) newRelabeller(pace func()) *relabeller {
+// newRelabeller is the writer's. Its charge must be released.
+func (f *follower) newRelabeller(pace func()) *relabeller {
+	g := f.graph
 	return &relabeller{
-		Graph: g, pace: pace, crew: crew{1, func() func() { return pace }},
+		Graph: g, ticket: f.ticket(&f.premises.labels), charge: charge{keeper: f.keeper}, pace: pace, crew: crew{1, func() func() { return pace }},
 		scope: wholeGraph, firstPart: g.parts + 1, limit: math.MaxUint32, nodes: make([]*[BlockSize]relabelled, g.blocks), labels: make([]*labelPage, g.blocks),
 	}
 }
@@ -75,10 +82,23 @@ func (g *Graph) newRelabeller(pace func()) *relabeller {
 func (r *relabeller) node(v Vertex) *relabelled {
 	place := &r.nodes[v/BlockSize]
 	if *place == nil {
-		*place = new([BlockSize]relabelled)
+		*place, r.pages = new([BlockSize]relabelled), r.pages+1
 	}
 	return &(*place)[v%BlockSize]
 }
+
+// relabelledPageBytes allows each vertex its node, its new label, and a word or two for finding regions.
+const relabelledPageBytes = BlockSize*(int(unsafe.Sizeof(relabelled{}))+8) + labelPageBytes
+
+// chargeFor raises the charge to what the pages and some stacks take, or else gives up.
+func (r *relabeller) chargeFor(c *climb) {
+	stackBytes := cap(c.path)*int(unsafe.Sizeof(climbed{})) + (cap(c.parents)+cap(c.open)+cap(c.children))*int(unsafe.Sizeof(Vertex(0)))
+	if neededBytes := r.pages*relabelledPageBytes + 2*stackBytes; neededBytes > r.charge.sizeBytes { // A stack is copied as it grows.
+		r.isFull = r.isFull || r.charge.resize(neededBytes) != nil
+	}
+}
+
+func (r *relabeller) hasGivenUp() bool { return r.isFull || r.count > r.limit }
 
 func (r *relabeller) hasParents(v Vertex) bool {
 	if !r.hasNode(v) {
@@ -89,19 +109,19 @@ func (r *relabeller) hasParents(v Vertex) bool {
 }
 
 // eachEver is the graph's, with the links that are coming.
-func (r *relabeller) eachEver(s *Scratch, v Vertex, d Direction, visit func(Vertex)) {
-	r.Graph.eachEver(s, v, d, visit)
+func (r *relabeller) eachEver(v Vertex, d Direction, visit func(Vertex)) {
+	r.Graph.eachEver(v, d, visit)
 	r.eachComing(v, d, visit)
 }
 
 func (r *relabeller) eachComing(v Vertex, d Direction, visit func(Vertex)) {
 	for _, links := range r.coming {
-		pairs, guarded := links.of(v, d)
-		for _, pair := range pairs {
+		run := links.of(v, d)
+		for _, pair := range run.pairs {
 			_, edge := splitPair(pair)
 			visit(r.Target(edge))
 		}
-		for _, link := range guarded {
+		for _, link := range run.guarded {
 			visit(r.Target(link.Edge))
 		}
 	}
@@ -115,11 +135,14 @@ func (r *relabeller) compute() {
 		if r.entryPage(first, Up).Load() == nil && r.coming == nil {
 			continue
 		}
-		for v := first; v < first+BlockSize; v++ {
+		for v := first; v < first+BlockSize && !r.isFull; v++ {
 			if r.hasParents(v) && r.node(v).order == 0 {
 				r.settleAbove(&c, v)
 			}
 		}
+	}
+	if r.isFull {
+		return
 	}
 	r.firstPart = 0
 	r.writeLabels()
@@ -142,14 +165,14 @@ func (r *relabeller) computeTouched(edges []nesting) bool {
 func (r *relabeller) computeParts(children []Vertex, limit int) bool {
 	c := climb{children: children}
 	r.scope, r.limit = touchedParts, uint32(min(uint64(limit), math.MaxUint32))
-	for len(c.children) > 0 && r.count <= r.limit {
+	for len(c.children) > 0 && !r.hasGivenUp() {
 		v := c.children[len(c.children)-1]
 		c.children = c.children[:len(c.children)-1]
 		if r.hasParents(v) && r.node(v).order == 0 {
 			r.settleAbove(&c, v)
 		}
 	}
-	if r.count > r.limit {
+	if r.hasGivenUp() {
 		return false
 	}
 	r.writeLabels()
@@ -162,11 +185,13 @@ func (r *relabeller) computeNew(edges []nesting) {
 	var c climb
 	r.scope = newEnds
 	for _, e := range edges {
-		if r.Label(e.child) == 0 && r.node(e.child).order == 0 {
+		if !r.isFull && r.Label(e.child) == 0 && r.node(e.child).order == 0 {
 			r.settleAbove(&c, e.child)
 		}
 	}
-	r.writeLabels()
+	if !r.isFull {
+		r.writeLabels()
+	}
 }
 
 // writeLabels leaves the number of each vertex's connected part as its low.
@@ -225,7 +250,7 @@ type climbed struct {
 // settleAbove finds the strongly connected parts above a vertex, by Tarjan's algorithm. It meets them parents first.
 func (r *relabeller) settleAbove(c *climb, first Vertex) {
 	r.enter(c, first)
-	for len(c.path) > 0 && r.count <= r.limit {
+	for len(c.path) > 0 && !r.hasGivenUp() {
 		top := c.path[len(c.path)-1]
 		n := r.node(top.Vertex)
 		if len(c.parents) == top.parentsBelow {
@@ -256,7 +281,7 @@ func (r *relabeller) enter(c *climb, v Vertex) {
 	}
 	*r.node(v) = relabelled{order: r.count, low: r.count}
 	c.path, c.open = append(c.path, climbed{v, len(c.parents)}), append(c.open, v)
-	r.eachEver(&r.scratch, v, Up, func(parent Vertex) {
+	r.eachEver(v, Up, func(parent Vertex) {
 		if r.hasNode(parent) && (r.scope != newEnds || r.Label(parent) == 0) {
 			c.parents = append(c.parents, parent)
 		}
@@ -265,13 +290,14 @@ func (r *relabeller) enter(c *climb, v Vertex) {
 	if r.scope == touchedParts {
 		c.children = r.appendChildren(c.children, v)
 	}
+	r.chargeFor(c)
 }
 
 // hasNode is false for a vertex that has been numbered since the relabelling began. Its edges are flooded afterwards.
 func (r *relabeller) hasNode(v Vertex) bool { return int(v/BlockSize) < len(r.nodes) }
 
 func (r *relabeller) appendChildren(children []Vertex, of Vertex) []Vertex {
-	r.eachEver(&r.scratch, of, Down, func(child Vertex) {
+	r.eachEver(of, Down, func(child Vertex) {
 		if r.hasNode(child) {
 			children = append(children, child)
 		}
@@ -298,13 +324,14 @@ func (f *follower) installNew(r *relabeller, pace func()) (err error) {
 		if r.labels[block] == nil {
 			continue
 		}
-		err = f.write(func() {
+		err = f.install(r.ticket, func() error {
 			for i := range BlockSize {
 				if v, l := Vertex(block*BlockSize+i), Label(r.labels[block][i].Load()); l != 0 && r.Label(v) == 0 {
 					r.setLabel(v, l)
 					r.labelled++
 				}
 			}
+			return nil
 		})
 		pace()
 	}
@@ -326,11 +353,11 @@ func (r *relabeller) installTouched() {
 }
 
 // endTouched is the writer's, and ends a relabelling of some parts beside the log. It installs their labels if those are
-// wanted and no large import has overtaken it, and floods the edges that have come meanwhile.
+// wanted, and floods the edges that have come meanwhile.
 func (r *relabeller) endTouched(wanted bool) (installed bool) {
 	since := r.sinceRelabel
 	r.sinceRelabel = nil
-	if since == nil || !wanted {
+	if !wanted {
 		return false
 	}
 	r.unflooded, r.parts = append(r.unflooded, since...), r.parts+r.foundParts

@@ -101,17 +101,19 @@ func (f *follower) relabelPart(high, low Vertex, groups int) (tighter bool, err 
 	if r == nil {
 		return false, err
 	}
+	defer r.charge.release()
 	fits := r.computeParts(r.appendChildren([]Vertex{low}, low), groups)
 	tighter = fits && r.isTighter(high, low)
 	f.keeper.yield()
-	return tighter, f.write(func() {
+	return tighter, unlessOvertaken(f.install(r.ticket, func() error {
 		if r.endTouched(tighter && f.mayRelabel()) {
 			g.Relabellings++
 		} else if !fits && groups == promptGroups {
 			g.wear += groups / urgentShare // So the searches in a larger part pay for relabelling the whole graph.
 		}
 		f.settleLabels()
-	})
+		return nil
+	}))
 }
 
 // isTighter reports whether the new labels tell a search's ends apart, or many differ from the old in more than their part's number.

@@ -39,7 +39,7 @@ func (k *Keeper) restore(ctx context.Context) (f *follower, _ saving) {
 		return err
 	})
 	if f == nil {
-		k.config.Reserve(0)
+		k.reserve()
 		if !errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil {
 			k.config.Logger.Info("the saved skeleton is thrown away, and will be read from the cell", "cause", err)
 			k.config.File.Remove()
@@ -87,7 +87,7 @@ func (k *Keeper) judge(ctx context.Context, d *description) error {
 
 // decode reads what follows the description, and returns the stamp from which the graph can be made exact.
 func (k *Keeper) decode(ctx context.Context, in *saved.Decoder, d *description) (_ *Graph, end saved.Stamp, _ error) {
-	g := newGraph(d.Revision, d.Shape, k.config.MaxBytes, k.config.MaxObjects)
+	g := k.newGraph(d.Revision, d.Shape)
 	g.decodeBlocks(ctx, in, d)
 	in.Value(&end)
 	if err := cmp.Or(ctx.Err(), in.Finish()); err != nil {
@@ -161,14 +161,17 @@ func (f *follower) replay(d *description) error {
 	f.relayOut()
 	f.mu.Unlock()
 	var changes []stamped
+	sizeBytes := 0
 	err := chain.Replay(f.ctx, d.Revision, head, func(record *list.Resolved) error {
+		earlier := len(changes)
 		changes = appendChanges(changes, record)
+		sizeBytes += changesBytes(changes[earlier:])
 		rows := importedBy(record.Record, head)
-		if rows == nil && len(changes) < sliceLinks {
+		if rows == nil && sizeBytes < pieceBytes {
 			return nil
 		}
 		err := cmp.Or(f.replayChanges(changes), f.replayImport(rows, record.Revision))
-		if changes = changes[:0]; err == nil && f.lastImport == 0 && (f.graph.isCluttered() || f.graph.hasManyEdits()) {
+		if changes, sizeBytes = changes[:0], 0; err == nil && f.lastImport == 0 && (f.graph.isCluttered() || f.graph.hasManyEdits()) {
 			err = f.fold(&replica.Snapshot{Revision: record.Revision, Time: record.Time})
 		}
 		return err

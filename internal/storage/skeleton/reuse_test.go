@@ -29,3 +29,20 @@ func TestNoReaderSeesMemoryThatIsFreedUnderIt(t *testing.T) {
 		t.Run(name, test)
 	}
 }
+
+// pieceBytes, unless it is zero, is the size of every world's pieces.
+var pieceBytes int
+
+// Nearly every record is then a large one, and is saved in several pieces.
+func TestAGraphInTinyPiecesMatchesTheReference(t *testing.T) {
+	pieceBytes = 64
+	defer func() { pieceBytes = 0 }()
+	for name, test := range map[string]func(*testing.T){
+		"reads":    TestRandomCasesMatchTheReference,
+		"restarts": TestRandomCasesMatchTheReferenceAcrossRestarts,
+		"overlays": TestReadersAreRightWhileOverlaysComeAndGo,
+		"saves":    TestAMeshThatChangesWhileItIsSavedIsRestoredExactly,
+	} {
+		t.Run(name, test)
+	}
+}

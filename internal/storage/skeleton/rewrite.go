@@ -1,82 +1,130 @@
 package skeleton
 
 import (
+	"runtime"
 	"slices"
+	"unsafe"
 
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/prefetch"
+	"quillhouse.example/pemba/internal/platform/hugepage"
 )
 
-// edit puts an edit on top of a vertex's chain.
-func (g *Graph) edit(v Vertex, d Direction, e Edit, revision tuple.Revision) {
-	_, at := g.entry(v, d)
-	if !at.edited() {
-		g.chains = append(g.chains, chain{v, d, revision})
-	}
-	room, at := g.beginEdit(d, at, revision, linkWords(&e.Link))
-	appendLink(room, &e)
-	g.setEntry(v, d, at)
-	g.count(d, 1)
+// rewriting is the replacement of one record. A fold works edits into it, a read adds links to it,
+// and a sweep only moves it. All leave out the links that have expired.
+type rewriting struct {
+	vertex    Vertex
+	direction Direction
+	// The edits up to the revision through go into the record. Or else some links do that held at the
+	// revision addedAt, and only the later edits of those stay.
+	through, addedAt tuple.Revision
+	added            stagedRun
 }
 
-// beginEdit writes all of an edit but its link, which takes so many words. It returns the room for that, and the new entry.
-func (g *Graph) beginEdit(d Direction, before Entry, revision tuple.Revision, size int) (linkRoom []uint32, _ Entry) {
-	room, position := g.allocate(&g.edits[partOf(d)], editHeader+size)
-	if size > linkHeader {
-		g.slabAt(position).hasText = true
-	}
-	words := g.table.Load()
-	return putEditHeader(room, words, before, revision), (before & hashMask).weighing(before.Weight(words)+1) | editedFlag | Entry(position)
-}
-
-func (g *Graph) writeRecord(d Direction, at Entry, l Links) Entry {
-	at, size := recordOf(at, l)
-	if size == 0 {
-		return at
-	}
-	room, position := g.allocateRecord(partOf(d), size)
-	appendRecord(room, at, l)
-	return at | Entry(position)
-}
-
-// rewound returns a vertex's entry as it was at a revision.
-func (at Entry) rewound(words *SlabTable, revision tuple.Revision) Entry {
+// workBytes bounds the memory that it takes: for the new record, to sort edits, and to copy the later ones.
+func (r *rewriting) workBytes(words *SlabTable, at Entry) int {
+	sizeBytes := r.added.recordBytes(words.width)
 	for at.edited() {
-		before, made, _ := at.lastEdit(words)
-		if made <= revision {
-			break
+		before, made, link := at.lastEdit(words)
+		switch at = before; {
+		case made > r.through:
+			sizeBytes += (editHeader+storedWords(link))*wordBytes + int(unsafe.Sizeof(at))
+		case nameLen(link) == removal || isPlain(link):
+			sizeBytes += sortedEditBytes + int(words.width)
+		default:
+			sizeBytes += sortedEditBytes + storedWords(link)*wordBytes
 		}
-		at = before
 	}
-	return at
+	return sizeBytes + at.recordBytes(words)
 }
 
-// splitChain is the writer's. It returns a vertex's entry at a revision, and its later edits, oldest first, which last until its next call.
-func (g *Graph) splitChain(words *SlabTable, at Entry, revision tuple.Revision) (then Entry, later []Entry) {
-	if g.later, then = g.later[:0], at.rewound(words, revision); cap(g.later) > KeptScratch {
-		g.later = nil
+// draft only reads the graph, under a pin.
+func (r *rewriting) draft(b *builder, words *SlabTable, at Entry, isLarge bool) draft {
+	var edits []sortedEdit
+	if at = at.rewound(words, r.through); at.edited() {
+		edits = b.sortEdits(words, at)
 	}
-	for ; at != then; at, _, _ = at.lastEdit(words) {
-		g.later = append(g.later, at)
+	add := func() {
+		if old := sequenceOf(words, at, &b.room); edits != nil {
+			b.addEdited(old, words, edits)
+		} else {
+			b.addOverlaid(old, r.added)
+		}
 	}
-	slices.Reverse(g.later)
-	return then, g.later
+	if isLarge {
+		return b.buildAlone(add)
+	}
+	return b.build(add)
 }
 
-// rewrite gives a vertex a new record, without the links that have expired, and on top of it some of its old edits.
-func (g *Graph) rewrite(v Vertex, d Direction, links Links, later []Entry) {
-	words, old := g.entry(v, d)
-	links.Guarded = slices.DeleteFunc(links.Guarded, func(l Link) bool { return l.ExpiredAt(g.oldestTime) })
-	at := g.writeRecord(d, old, links)
-	for _, next := range later {
+// rewriteRecord drafts a record of any size, and installs it. The writer then runs a further step.
+// The caller holds the lock of rewritingOf.
+func (f *follower) rewriteRecord(t ticket, b *builder, r *rewriting, then func() error) error {
+	b.reset()
+	d, isSmall := f.graph.draftIfSmall(b, r)
+	if !isSmall {
+		f.rewritingLarge.Lock()
+		defer f.rewritingLarge.Unlock()
+		c := charge{keeper: f.keeper}
+		defer c.release()
+		var err error
+		if d, err = f.graph.draftLarge(b, r, &c); err != nil {
+			return err
+		}
+	}
+	return f.install(t, func() error {
+		f.graph.replaceRecord(r, d)
+		return then()
+	})
+}
+
+func (g *Graph) draftIfSmall(b *builder, r *rewriting) (_ draft, isSmall bool) {
+	pin := g.readers.Pin()
+	defer pin.Release()
+	words, at := g.entry(r.vertex, r.direction)
+	if r.workBytes(words, at) > g.pieceBytes {
+		return draft{}, false
+	}
+	return r.draft(b, words, at, false), true
+}
+
+// The collector runs before a record of over a collectedShare of the budget is made.
+const collectedShare = 16
+
+// draftLarge charges what the graph's Bytes do not allow for. Those count the largest record twice.
+func (g *Graph) draftLarge(b *builder, r *rewriting, c *charge) (draft, error) {
+	pin := g.readers.Pin()
+	defer pin.Release()
+	words, at := g.entry(r.vertex, r.direction)
+	workBytes := r.workBytes(words, at)
+	if err := c.resize(max(workBytes-at.record(words).recordBytes(words)-max(g.blockBytes, pieceBytes), 0)); err != nil {
+		return draft{}, err
+	}
+	if workBytes > max(g.maxBytes/collectedShare, hugepage.BlockBytes) {
+		runtime.GC() // It would begin only after the allocation, which could take the process past its limit.
+	}
+	return r.draft(b, words, at, true), nil
+}
+
+// replaceRecord is the writer's. It keeps on top of the new record the edits that have not gone into it.
+func (g *Graph) replaceRecord(r *rewriting, d draft) {
+	words, old := g.entry(r.vertex, r.direction)
+	if old.IsEmpty() && d.Len() == 0 { // A chain may have outlived its page, which must not be made again.
+		return
+	}
+	at, edits := g.writeRecord(r.direction, old, d), 0
+	for _, next := range g.laterEdits(words, old, r.through) {
 		_, revision, link := next.lastEdit(words)
+		if revision <= r.addedAt && r.added.has(linkEdge(link)) {
+			continue
+		}
 		link = link[:storedWords(link)]
 		var room []uint32
-		room, at = g.beginEdit(d, at, revision, len(link))
+		room, at = g.beginEdit(r.direction, at, revision, len(link))
 		copy(room[:len(link)], link)
+		edits++
 	}
-	g.setEntry(v, d, at)
-	g.count(d, links.Len()+len(later)-old.Weight(words))
+	g.setEntry(r.vertex, r.direction, at)
+	g.count(r.direction, d.Len()+edits-old.Weight(words))
 	for old.edited() {
 		before, _, link := old.lastEdit(words)
 		g.freeEdit(old.position(), editHeader+storedWords(link))
@@ -85,133 +133,31 @@ func (g *Graph) rewrite(v Vertex, d Direction, links Links, later []Entry) {
 	if !old.IsInline() {
 		g.freeRecord(words, old)
 	}
-}
-
-// sweep rewrites those records of a block that lie in closed slabs, or have links that have expired.
-func (g *Graph) sweep(first Vertex, d Direction) {
-	page := g.entryPage(first, d).Load()
-	if page == nil {
-		return
-	}
-	for v := first; v < first+BlockSize; v++ {
-		if Entry(page[v%BlockSize].Load()).IsInline() {
-			continue
-		}
-		words, at := g.entry(v, d)
-		record, edits := g.splitChain(words, at, 0)
-		moves := !record.IsInline() && g.slabAt(record.position()).isClosed
-		if record.IsShort() && !moves {
-			continue
-		}
-		links := g.scratch.Read(words, record, 0)
-		if moves || slices.ContainsFunc(links.Guarded, func(l Link) bool { return l.ExpiredAt(g.oldestTime) }) {
-			g.rewrite(v, d, links, edits)
-		}
-		g.scratch.Reset()
+	if cap(g.later) > KeptScratch {
+		g.later = nil
 	}
 }
 
-// forget gives up the revisions before oldest, and returns the chains for fold. They last until its next call.
-func (g *Graph) forget(oldest tuple.Revision, time tuple.Time) (chains []chain) {
-	for p := range parts {
-		g.raiseOldest(p, oldest)
+func (g *Graph) writeRecord(d Direction, at Entry, links draft) Entry {
+	at, size := recordOf(at, &links.Stored)
+	switch {
+	case size == 0:
+		return at
+	case !at.IsShort() && len(links.alone)*wordBytes > g.blockBytes:
+		return at | Entry(g.adopt(&g.records[partOf(d)], links.alone))
 	}
-	g.oldestTime = max(g.oldestTime, time)
-	chains, g.chains, g.spareChains = g.chains, g.spareChains, nil
-	if cap(chains) <= 4*len(chains) {
-		g.spareChains = chains[:0]
-	}
-	return chains
+	room, position := g.allocateRecord(partOf(d), size)
+	appendRecord(room, at, &links.Stored)
+	return at | Entry(position)
 }
 
-// folding is a vertex's links at a revision. It is ready if any edit has gone into them.
-type folding struct {
-	chain
-	through      tuple.Revision
-	links        Links
-	ready        bool
-	subjectEpoch uint64
-}
-
-// takeDue fills due with the first chains that have edits to fold, and returns the rest. It keeps those that it passes
-// for the next time. They are most, since an edit waits for several ticks.
-func (g *Graph) takeDue(due, chains []chain, through [parts]tuple.Revision) (_, rest []chain) {
-	for passed := 0; len(chains) > 0 && len(due) < cap(due) && passed < sliceLinks; chains = chains[1:] {
-		if c := chains[0]; c.first <= through[partOf(c.direction)] {
-			due = append(due, c)
-		} else {
-			g.chains, passed = append(g.chains, c), passed+1
-		}
+// laterEdits is the writer's. It returns a vertex's edits after a revision, oldest first, which last until its next call.
+func (g *Graph) laterEdits(words *SlabTable, at Entry, revision tuple.Revision) []Entry {
+	then := at.rewound(words, revision)
+	g.later = slices.Grow(g.later[:0], at.Weight(words)-then.Weight(words))
+	for ; at != then; at, _, _ = at.lastEdit(words) {
+		g.later = append(g.later, at)
 	}
-	return due, chains
-}
-
-// warmChains overlaps the waits for memory of up to Overlap folds. It goes down their chains together, to the records.
-func (g *Graph) warmChains(chains []chain) {
-	const mostEdits = 64
-	type step struct {
-		words *SlabTable
-		at    Entry
-	}
-	pin := g.readers.Pin()
-	defer pin.Release()
-	for _, c := range chains {
-		prefetch.One(g.entryPlace(c.vertex, c.direction))
-	}
-	steps := make([]step, 0, Overlap)
-	for _, c := range chains {
-		words, at := g.entry(c.vertex, c.direction)
-		steps = append(steps, step{words, at})
-	}
-	for depth := 0; len(steps) > 0 && depth < mostEdits; depth++ {
-		for _, s := range steps {
-			s.at.Prefetch(s.words)
-		}
-		deeper := steps[:0]
-		for _, s := range steps {
-			if s.at.edited() {
-				s.at, _, _ = s.at.lastEdit(s.words)
-				deeper = append(deeper, s)
-			}
-		}
-		steps = deeper
-	}
-}
-
-// warmEdits starts to load the room that the next few edits will take. Each is published by an atomic store, which
-// would otherwise wait for that memory.
-func (g *Graph) warmEdits(count int) {
-	for p := range parts {
-		if s := g.edits[p].current; s != nil {
-			prefetch.Slice(s.words[s.used:], count*(editHeader+linkHeader)*wordBytes)
-		}
-	}
-}
-
-// prepareFold does the part of fold that may be long, and only reads, under a pin.
-// The result lasts until the pin is released or the scratch is reset.
-func (g *Graph) prepareFold(s *Scratch, c chain, through tuple.Revision) folding {
-	f := folding{chain: c, through: through, subjectEpoch: g.subjectEpoch.Load()}
-	if c.first <= through {
-		words, at := g.entry(c.vertex, c.direction)
-		at = at.rewound(words, through)
-		f.links, f.ready = s.Read(words, at, through), at.edited()
-	}
-	return f
-}
-
-// fold works the edits that no reader can do without into their record.
-func (g *Graph) fold(f *folding) {
-	words, at := g.entry(f.vertex, f.direction)
-	if f.ready && f.subjectEpoch == g.subjectEpoch.Load() {
-		_, later := g.splitChain(words, at, f.through)
-		g.rewrite(f.vertex, f.direction, f.links, later)
-		if len(later) == 0 {
-			return
-		}
-		_, f.first, _ = later[0].lastEdit(words)
-	}
-	if at.edited() {
-		g.chains = append(g.chains, f.chain)
-	}
+	slices.Reverse(g.later)
+	return g.later
 }

@@ -24,8 +24,6 @@ const (
 	linksPerChange, quickChanges, objectsPerChange = 4, 4 << 20, 16
 )
 
-var errOvertaken = errors.New("the skeleton changed its form while it was being saved")
-
 // description is all of a saved skeleton but its blocks.
 //
 // A graph is saved while the log goes on changing it, and takes no lock for that. So each link is in the file as it was
@@ -57,8 +55,8 @@ func (u Usage) links() int { return u.Relationships + u.Memberships }
 // image is a graph as it was when a save began.
 type image struct {
 	description
-	at           *replica.Snapshot
-	subjectEpoch uint64
+	at     *replica.Snapshot
+	ticket ticket
 }
 
 // saving is a keeper's account of its file. Only one goroutine uses it.
@@ -124,7 +122,7 @@ func (f *follower) imageIfDue(s *saving) *image {
 		return nil
 	}
 	f.keeper.unsaved.Mark()
-	return &image{at: f.through, subjectEpoch: g.subjectEpoch.Load(), description: description{
+	return &image{at: f.through, ticket: f.ticket(&f.premises.part[subjectPart]), description: description{
 		MaxBytes: config.MaxBytes, Usage: g.Usage,
 		Shape: shape{int(g.vertexBits), f.tracks.laneBits, int(g.bankBits)}, Banks: g.savedBanks(), Wear: g.wear, Labelled: g.labelled, Parts: g.parts,
 		Tracks: f.tracks.saved(), Omitted: f.omitted.types, Subjects: f.keepsSubjects,
@@ -168,15 +166,15 @@ func (f *follower) save(of *image, attempt *saved.Attempt) (err error) {
 	return file.Write(int64(of.Usage.Bytes), func(w io.Writer) error {
 		out := saved.NewEncoder(w, magic)
 		out.Value(of.description)
-		f.graph.encodeBlocks(f.ctx, out, &of.description, func() { attempt.Rest(pace) })
+		f.graph.encodeBlocks(of.ticket.ctx, out, &of.description, attempt, pace)
 		// If the changes cannot be written, the file will have to do with the log.
 		end, unflushed := f.keeper.unsaved.Flush(f.ctx)
 		var last *replica.Snapshot
-		err := f.locked(func() error {
+		err := f.install(of.ticket, func() error {
 			isReplanned := f.through.SchemaRevision != of.SchemaRevision
 			// The file would have links in lanes that its description leaves free.
 			hasNewLanes := of.Subjects && f.hasNewMemberLanes(&of.description)
-			if last = f.through; isReplanned || hasNewLanes || f.graph.subjectEpoch.Load() != of.subjectEpoch {
+			if last = f.through; isReplanned || hasNewLanes {
 				return errOvertaken
 			}
 			return nil

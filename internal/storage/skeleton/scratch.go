@@ -51,6 +51,13 @@ func (s *Scratch) Read(words *SlabTable, at Entry, revision tuple.Revision) Link
 	return s.Merge(s.Read(words, record, revision), edits)
 }
 
+// readUnguarded is Read for the links that have no payloads. It decodes none of a record's others.
+func (s *Scratch) readUnguarded(words *SlabTable, at Entry, revision tuple.Revision) Edges {
+	record, edits := s.GatherEdits(words, at, revision, AnyEdge)
+	defer clear(edits)
+	return s.Merge(Links{Plain: s.Stored(words, record).plain}, edits).Plain
+}
+
 // AnyEdge makes GatherEdits return every edit.
 func AnyEdge(Edge) bool { return true }
 
@@ -83,7 +90,7 @@ func (s *Scratch) readPlain(words *SlabTable, at Entry, revision tuple.Revision)
 	for at.edited() {
 		before, made, link := at.lastEdit(words)
 		remove := nameLen(link) == removal
-		hasPayload := !remove && nameLen(link)|link[2]|link[3]|link[4] != 0
+		hasPayload := !remove && !isPlain(link)
 		if hasPayload || len(edits) == fewEdits {
 			return Edges{}, false
 		}

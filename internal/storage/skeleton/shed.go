@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"time"
+
+	"quillhouse.example/pemba/internal/model/invariants"
 )
 
 // After subjects have been shed they stay out for a time, which doubles from the first to the last of these.
@@ -71,11 +73,18 @@ func (f *follower) weighSubjects() {
 	case f.keepsSubjects && sizeBytes > withSlack(maxBytes):
 		f.shedSubjects(errFull)
 	case !f.keepsSubjects && f.mayKeepSubjects() && sizeBytes+neededBytes <= maxBytes && time.Now().After(f.subjectsAfter) && !f.applying:
+		if invariants.Enabled {
+			invariants.Assert(f.graph.lacksSubjects(), "some links of subjects have outlived their shedding")
+		}
 		f.keepsSubjects = true
 		f.graph.raiseOldest(subjectPart, f.through.Revision)
 		f.extendPart(subjectPart, nil)
 		f.reveal()
 	}
+}
+
+func (g *Graph) lacksSubjects() bool {
+	return g.Memberships == 0 && g.records[subjectPart].used+g.edits[subjectPart].used == 0 && g.overlays.Load() == nil
 }
 
 // subjectNumberBytes returns what the IDs and the cells take, of the objects that are only subjects.
@@ -86,6 +95,7 @@ func (g *Graph) subjectNumberBytes() int {
 // shedSubjects drops their links. The numbers that only those needed stay, and count as garbage.
 func (f *follower) shedSubjects(cause error) {
 	f.keeper.config.Logger.Info("the skeleton does without subjects for now, so more checks will take a round", "cause", cause)
+	f.premises.part[subjectPart].void()
 	f.graph.dropSubjects() // Before any overlay goes, so that a reader who misses one finds its view no longer exact.
 	for _, r := range f.reads[subjectPart] {
 		f.release(r)

@@ -22,6 +22,8 @@ const (
 	slabShare = 128
 	// Records are moved out of sparse slabs once one of so many of their words is of no use.
 	roomyGarbageShare, tightGarbageShare = 5, 10
+	// A record gets a slab of its own, rather than leave over a wastedShare of a shared one empty. Sweeps would never end otherwise.
+	wastedShare = 16
 	// spareSlabs is how many emptied slabs of edits a heap keeps for reuse.
 	spareSlabs = 2
 )
@@ -84,6 +86,11 @@ type slab struct {
 type memory struct {
 	supply               hugepage.Supply
 	maxBytes, blockBytes int
+	// pieceBytes is the constant, unless a test has lowered it before the graph was used.
+	pieceBytes int
+	// largestBytes is the size of the largest record that needs a slab of its own. The graph's Bytes count
+	// it a second time, so that there is always room to rewrite it.
+	largestBytes int
 	// slabBytes is the most that a shared slab takes. Unlike blockBytes, only the writer reads it, so a test may lower it.
 	slabBytes int
 	// slabs is in step with the table, and has nil for an index that is free.
@@ -97,8 +104,10 @@ func (g *Graph) allocate(h *heap, size int) ([]uint32, uint64) {
 	s := h.current
 	if s == nil || s.used+size > len(s.words) {
 		usual := min(max(h.used, leastSlabWords), g.slabBytes/wordBytes)
-		s = g.addSlab(h, max(usual, size))
-		if size <= usual {
+		if wastes := s != nil && (len(s.words)-s.used)*wordBytes > g.slabBytes/wastedShare; wastes || size > usual {
+			s = g.addSlab(h, hugepage.Make[uint32](size))
+		} else {
+			s = g.addSlab(h, g.takeWords(h, usual))
 			g.closeCurrent(h)
 			h.current = s
 		}
@@ -125,11 +134,16 @@ func (g *Graph) closeCurrent(h *heap) {
 	}
 }
 
-func (g *Graph) addSlab(h *heap, size int) *slab {
-	s := &slab{index: slices.Index(g.slabs, nil), serial: g.nextSerial(), heap: h, words: g.takeSpare(h, size)}
-	if s.words == nil {
-		s.words = hugepage.Take[uint32](&g.supply, size)
-	}
+// adopt makes a slab of an array that holds one record, and returns its position.
+func (g *Graph) adopt(h *heap, record []uint32) uint64 {
+	s := g.addSlab(h, record)
+	g.use(s, len(record))
+	s.countLive(len(record))
+	return uint64(s.index) << offsetBits
+}
+
+func (g *Graph) addSlab(h *heap, words []uint32) *slab {
+	s := &slab{index: slices.Index(g.slabs, nil), serial: g.nextSerial(), heap: h, words: words}
 	if s.index < 0 {
 		s.index, g.slabs = len(g.slabs), append(g.slabs, nil)
 	}
@@ -143,8 +157,8 @@ func (g *Graph) nextSerial() uint32 {
 	return g.lastSerial
 }
 
-// takeSpare returns an emptied slab of at least some words, or nil. It drops the smaller ones that it passes.
-func (g *Graph) takeSpare(h *heap, size int) []uint32 {
+// takeWords returns at least so many, from an emptied slab if it can. It drops the smaller ones that it passes.
+func (g *Graph) takeWords(h *heap, size int) []uint32 {
 	g.collectSlabs(h)
 	for len(h.spare) > 0 {
 		words := h.spare[0]
@@ -152,7 +166,7 @@ func (g *Graph) takeSpare(h *heap, size int) []uint32 {
 			return words
 		}
 	}
-	return nil
+	return hugepage.Take[uint32](&g.supply, size)
 }
 
 func (g *Graph) collectSlabs(h *heap) {
@@ -163,12 +177,16 @@ func (g *Graph) collectSlabs(h *heap) {
 }
 
 func (g *Graph) publishSlabs() {
-	table := make([][]uint32, len(g.slabs))
+	table, largestBytes := make([][]uint32, len(g.slabs)), 0
 	for i, s := range g.slabs {
-		if s != nil {
-			table[i] = s.words
+		if s == nil {
+			continue
+		}
+		if table[i] = s.words; len(s.words)*wordBytes > g.blockBytes {
+			largestBytes = max(largestBytes, len(s.words)*wordBytes)
 		}
 	}
+	g.Bytes, g.largestBytes = g.Bytes+largestBytes-g.largestBytes, largestBytes
 	g.table.Store(newSlabTable(table, g.width))
 }
 
@@ -205,21 +223,4 @@ func (g *Graph) garbageShare() int {
 		return tightGarbageShare
 	}
 	return roomyGarbageShare
-}
-
-// closeSparseSlabs closes the slabs of a part's records that are worth emptying, and reports whether there are any.
-func (g *Graph) closeSparseSlabs(of part) (found bool) {
-	h, share := &g.records[of], g.garbageShare()
-	if (h.used-h.live)*share <= h.used+share*leastSlabWords {
-		return false
-	}
-	for _, s := range g.slabs {
-		if s != nil && s.heap == h && (s.used-s.live)*share > s.used {
-			s.isClosed, s.serial, found = true, g.nextSerial(), true
-		}
-	}
-	if h.current != nil && h.current.isClosed {
-		g.closeCurrent(h)
-	}
-	return found
 }

@@ -74,41 +74,59 @@ func (s *stagedBlock) each(first Vertex, visit func(from Vertex, _ Link)) {
 	}
 }
 
-// copyInto gives each place of an addition its links, in place of the last block's.
-func (s *stagedBlock) copyInto(a *blockAddition, w width) {
-	links := &a.added
-	for place := range links {
-		links[place] = Links{Plain: Edges{width: w}}
+// stagedRun is the staged links of one vertex, in order: the plain ones as pairs.
+type stagedRun struct {
+	pairs   []uint64
+	guarded []Link
+}
+
+func (r *stagedRun) len() int      { return len(r.pairs) + len(r.guarded) }
+func (r *stagedRun) isEmpty() bool { return r.len() == 0 }
+
+func (r *stagedRun) has(e Edge) bool {
+	_, isGuarded := position(r.guarded, e)
+	_, isPlain := slices.BinarySearchFunc(r.pairs, e, func(pair uint64, e Edge) int { return cmp.Compare(Edge(pair)%pastEdges, e) })
+	return isGuarded || isPlain
+}
+
+// recordBytes returns about what they add to a record.
+func (r *stagedRun) recordBytes(w width) int {
+	sizeBytes := len(r.pairs) * int(w)
+	for i := range r.guarded {
+		sizeBytes += linkWords(&r.guarded[i]) * wordBytes
 	}
-	a.packed = slices.Grow(a.packed[:0], len(s.plain)*int(w)+8)
-	packed := a.packed
+	return sizeBytes
+}
+
+// divide gives their links to the places that have any.
+func (s *stagedBlock) divide(into *[BlockSize]stagedRun) {
 	for rest := s.plain; len(rest) > 0; {
-		place, start := Vertex(rest[0]>>edgeBits), len(packed)
-		for ; len(rest) > 0 && Vertex(rest[0]>>edgeBits) == place; rest = rest[1:] {
-			packed = w.append(packed, Edge(rest[0]%(1<<edgeBits)))
+		place, count := rest[0]>>edgeBits, 1
+		for count < len(rest) && rest[count]>>edgeBits == place {
+			count++
 		}
-		links[place].Plain = w.edgesOf(packed[start:])
+		into[place].pairs, rest = rest[:count], rest[count:]
 	}
 	for place, guarded := range s.guarded {
-		links[place].Guarded = slices.Clone(guarded) // A rewrite drops those that have expired, in place.
+		into[place].guarded = guarded
 	}
 }
 
-// of returns the links of one vertex: the plain ones as pairs.
-func (s stagedLinks) of(v Vertex, d Direction) (pairs []uint64, guarded []Link) {
+// of returns the links of one vertex.
+func (s stagedLinks) of(v Vertex, d Direction) stagedRun {
 	if int(v/BlockSize) >= len(s) || s[v/BlockSize] == nil {
-		return nil, nil
+		return stagedRun{}
 	}
 	block, place := &s[v/BlockSize][d], v%BlockSize
 	byPlace := func(pair uint64, place Vertex) int { return cmp.Compare(Vertex(pair>>edgeBits), place) }
 	start, _ := slices.BinarySearchFunc(block.plain, place, byPlace)
 	count, _ := slices.BinarySearchFunc(block.plain[start:], place+1, byPlace)
-	return block.plain[start : start+count], block.guarded[place]
+	return stagedRun{block.plain[start : start+count], block.guarded[place]}
 }
 
 func (s stagedLinks) count(v Vertex, d Direction) int {
-	pairs, guarded := s.of(v, d)
-	return len(pairs) + len(guarded)
+	run := s.of(v, d)
+	return run.len()
 }
 
 // sort sorts every block.

@@ -39,6 +39,9 @@ func storedIn(longRecord []uint32, w width) Stored {
 // Len returns the number of links.
 func (r Stored) Len() int { return r.plain.Len() + r.end - r.first }
 
+// sequence is for a whole record.
+func (r Stored) sequence() sequence { return sequence{r.plain, r.end, r.words} }
+
 // Run returns the links of one lane, of a whole record.
 func (r Stored) Run(g *Graph, l Lane) Stored {
 	run, first, next := r, g.Edge(l, 0), g.Edge(l+1, 0)

@@ -1,8 +1,11 @@
 package skeleton
 
 import (
+	"strings"
 	"sync"
 	"unsafe"
+
+	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -30,6 +33,9 @@ type looseLinks struct {
 	guarded []guardedLooseLink
 }
 
+// A stripedPage holds up to so many links of each stripe.
+const mostStripedPlain, mostStripedGuarded = 128, 32
+
 // stripedPage holds the links of a page of relationships.
 type stripedPage [stripeCount]looseLinks
 
@@ -39,6 +45,12 @@ var stripedPages = sync.Pool{New: func() any { return new(stripedPage) }}
 func (r *read) eachStripe(g *Graph, edges []list.Edge, ends []Vertex, visit func(stripe int, links looseLinks)) {
 	page := stripedPages.Get().(*stripedPage)
 	defer stripedPages.Put(page)
+	empty := func(stripe int) {
+		links := &page[stripe]
+		visit(stripe, *links)
+		clear(links.guarded)
+		*links = looseLinks{links.plain[:0], links.guarded[:0]}
+	}
 	var kind *plan.Kind
 	var lanes *Lanes
 	for i := range edges {
@@ -50,28 +62,36 @@ func (r *read) eachStripe(g *Graph, edges []list.Edge, ends []Vertex, visit func
 				continue
 			}
 			from, to := d.orient(ends[2*i], ends[2*i+1])
-			link, into := looseLink{g.Edge(lanes.Along[d], to), from, d}, &page[from/BlockSize%stripeCount]
+			link, stripe := looseLink{g.Edge(lanes.Along[d], to), from, d}, int(from/BlockSize%stripeCount)
+			into := &page[stripe]
 			if edges[i].Payload == (tuple.Payload{}) {
 				into.plain = append(into.plain, link)
 			} else {
-				into.guarded = append(into.guarded, guardedLooseLink{link, edges[i].Payload})
+				into.guarded = append(into.guarded, guardedLooseLink{link, detached(edges[i].Payload)})
+			}
+			if len(into.plain) == mostStripedPlain || len(into.guarded) == mostStripedGuarded {
+				empty(stripe)
 			}
 		}
 	}
 	for i := 0; i < stripeCount && len(ends) > 0; i++ {
 		stripe := (i + int(ends[0]/BlockSize)) % stripeCount // Goroutines begin at different ones.
 		if links := &page[stripe]; len(links.plain)+len(links.guarded) > 0 {
-			visit(stripe, *links)
-			clear(links.guarded)
-			*links = looseLinks{links.plain[:0], links.guarded[:0]}
+			empty(stripe)
 		}
 	}
 }
 
+// detached copies a payload's text, which would keep a whole page or record in memory.
+func detached(p tuple.Payload) tuple.Payload {
+	p.Caveat, p.Context = strings.Clone(p.Caveat), strings.Clone(p.Context)
+	return p
+}
+
 // stripeQueue holds the links that wait to be written to one stripe. It is safe for concurrent use.
 type stripeQueue struct {
-	// writing is held from the taking of links until they have been written, which bounds those that are in neither place.
-	writing sync.Mutex
+	// writing is held from the taking of links until they have been written.
+	writing *semaphore.Weighted
 
 	mu sync.Mutex // Guards the rest.
 	// last follows the chunks that are full. Chunks double in size up to mostChunkLinks, and are never copied.

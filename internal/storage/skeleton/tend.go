@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -129,7 +128,7 @@ func (f *follower) weighAtTick() *replica.Snapshot {
 }
 
 func (g *Graph) isBlurred() bool   { return g.wear*urgentShare > g.labelled }
-func (g *Graph) isCluttered() bool { return len(g.chains) > max(g.Objects/urgentShare, fewChains) }
+func (g *Graph) isCluttered() bool { return g.chains.count > max(g.Objects/urgentShare, fewChains) }
 
 // pacer gives way to checks, unless the work is urgent or the labels are blurred.
 func (f *follower) pacer(urgent bool) func() {
@@ -142,59 +141,6 @@ func (f *follower) pacer(urgent bool) func() {
 			giveWay()
 		}
 	}
-}
-
-// fold gives up the snapshots before one, unless that is nil.
-func (f *follower) fold(oldest *replica.Snapshot) error {
-	if oldest == nil {
-		return nil
-	}
-	var chains []chain
-	var through [parts]tuple.Revision
-	pace := func() {}
-	err := f.write(func() {
-		if !f.replaying {
-			pace = f.pacer(f.graph.isCluttered())
-		}
-		chains = f.graph.forget(oldest.Revision, oldest.Time)
-		for p, reads := range f.reads {
-			if through[p] = oldest.Revision; len(reads) > 0 {
-				through[p] = min(through[p], reads[0].revision)
-			}
-		}
-	})
-	var s Scratch
-	due, links := make([]chain, 0, Overlap), 0
-	step := func(moreLinks int) {
-		if links += moreLinks; links > sliceLinks {
-			pace()
-			links = 0
-		}
-	}
-	for ; len(chains) > 0 && err == nil; step(sliceLinks / 16) {
-		err = f.write(func() {
-			due, chains = f.graph.takeDue(due[:0], chains, through)
-			f.graph.warmEdits(len(due))
-		})
-		f.graph.warmChains(due)
-		for i := 0; i < len(due) && err == nil; i++ {
-			f.rewritingOf(due[i].vertex).Lock()
-			pin := f.graph.readers.Pin()
-			folding := f.graph.prepareFold(&s, due[i], through[partOf(due[i].direction)])
-			err = f.write(func() { f.graph.fold(&folding) })
-			pin.Release()
-			f.rewritingOf(due[i].vertex).Unlock()
-			s.Reset()
-			step(4 + folding.links.Len())
-		}
-	}
-	if err != nil {
-		return err
-	}
-	return f.locked(func() error {
-		f.weighNumbers()
-		return f.checkSize()
-	})
 }
 
 // weighNumbers asks for a successor if most of the graph's numbers are garbage, or few are left. Numbers are never reused,
@@ -232,49 +178,17 @@ func (f *follower) relieveDictionary() {
 	}
 }
 
-// keepSweeping frees memory and tends the dictionary, until the graph is given up.
-func (f *follower) keepSweeping() error {
-	for ticks := 1; pause.For(f.ctx, tick); ticks++ {
-		f.relieveDictionary()
-		for p := range parts {
-			if err := f.sweep(p, ticks%expiryTicks == 0, f.keeper.config.Pacer()); err != nil {
-				return err
-			}
-		}
-	}
-	return f.ctx.Err()
-}
-
-// sweep empties a part's sparse slabs. If it has none, it goes through the records only to drop the links that have expired.
-func (f *follower) sweep(p part, forExpiry bool, pace func()) error {
-	var hasSparse bool
-	var blocks int
-	err := f.write(func() {
-		hasSparse, blocks = f.graph.closeSparseSlabs(p), f.graph.blocks
-	})
-	if !hasSparse && !forExpiry {
-		return err
-	}
-	for block := 0; block < blocks && err == nil; block++ {
-		pace()
-		err = f.write(func() {
-			for d := range directions {
-				if partOf(d) == p {
-					f.graph.sweep(Vertex(block*BlockSize), d)
-				}
-			}
-		})
-	}
-	return err
-}
-
 // relabelIfWorn does not wait for another relabelling to end, since edits would go unfolded meanwhile.
 func (f *follower) relabelIfWorn() error {
 	if !f.relabelling.TryAcquire(1) {
 		return nil
 	}
 	defer f.relabelling.Release(1)
-	return f.relabel(crew{1, f.relabellingPacer}, func() bool { return f.graph.isWorn() && f.mayRelabel() })
+	err := f.relabel(crew{1, f.relabellingPacer}, func() bool { return f.graph.isWorn() && f.mayRelabel() })
+	if errors.Is(err, errFull) { // The worn labels are still true.
+		return nil
+	}
+	return unlessOvertaken(err)
 }
 
 func (f *follower) mayRelabel() bool { return len(f.reads[innerPart]) == 0 && !f.applying }
@@ -291,11 +205,13 @@ func (f *follower) relabel(c crew, isDue func() bool) error {
 	if r == nil {
 		return err
 	}
+	defer r.charge.release()
 	r.settleAcyclic(c)
 	r.compute()
-	return f.locked(func() error {
-		if f.graph.sinceRelabel == nil {
-			return nil // A large import has overtaken it.
+	return f.install(r.ticket, func() error {
+		if r.isFull {
+			f.graph.sinceRelabel = nil
+			return errFull
 		}
 		r.install()
 		f.graph.Relabellings++

@@ -274,3 +274,27 @@ func TestReplayingManyChangesOfFewObjectsStaysWithinTheBudget(t *testing.T) {
 		}
 	})
 }
+
+func TestChangesThatWereNotWrittenAreRecoveredInFilesOfTheUsualSize(t *testing.T) {
+	const fileBytes = 64 << 10
+	inSavedOffice(t, func(w *world, _ tuple.Revision) {
+		rows := testcluster.Touch(folders("same", 200)...)
+		for range 100 {
+			w.commit(change.Body{Kind: change.Write, Updates: rows}, nil, nil)
+		}
+		w.write(testcluster.Touch("group:staff#member@group:team#member"))
+		for range 2 {
+			w.start()
+			if w.expectWithSubjects(w.head, anaViews, "yes"); !w.State().Restored {
+				t.Errorf("the skeleton is %+v", w.State())
+			}
+			w.stop()
+			w.log.Clear()
+		}
+		for _, name := range w.changeFiles() {
+			if sizeBytes := must.Get(w.config.File.FS.Stat(name)).Size(); sizeBytes > 2*fileBytes {
+				t.Errorf("%s has %d bytes", name, sizeBytes)
+			}
+		}
+	})
+}

@@ -56,6 +56,8 @@ type world struct {
 	slow atomic.Bool
 	// onReserve, unless it is nil, is called by the writer in the midst of its steps.
 	onReserve atomic.Pointer[func()]
+	// reservedBytes is what the keeper last said that it takes.
+	reservedBytes atomic.Int64
 	// fills counts the tables of inner objects that have been asked for.
 	fills       atomic.Int32
 	pass        eval.Pass
@@ -92,7 +94,9 @@ func newLimitedWorld(t *testing.T, limits skeleton.Config) *world {
 		if pins := w.Pins(); pins != 0 {
 			t.Errorf("%d readers have not released the graph", pins)
 		}
-		w.stop()
+		if w.stop(); w.ChargedBytes() != 0 {
+			t.Errorf("%d bytes are still charged", w.ChargedBytes())
+		}
 	})
 	return w
 }
@@ -107,6 +111,7 @@ func (w *world) start() {
 	if w.linkBytes > 0 {
 		k.Widen(w.linkBytes)
 	}
+	k.LimitPieces(pieceBytes)
 	k.Reset(w.head.Snapshot)
 	var running sync.WaitGroup
 	ctx, cancel := context.WithCancel(w.Context())
@@ -139,7 +144,8 @@ func (w *world) Replay(_ context.Context, after tuple.Revision, through *replica
 func (w *world) Cluster() *ident.Cluster   { return &w.cluster }
 func (w *world) Pin(tuple.Revision) func() { return func() {} }
 
-func (w *world) reserve(int) {
+func (w *world) reserve(sizeBytes int) {
+	w.reservedBytes.Store(int64(sizeBytes))
 	if call := w.onReserve.Load(); call != nil {
 		(*call)()
 	}
