@@ -91,7 +91,7 @@ func decode(ctx context.Context, r io.Reader, maxBytes int, accept func(*descrip
 	if sizeBytes > maxBytes {
 		return nil, errOverSized
 	}
-	if err := t.decodeBuckets(ctx, in, dir); err != nil {
+	if err := t.decodeBuckets(ctx, in, dir, maxBytes); err != nil {
 		return nil, err
 	}
 	if int(t.sizeBytes.Load()) > maxBytes {
@@ -142,7 +142,7 @@ func readSection(in *saved.Decoder, s *section, dir directory, first int) {
 }
 
 // decodeBuckets has workers take turns to read a section, which each then decodes while the others read.
-func (t *table) decodeBuckets(ctx context.Context, in *saved.Decoder, dir directory) error {
+func (t *table) decodeBuckets(ctx context.Context, in *saved.Decoder, dir directory, maxBytes int) error {
 	turn := make(chan struct{}, 1) // Guards in, next and the table's counts.
 	next := 0
 	take := func(s *section, decoded *formCounts) error {
@@ -156,7 +156,8 @@ func (t *table) decodeBuckets(ctx context.Context, in *saved.Decoder, dir direct
 		return in.Err()
 	}
 	workers, ctx := errgroup.WithContext(ctx)
-	for range (runtime.GOMAXPROCS(0) + 1) / 2 { // Peers may already need the node's own lists.
+	// Peers may already need the node's own lists, so it leaves half of the cores.
+	for range min((runtime.GOMAXPROCS(0)+1)/2, 1+maxBytes/batchShare/sectionBytes) {
 		workers.Go(func() error {
 			var s section
 			var decoded formCounts

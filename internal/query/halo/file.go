@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -28,6 +29,36 @@ type saving struct {
 	savedRevision tuple.Revision
 	// savedReads is what Counts.Read was.
 	savedReads uint64
+}
+
+// A save stops giving way to checks once it holds a part in hurriedShare of the halo's memory, and is given up past a part in heldShare.
+const hurriedShare, heldShare = 32, 4
+
+// image is the account of a save that is under way. That holds on to the buckets which are replaced meanwhile.
+type image struct {
+	giveUp    context.CancelFunc
+	isHurried atomic.Bool
+	// The halo's lock guards these.
+	replaced  bitset
+	heldBytes int
+}
+
+func (m *image) noteReplaced(index int, old *header, maxBytes int) {
+	if m.replaced.has(index) {
+		return
+	}
+	m.replaced.add(index)
+	m.heldBytes += old.sizeBytes()
+	if m.isHurried.Store(m.heldBytes > maxBytes/hurriedShare); m.heldBytes > maxBytes/heldShare {
+		m.giveUp()
+	}
+}
+
+func (m *image) sizeBytes() int {
+	if m == nil {
+		return 0
+	}
+	return m.heldBytes
 }
 
 // isSaveDue reports false while the file and the changes since are all that a start needs.
@@ -70,14 +101,18 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 		buckets[i] = t.buckets[i].Load()
 	}
 	h.isSaving, h.savedRevision, h.savedReads = true, at.Revision, h.counts.Read
+	wanted, giveUp := context.WithCancel(ctx)
+	m := &image{giveUp: giveUp, replaced: newBitset(len(buckets))}
+	t.image = m
 	background.Go(func() {
+		defer giveUp()
 		attempt := saved.Begin()
-		err := h.writeFile(ctx, attempt, at, d, buckets)
-		if err != nil && ctx.Err() == nil {
+		err := h.writeFile(wanted, attempt, m, at, d, buckets)
+		if err != nil && wanted.Err() == nil {
 			h.config.Logger.Warn("the halo could not be saved, so the next start will take longer to warm", "error", err)
 		}
 		h.locked(func() {
-			h.isSaving, h.lastSave = false, attempt.End()
+			h.isSaving, h.lastSave, t.image = false, attempt.End(), nil
 			if err == nil {
 				h.counts.Saves++
 				h.unsaved.Forget(at.Revision)
@@ -88,13 +123,18 @@ func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGro
 	})
 }
 
-func (h *Halo) writeFile(ctx context.Context, attempt *saved.Attempt, at *replica.Snapshot, d description, buckets []*header) (err error) {
+func (h *Halo) writeFile(ctx context.Context, attempt *saved.Attempt, m *image, at *replica.Snapshot, d description, buckets []*header) (err error) {
 	if d.Stamp, err = saved.StampOf(ctx, h.config.Source, at); err != nil {
 		return err
 	}
 	file, pace := h.file(), h.config.Pacer()
 	file.Attempt = attempt
-	return file.Write(int64(d.Bytes), func(w io.Writer) error { return encode(ctx, w, d, buckets, func() { attempt.Rest(pace) }) })
+	rest := func() {
+		if !m.isHurried.Load() {
+			attempt.Rest(pace)
+		}
+	}
+	return file.Write(int64(d.Bytes), func(w io.Writer) error { return encode(ctx, w, d, buckets, rest) })
 }
 
 // giveWay removes the file if the data may soon need its space, and the changes if the file has gone.

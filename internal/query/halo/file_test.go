@@ -129,3 +129,31 @@ func TestASavedHaloDoesNotRelyOnChangesThatASchemaLeftOut(t *testing.T) {
 		w.probe(10 * folders)
 	})
 }
+
+func TestASlowSaveCountsTheBucketsThatItHoldsAndThenHurries(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.grow()
+		time.Sleep(saved.IdlePause)
+		w.stop()
+		w.files, w.stepTime, w.maxBytes = vfs.NewMem(), time.Second, 256<<10
+		w.start()
+		heldBytes := func() (held int) {
+			w.locked(func() { held = w.table.Load().image.sizeBytes() })
+			return held
+		}
+		for isSaving := false; !isSaving; time.Sleep(tick) {
+			w.locked(func() { isSaving = w.isSaving })
+		}
+		mostBytes := 0
+		for range 40 { // At its own pace the save would take some minutes.
+			w.write(w.moves(20))
+			if mostBytes = max(mostBytes, heldBytes()); w.State().Bytes < int(w.table.Load().sizeBytes.Load())+heldBytes() {
+				t.Errorf("a save holds %d bytes, and the halo is %+v", heldBytes(), w.State())
+			}
+			time.Sleep(tick)
+		}
+		if mostBytes == 0 || mostBytes > w.maxBytes/heldShare || w.State().Saves == 0 {
+			t.Errorf("a save has held %d bytes, and the halo is %+v", mostBytes, w.State())
+		}
+	})
+}

@@ -256,7 +256,7 @@ func (h *Halo) State() State {
 	s := State{Counts: h.counts}
 	if t := h.table.Load(); t != nil {
 		s.Bytes, s.Lists, s.Wanted = int(t.sizeBytes.Load())+t.marks.sizeBytes()+h.former.Usage().Bytes, t.lists(), h.countWanted(t)
-		s.Bytes += h.stamps.subgraph.Load().sizeBytes()
+		s.Bytes += h.stamps.subgraph.Load().sizeBytes() + t.image.sizeBytes()
 		s.Filled, s.Behind, s.Cut = h.filled, len(h.gaps) > 0, t.cut
 	}
 	return s

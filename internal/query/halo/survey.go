@@ -137,7 +137,9 @@ func (h *Halo) begin(scope Scope, saved *savedHalo) {
 }
 
 func (h *Halo) end() {
-	h.table.Store(nil)
+	if t := h.table.Swap(nil); t.image != nil {
+		t.image.giveUp()
+	}
 	h.stamps.raiseAll(tuple.Revision(h.gapsThrough.Load()))
 	h.scope, h.gaps = Scope{}, nil
 	h.publishGaps()

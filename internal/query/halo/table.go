@@ -87,7 +87,9 @@ type table struct {
 	// hasFreed is set if a number has been freed during this epoch.
 	hasFreed bool
 	// marks is told of every object that is named, while a sweep is under way.
-	marks   *marks
+	marks *marks
+	// image is told of every bucket that is replaced, while a save is under way.
+	image   *image
 	patches []patch
 }
 
@@ -241,6 +243,9 @@ func (t *table) enter(b bucket, id ident.ID, f form) (number, bool) {
 func (t *table) publish(index int, b bucket) {
 	old := t.buckets[index].Swap(b.header())
 	t.sizeBytes.Add(int64(b.header().sizeBytes() - old.sizeBytes()))
+	if t.image != nil {
+		t.image.noteReplaced(index, old, t.maxBytes)
+	}
 }
 
 func (t *table) setLong(n number, l *longList) {
