@@ -1,7 +1,6 @@
 package skeleton
 
 import (
-	"slices"
 	"unsafe"
 
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -88,7 +87,7 @@ const spareChainPages = 64
 
 func (q *chainQueue) newPage() (page *chainPage) {
 	if n := len(q.spare); n > 0 {
-		page, q.spare = q.spare[n-1], slices.Delete(q.spare, n-1, n)
+		page, q.spare = q.spare[n-1], q.spare[:n-1]
 		return page
 	}
 	return new(chainPage)
