@@ -75,7 +75,7 @@ The limit of writes in a flood of checks had a ceiling that rose with the cost o
 Three whole runs in a row failed, each in another test. So every simulated test and unit test was run again and again, mostly with 32 threads.
 Plain repetition finds little for its cost. One pass over these tests takes about 3,200 s of processor time, and the race in the first row below showed in only 3% of its test's runs.
 
-We therefore built the tests with an overlay of Go's scheduler (`go test -overlay`), which is not in the repository. Each of its orders is one that Go may choose. These are the failures that each gave, for the first two rows of the next table:
+We therefore built the tests with an overlay of Go's scheduler (`go test -overlay`). `.ci/slow` keeps the order that slows one package. Each of its orders is one that Go may choose. These are the failures that each gave, for the first two rows of the next table:
 
 | Order, on one processor | The removed check | The new type |
 |---|---|---|
@@ -117,3 +117,11 @@ These were repeated on six shared cores, with about 150 runnable threads on the 
 | Waits for a process to end, in `lab/e2e` | Not seen; found by reading | They polled a process number, and Linux reuses its 32,768 numbers every few minutes on a busy machine | They follow the process through a pidfd |
 | The lint step | Not seen; found by reading | A limit of 10 minutes, at a low priority on a full machine | The limit is gone |
 | `TestChaosWithSlowParts`, `TestAWidelySharedDocumentIsDeletedAndItsBansLast`, `TestEveryWorkloadIsVerifiedThroughEveryClient`, `TestANodeJoinsAndAnotherLeavesWithoutAFailure`, all with the detector | Once each, in 2 to 4 runs. The last then passed 90 of 90 | Probably starvation: each had about a core or less, and ran several times slower than usual | None but the order of the steps |
+
+## The tests of version 8
+
+Each new or changed test was repeated as it landed: with four threads on two crowded cores, with the race detector on one thread, and with `.ci/slow`.
+
+| Test | Rate | Cause | Change |
+|---|---|---|---|
+| `TestStatusSaysThatAVotersDiskIsFull` | 6 of 50 with four threads, and 0 of 10 with the voter slowed | It restarted the voter and waited only for the node, which had never stopped serving. So the disk could fill before the voter had started, and status then said that it was starting | The disk fills once the voter serves. It then passed 200 of 200 |

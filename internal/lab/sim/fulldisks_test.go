@@ -111,11 +111,18 @@ func (r *rollbacks) expectWritesWithin(limit time.Duration) {
 	}
 }
 
+// fillVotersDisk fills the disk of a lone voter that serves. Its node goes on serving as it restarts.
+func fillVotersDisk(t *testing.T, c *testcluster.Cluster) {
+	p := c.Voters[0]
+	full := hog(t.Context(), p)
+	c.Await("the voter to serve", func() bool { return p.Voter.Log.Status().Serving })
+	c.AwaitServing()
+	full.Store(true)
+}
+
 func TestStatusSaysThatAVotersDiskIsFull(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, c *testcluster.Cluster) {
-		full := hog(t.Context(), c.Voters[0])
-		c.AwaitServing()
-		full.Store(true)
+		fillVotersDisk(t, c)
 		time.Sleep(10 * time.Second)
 		if s := c.Voters[0].Voter.Log.Status(); !s.Stalled() || !strings.HasSuffix(s.Problem, "it is full") {
 			t.Errorf("the voter says %q", s.Problem)
@@ -127,9 +134,7 @@ func TestStatusSaysThatAVotersDiskIsFull(t *testing.T) {
 func TestChecksGoOnWhileTheVotersDisksAreFullToTheLastByte(t *testing.T) {
 	knownbug.Expect(t, "full-voters-stop-checks", "the node refuses checks", func(t *testing.T) {
 		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, c *testcluster.Cluster) {
-			full := hog(t.Context(), c.Voters[0])
-			c.AwaitServing()
-			full.Store(true)
+			fillVotersDisk(t, c)
 			if time.Sleep(time.Minute); !c.Nodes[0].Node.API.Serving() {
 				t.Error("the node refuses checks")
 			}
