@@ -1,10 +1,15 @@
 package voter
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 func TestBareMajorityResumesAfterARestart(t *testing.T) {
@@ -99,4 +104,38 @@ func TestABareMajorityVouchesForItsTimeThoughAMachineBootsWithAFastClock(t *test
 			g.wantTrueTime(alive[0], "booted")
 		})
 	})
+}
+
+// refillBesideADemotedVoter empties one of two voters once the log has so many old MiB, which a link carries at two a second.
+func refillBesideADemotedVoter(t *testing.T, oldMiB int) {
+	withGroup(t, 3, func(g *group) {
+		whole, emptied := g.hosts[0], g.hosts[1]
+		g.raiseFormat(format.Newest)
+		random := rand.NewChaCha8([32]byte{})
+		for i := range 16 * oldMiB {
+			p := touch(whole, fmt.Sprint(i))
+			p.Metadata = make([]byte, 64<<10)
+			must.Get(random.Read(p.Metadata))
+			must.Get(whole.Propose(g.within(time.Minute), p))
+		}
+		g.kill(g.hosts[2])
+		time.Sleep(3 * time.Minute)
+		g.slowUplink(whole, netem.Slowness{BytesPerSecond: 2 << 20})
+		g.kill(emptied)
+		wipe(emptied)
+		g.start(emptied)
+		began := time.Now()
+		g.awaitServing(whole, emptied)
+		if g.write(whole, "later"); time.Since(began) > 5*time.Second {
+			g.Errorf("writes resumed after %v", time.Since(began))
+		}
+	})
+}
+
+func TestAnEmptiedVoterBesideADemotedOneResumesSoonIfTheLogIsShort(t *testing.T) {
+	refillBesideADemotedVoter(t, 1)
+}
+
+func TestAnEmptiedVoterBesideADemotedOneResumesSoonHoweverLongTheLogIs(t *testing.T) {
+	knownbug.Expect(t, "emptied-voter-copies-whole-log", "writes resumed after", func(t *testing.T) { refillBesideADemotedVoter(t, 20) })
 }

@@ -1,0 +1,17 @@
+# An emptied voter beside a demoted one resumes only once it has the whole log
+
+State: open. `TestAnEmptiedVoterBesideADemotedOneResumesSoonHoweverLongTheLogIs` is expected to fail.
+
+**Found by** an independent tester (a model), who measured 14.6 s where 5 are promised. There was no script, so the cause below is that of a reproduction.
+
+**How it shows.** One voter of three is dead and demoted. Another is emptied and started. On real processes on loopback, writes resumed after 0.2 s with 200 records in the log, and after 5.0 and 5.9 s with 4 million, for which a voter has about 700 MB on disk. The log may hold 20 million.
+
+**Cause.** Every commit now needs the emptied voter, and Raft lets it acknowledge an entry only after all those before. The leader can start it no later than the trim, which is `log_tail` behind the head.
+
+**What would mend it.** The leader could start it from the newest mark that a replay could use, and it could copy the earlier records afterwards, as it does the audit trail. That was designed and not built, for these reasons:
+
+- The records between the trim and that mark are the only durable copy of writes that nodes have not saved. The voter would vote and vouch without them, so every rule on who counts would need a further state, and the search of `life` would need it too.
+- Nodes take `ErrTrimmed` as a reason to give up their data, and the trail is dropped by age and by space. Both would have to respect the trim, which needs a new format.
+- It would still not keep the promise under load: two minutes of the peak are over 300 MB, which few links between regions carry in 5 s.
+
+A faster copy would only move the size at which the promise fails. A shorter `log_tail` shortens the wait.
