@@ -327,6 +327,7 @@ func TestNoReductionDropsAPartThatANodeWouldRefuse(t *testing.T) {
 
 		restored := testcluster.Start(t, testcluster.Options{})
 		restored.RestoreFrom(cluster)
+		restored.Promote()
 		there := connect(t, restored, restored.Nodes[0], testcluster.Key)
 		since := must.Get(there.Write(t.Context(), sharing(t)))
 		for both, want := range map[client.Token]client.Token{client.Join(kept, now): now, client.Join(since, now): since} {

@@ -124,7 +124,7 @@ func (f *clientFlags) dial(more ...grpc.DialOption) (*grpc.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return grpc.NewClient(f.endpoint, slices.Concat(options, outcome.DialOptions(), more, []grpc.DialOption{leaveFrozenNodes(), reconnectSoon()})...)
+	return grpc.NewClient(f.endpoint, slices.Concat(options, more, outcome.DialOptions(), []grpc.DialOption{leaveFrozenNodes(), reconnectSoon()})...)
 }
 
 // leaveFrozenNodes fails a connection's calls with UNAVAILABLE once its node has stopped answering pings.

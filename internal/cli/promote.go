@@ -42,6 +42,6 @@ func newPromoteCommand() *cobra.Command {
 
 // promoteAdvice ends the report of each command after which clients wait for a promotion.
 func promoteAdvice(flags string) string {
-	return "Proxies and Go clients of the original refuse this cluster until it is promoted. " +
+	return "Proxies and Go clients refuse this cluster until it is promoted, unless they are pinned to it. " +
 		"If it is to take the original's place, run:\n  pemba promote " + flags
 }

@@ -22,6 +22,7 @@ import (
 )
 
 // DialOptions make a call that changes anything fail with UNAVAILABLE, in place of a refusal that is not a node's.
+// They go last, so that they judge only what the network has brought.
 func DialOptions() []grpc.DialOption {
 	return []grpc.DialOption{grpc.WithChainUnaryInterceptor(proveUnary), grpc.WithChainStreamInterceptor(proveStream)}
 }

@@ -28,10 +28,14 @@ func wrongCluster(err error) bool { return errors.Is(err, errOtherCluster) }
 // the old. The caller holds g.mu.
 func (g *Group) admit(l *link) error {
 	d := &g.directory
+	if err := g.checkFirst(l); err != nil {
+		return err
+	}
 	if d.history != l.history {
 		if err := g.leaveFor(l); err != nil {
 			return err
 		}
+		onTrust := !l.tellsOfPromotion || (d.takenOnTrust && l.awaitsPromotion)
 		for old := range g.links {
 			old.sever(errMoved)
 		}
@@ -39,6 +43,7 @@ func (g *Group) admit(l *link) error {
 			g.admitted[addr] = ""
 		}
 		*d = newDirectory()
+		d.takenOnTrust = onTrust
 	}
 	d.cluster, d.history, d.secret = l.cluster, l.history, cmp.Or(l.secret, d.secret)
 	// A node that trails the log may not have heard of a promotion, and one of version 6 knows of none.
@@ -62,7 +67,7 @@ func (g *Group) hasAdmitted(addr string) bool {
 func (g *Group) leaveFor(l *link) error {
 	d := &g.directory
 	if d.history == "" {
-		return g.checkPin(l)
+		return nil
 	}
 	isPromoted := l.identity.Succeeds(d.identity.ID, l.relation)
 	switch {
@@ -99,14 +104,19 @@ func (g *Group) errUnpromoted(l *link) error {
 	return refuseCluster("%s. If clients are to move there, run `pemba promote --endpoint %s --replaces %s`", what, l.node.addr, own.ID)
 }
 
-// checkPin judges the first history that a group meets.
-func (g *Group) checkPin(l *link) error {
-	pin, met := succession.ID(g.config.Cluster), l.identityOrFirst()
-	if pin == "" || met.Satisfies(pin) {
-		return nil
+// checkFirst judges the first history that a group meets. It judges that again if it comes to
+// await a promotion, as an empty cluster does when a backup is restored into it.
+func (g *Group) checkFirst(l *link) error {
+	d, pin, met := &g.directory, succession.ID(g.config.Cluster), l.identityOrFirst()
+	switch isFirst := d.history == ""; {
+	case isFirst && pin != "" && !met.Satisfies(pin):
+		return refuseCluster("it is cluster %s, and this client is pinned to %s. If clients are to move there, "+
+			"run `pemba promote --endpoint %s --replaces %s`", met.ID, pin, l.node.addr, pin)
+	case l.awaitsPromotion && met.ID != pin && (isFirst || (d.history == l.history && !d.takenOnTrust)):
+		return refuseCluster("it is cluster %s, which has been restored, moved or rolled back, and has not been promoted. If clients are "+
+			"to use it, run `pemba promote --endpoint %s`. For a drill, pin this client or proxy to that ID instead", met.ID, l.node.addr)
 	}
-	return refuseCluster("it is cluster %s, and this client is pinned to %s. If clients are to move there, "+
-		"run `pemba promote --endpoint %s --replaces %s`", met.ID, pin, l.node.addr, pin)
+	return nil
 }
 
 // hearsOwn reports whether any node of the group's history still answers.

@@ -53,6 +53,8 @@ type greeting struct {
 	identity      succession.Identity
 	idSince, head string
 	relation      succession.Relation
+	// awaitsPromotion is false from a node of version 7 too, which does not tell.
+	awaitsPromotion, tellsOfPromotion bool
 	// hasher gives IDs whose slots are the cluster's. If it is nil, routingRefusal may say why.
 	hasher         *ident.Cluster
 	routingRefusal string
@@ -178,6 +180,8 @@ func greetingOf(header metadata.MD, cluster string) greeting {
 		idSince: valueOf(header, checkstream.IDSinceHeader),
 		head:    valueOf(header, checkstream.NewestHeader), relation: succession.Relation(valueOf(header, checkstream.RelationHeader)),
 	}
+	awaits, err := strconv.ParseBool(valueOf(header, checkstream.AwaitsPromotionHeader))
+	g.awaitsPromotion, g.tellsOfPromotion = awaits, err == nil
 	for _, id := range strings.Fields(strings.ReplaceAll(valueOf(header, checkstream.ReplacesHeader), ",", " ")) { // A balancer may join them.
 		g.identity.Replaces = append(g.identity.Replaces, succession.ID(id))
 	}
@@ -243,7 +247,7 @@ func (g *Group) dial(addr, via string, received *atomic.Int64, more ...grpc.Dial
 		options = append(options, grpc.WithNoProxy())
 	}
 	options = append(options, grpc.WithChainUnaryInterceptor(confirmUnary), grpc.WithChainStreamInterceptor(confirmStream))
-	return grpc.NewClient("passthrough:///"+via, slices.Concat(options, outcome.DialOptions(), more, g.config.DialOptions)...)
+	return grpc.NewClient("passthrough:///"+via, slices.Concat(options, more, g.config.DialOptions, outcome.DialOptions())...)
 }
 
 type countingTransport struct {

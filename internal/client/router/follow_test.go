@@ -75,6 +75,7 @@ func TestAGroupNeverGoesToTheClusterThatItsOwnWasRestoredFrom(t *testing.T) {
 		abandoned, between, live := named(old, "abandoned"), testcluster.Start(t, testcluster.Options{}), testcluster.Start(t, testcluster.Options{})
 		between.RestoreFrom(old)
 		live.RestoreFrom(between)
+		live.Promote()
 		a := newAddresses(t, "balancer:1")
 		a.nodes.Store("balancer:1", named(live, "live"))
 		first := a.open()
@@ -102,6 +103,7 @@ func TestAGroupThatMetItsClusterBeforeTheRestoreLearnsOfIt(t *testing.T) {
 		a.expect(r, "no schema")
 		time.Sleep(time.Second)
 		live.RestoreFrom(old)
+		live.Promote()
 		named(live, "live")
 		time.Sleep(2 * time.Second) // An idle client pings only every 10 s.
 
@@ -126,6 +128,7 @@ func TestAnAncestorOfAnEarlierVersionIsNotFollowed(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, old *testcluster.Cluster) {
 		abandoned, live := named(old, "abandoned"), testcluster.Start(t, testcluster.Options{})
 		live.RestoreFrom(old)
+		live.Promote()
 		var isEarlier atomic.Bool
 		a := newAddressesWith(t, []string{"balancer:1"}, grpc.WithStreamInterceptor(
 			func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
@@ -150,6 +153,7 @@ func TestAGroupDoesNotFollowANodeOfAnUnrelatedCluster(t *testing.T) {
 		named(origin, "origin")
 		cluster, sibling := testcluster.Start(t, testcluster.Options{}), testcluster.Start(t, testcluster.Options{})
 		cluster.RestoreFrom(origin)
+		cluster.Promote()
 		sibling.RestoreFrom(origin)
 		a, live := newAddresses(t, "balancer:1"), named(cluster, "live")
 		a.nodes.Store("balancer:1", live)

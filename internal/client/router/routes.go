@@ -37,6 +37,8 @@ type directory struct {
 	idSince      string
 	identifiedAt tuple.Revision
 	newest       *newestToken
+	// takenOnTrust is set if the first greeting did not tell whether the cluster awaits a promotion.
+	takenOnTrust bool
 
 	// revision is the placement's, or zero if its node did not say.
 	revision  tuple.Revision

@@ -7,6 +7,8 @@
 //     holds the newest token that the client has seen.
 //   - The operator has promoted the other history, and that promotion names the client's cluster as replaced.
 //
+// A client that has no history yet takes the first that it meets, unless that awaits a promotion.
+//
 // A promotion gives its cluster a new ID, and names only IDs that existed before it. So a client that has followed a
 // promotion is not led away by a later copy of the same promotion, or back to the cluster that it left.
 package succession
@@ -101,6 +103,12 @@ func (c Cluster) Identity() Identity {
 		return Identity{ID: idOf(c.Name, uint32(last.ID)), Since: last.First}
 	}
 	return Identity{ID: idOf(c.Name, c.Promotion.Number), Since: c.Promotion.After, Replaces: c.Promotion.Replaces}
+}
+
+// AwaitsPromotion reports whether the cluster has been restored or has forked, and has not been
+// promoted since. It may then lack writes, and only the operator knows whether it is a drill.
+func (c Cluster) AwaitsPromotion() bool {
+	return len(c.Epochs.ForksAfter(c.Promotion.After)) > 0 || (c.Lineage != "" && len(c.Promotion.Replaces) == 0)
 }
 
 // Promote returns a promotion in place of the named clusters or, if none is named, of those that the data came from.

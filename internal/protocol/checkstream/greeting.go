@@ -27,6 +27,8 @@ const (
 	IDHeader       = "pemba-cluster-id"
 	IDSinceHeader  = "pemba-id-since"
 	ReplacesHeader = "pemba-ancestors"
+	// AwaitsPromotionHeader is "true" or "false", as succession.Cluster says. A node of version 7 leaves it out.
+	AwaitsPromotionHeader = "pemba-awaits-promotion"
 	// PositionHeader is a client's Position. A node of another history answers it with a succession.Relation in RelationHeader.
 	PositionHeader = "pemba-position"
 	RelationHeader = "pemba-relation"

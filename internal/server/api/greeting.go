@@ -97,6 +97,7 @@ func (s *greeter) greeting(cluster succession.Cluster, level2 bool, routingKey s
 	md := metadata.Pairs(checkstream.HistoryHeader, s.historyIn(cluster.Epochs), checkstream.SecretHeader, s.proofSecret(),
 		checkstream.TimeHeader, strconv.FormatInt(int64(head.Time), 10), checkstream.ClockHeader, s.clock().String(),
 		checkstream.IDHeader, string(identity.ID), checkstream.NewestHeader, s.token(head.Revision).GetToken())
+	md.Set(checkstream.AwaitsPromotionHeader, strconv.FormatBool(cluster.AwaitsPromotion()))
 	if identity.Since != 0 {
 		md.Set(checkstream.IDSinceHeader, s.token(identity.Since).GetToken())
 	}

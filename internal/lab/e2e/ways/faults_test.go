@@ -220,6 +220,7 @@ func TestNoRoutedWayTurnsToAnAbandonedCluster(t *testing.T) {
 	simulate(t, 1, true, func(s *scene) {
 		abandoned, live := s.Cluster, testcluster.Start(s, s.options)
 		live.RestoreFrom(abandoned)
+		live.Promote()
 		s.admin = live.Nodes[0].Client()
 		s.reached.Store(live)
 		s.revoke()

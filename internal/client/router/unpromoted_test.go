@@ -1,0 +1,108 @@
+package router_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"quillhouse.example/pemba/internal/client/router"
+	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
+)
+
+const awaitsPromotion = "restored, moved or rolled back, and has not been promoted"
+
+// groupAt returns a router of a new group whose endpoint leads to a cluster.
+func groupAt(t *testing.T, cluster *testcluster.Cluster, pin string, options ...grpc.DialOption) (*addresses, *router.Router) {
+	config := router.Config{Endpoints: []string{"balancer:1"}, Cluster: pin, Plaintext: true, Dial: cluster.Nodes[0].Dial, DialOptions: options}
+	a := &addresses{T: t, group: must.Get(router.NewGroup(config))}
+	return a, a.open()
+}
+
+func TestANewGroupRefusesAClusterThatAwaitsPromotionUnlessPinnedToIt(t *testing.T) {
+	for name, derive := range map[string]func(*testing.T, *testcluster.Cluster) *testcluster.Cluster{
+		"a restore": restoreOf,
+		"a restore of a promoted cluster": func(t *testing.T, original *testcluster.Cluster) *testcluster.Cluster {
+			original.Promote()
+			return restoreOf(t, original)
+		},
+		"a moved copy of a promoted cluster": func(_ *testing.T, original *testcluster.Cluster) *testcluster.Cluster {
+			original.Promote()
+			original.CrashAll()
+			return original.StartMovedCopy("-moved")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, original *testcluster.Cluster) {
+				named(original, "copied")
+				drill := derive(t, original)
+				a, unpinned := groupAt(t, drill, "")
+				a.expect(unpinned, awaitsPromotion)
+
+				_, pinned := groupAt(t, drill, string(drill.Nodes[0].Node.ClusterID()))
+				a.expect(pinned, "definition copied")
+
+				drill.Promote()
+				a.expect(unpinned, "definition copied")
+				_, later := groupAt(t, drill, "")
+				a.expect(later, "definition copied")
+			})
+		})
+	}
+}
+
+func TestAGroupThatMetAnEmptyClusterRefusesARestoreIntoIt(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, original *testcluster.Cluster) {
+		named(original, "copied")
+		drill := testcluster.Start(t, testcluster.Options{})
+		a, r := groupAt(t, drill, "")
+		a.expect(r, "no schema")
+		drill.RestoreFrom(original)
+		time.Sleep(11 * time.Second) // An idle client pings only every 10 s.
+		a.expect(r, awaitsPromotion)
+		drill.Promote()
+		a.expect(r, "definition copied")
+	})
+}
+
+// untellingGreeting is that of version 7.
+type untellingGreeting struct{ grpc.ClientStream }
+
+func (s untellingGreeting) Header() (metadata.MD, error) {
+	header, err := s.ClientStream.Header()
+	delete(header, checkstream.AwaitsPromotionHeader)
+	return header, err
+}
+
+func TestAnUpgradeDoesNotEndAGroupsUseOfAClusterThatWasNeverPromoted(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, original *testcluster.Cluster) {
+		named(original, "copied")
+		live := restoreOf(t, original)
+		var isUpgraded atomic.Bool
+		a, r := groupAt(t, live, "", grpc.WithStreamInterceptor(
+			func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption) (grpc.ClientStream, error) {
+				stream, err := open(ctx, desc, conn, method, options...)
+				if err == nil && !isUpgraded.Load() {
+					stream = untellingGreeting{stream}
+				}
+				return stream, err
+			}))
+		a.expect(r, "definition copied")
+		isUpgraded.Store(true)
+		for _, stopped := range [][]*testcluster.Process{live.Nodes, live.Processes(), live.Nodes} {
+			for _, p := range stopped {
+				p.Crash()
+			}
+			for _, p := range stopped {
+				p.Start()
+			}
+			live.AwaitServing()
+			a.expect(r, "definition copied")
+		}
+	})
+}
