@@ -12,6 +12,6 @@ Found by an independent tester (a model), working on the core under faults.
 
 The other choice was to have a start refuse any file that is ahead of the disk. That would throw away sound copies after every crash, and would need a check for each kind of thing that is copied. A file that version 7 left ahead of its disk is still not noticed, if a loss is accepted before the node has caught up.
 
-**Cost.** Each batch of a copy may need one more sync. A node that is cut off from the log cannot finish a copy. In the tester's case no node then has the data, and the operator restores a backup, as when every node has lost writes.
+**Cost.** Each batch of a copy may need one more sync, and waits for the node's lag. A second tester found that a small copy took 20 s in place of 0.9 with the log 2 s behind, and no longer under heavy writes. A node that is cut off from the log cannot finish a copy. In the tester's case no node then has the data, and the operator restores a backup, as when every node has lost writes.
 
 **Test.** `TestACopyBringsNoWriteThatTheLogHasSinceLost` fails without it. No test reaches the check of the epochs, since a running node does not follow the log past an accepted loss. The tester's script waits for the copy to end while the node is cut off, which it now never does, so its adapted form waits 20 s instead.

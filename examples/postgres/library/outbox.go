@@ -49,7 +49,7 @@ type delivery struct {
 // owed takes a delivery's last and dueBy, and pairs each of its rows with the first row of the same document,
 // which must go before it. Once a first row has failed, it is paired only with itself.
 const owed = `FROM outbox o JOIN outbox first ON first.position = (SELECT min(position) FROM outbox WHERE document = o.document)
-	WHERE o.position <= $1 AND (o.due IS NULL OR o.due < $2) AND o.due IS NOT DISTINCT FROM first.due`
+	WHERE o.position <= $1 AND (o.due IS NULL OR o.due < $2) AND (first.due IS NULL OR first.position = o.position)`
 
 // Deliver sends Pemba the changes in the outbox, and returns a token that reflects all that were committed before the call.
 // Call it after a change, and every few seconds for those that a crash has left, even if the last call has yet to return.

@@ -93,9 +93,10 @@ func (c Columns) read(l *lines, visit visitor) {
 			t.read(titles, visit)
 			return
 		}
-		before = append(before, l.trimmed())
+		before = append(before, l.row)
 	}
 	for _, r := range before {
+		r.text = strings.Trim(r.text, padding)
 		if err := hintAtForm(r.text); err != nil {
 			visit(r, err)
 			return

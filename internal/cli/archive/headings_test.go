@@ -24,6 +24,7 @@ func TestAHeadingMayHaveLineBreaks(t *testing.T) {
 		"\"Resource\ntype\"" + laterHeadings + "\n" + plainRow + "\n",
 		"resource_type" + laterHeadings + ",\"Approved\r\nby\"\r\n" + plainRow + ",bo\r\n",
 		"Grants\n\"Resource\n\ntype\"" + laterHeadings + ",\"Approved\nby\"\n" + plainRow + ",bo\n",
+		"\t\"Resource\ntype\"" + strings.ReplaceAll(laterHeadings+"\n0,"+plainRow+"\n", ",", "\t"),
 		"\"Grants\nresource_type" + laterHeadings + "\n" + plainRow + "\n",
 	} {
 		if got, err := readOneRow(Columns{Ignored: []string{"Approved by"}}, text); got != "doc:a#viewer@user:ana" {
@@ -59,5 +60,13 @@ func TestANumberWithADecimalCommaIsBlamedOnTheSpreadsheet(t *testing.T) {
 	text := "resource_type" + laterHeadings + "\ndoc,a,viewer,user,\"1,23457E+11\"\n"
 	if _, err := readOneRow(Columns{}, text); err == nil || !strings.Contains(err.Error(), "spreadsheet") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStrayQuoteInAHeaderHidesNoRow(t *testing.T) {
+	const heading = "note\ndoc,a,banned,user,bo,x\ndoc,b,banned,user,bo,5"
+	text := "resource_type" + laterHeadings + `,"` + heading + "\"\n" + plainRow + ",y\n"
+	if got, err := readOneRow(Columns{Ignored: []string{heading}}, text); err == nil {
+		t.Errorf("the file was read, and ends with %s", got)
 	}
 }

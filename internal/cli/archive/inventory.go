@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
 // inventory has the sizes of the files that a restore of the present needs, as they were last seen.
@@ -20,6 +22,11 @@ func (v *inventory) compare(c continuous) error {
 		return nil
 	}
 	newest, now := c.bases[len(c.bases)-1], map[string]int64{}
+	if v.sizes == nil { // Nobody has watched them yet.
+		if err := c.readFrom(newest); err != nil {
+			return err
+		}
+	}
 	if v.sizes == nil || v.base != newest.revision {
 		v.base, v.sizes = newest.revision, map[string]int64{}
 	}
@@ -46,5 +53,22 @@ func (v *inventory) compare(c continuous) error {
 		}
 	}
 	maps.Copy(v.sizes, now)
+	return nil
+}
+
+// readFrom reads a base and the finished files of changes after it, and reports the first damage or gap.
+func (c *continuous) readFrom(b base) error {
+	if _, err := b.in.VerifyBackup(b.dir); err != nil {
+		return err
+	}
+	for files := c.changesFrom(b.revision); len(files) > 1; files = files[1:] {
+		end, err := files[0].read(func(*trail.Chunk) error { return nil })
+		if err = cmp.Or(err, end.flaw); err != nil {
+			return err
+		}
+		if end.last == nil || end.last.Revision() != files[1].after {
+			return fmt.Errorf("no file has the changes just before %s", files[1].path)
+		}
+	}
 	return nil
 }

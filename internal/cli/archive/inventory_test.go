@@ -17,6 +17,16 @@ func TestAFollowerMendsTheLossOfAnyFileThatARestoreNeeds(t *testing.T) {
 		"the first file of changes": func(f *followed) error { return os.Remove(f.changesFiles()[0]) },
 		"a later one":               func(f *followed) error { return os.Remove(f.changesFiles()[1]) },
 		"the end of one":            func(f *followed) error { return os.Truncate(f.changesFiles()[1], 100) },
+		"a later one, while stopped": func(f *followed) error {
+			f.settle()
+			defer f.follow()
+			return os.Remove(f.changesFiles()[1])
+		},
+		"the end of the base, while stopped": func(f *followed) error {
+			f.settle()
+			defer f.follow()
+			return os.Truncate(filepath.Join(f.list().bases[0].dir, relationshipsFile), 0)
+		},
 		"the end of the base": func(f *followed) error {
 			return os.Truncate(filepath.Join(f.list().bases[0].dir, relationshipsFile), 0)
 		},

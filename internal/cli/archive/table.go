@@ -57,7 +57,7 @@ func (c Columns) tableOf(l *lines, text string) *table {
 	for _, delimiter := range delimiters {
 		parser := newParser(strings.NewReader(text), delimiter)
 		header, err := parser.Read()
-		if errors.Is(err, csv.ErrQuote) || parser.InputOffset() < int64(len(text)) {
+		if errors.Is(err, csv.ErrQuote) || parser.InputOffset() < int64(len(text)) || slices.ContainsFunc(header, holdsRow) {
 			continue
 		}
 		named := 0
@@ -73,6 +73,11 @@ func (c Columns) tableOf(l *lines, text string) *table {
 		}
 	}
 	return nil
+}
+
+// holdsRow reports whether a heading has a line that may be a row, as it does between two stray quotes.
+func holdsRow(heading string) bool {
+	return slices.ContainsFunc(strings.Split(heading, "\n")[1:], isWide)
 }
 
 func newParser(r io.Reader, delimiter rune) *csv.Reader {
