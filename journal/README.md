@@ -36,7 +36,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 17. [One governor](governor.md). How checks come before all other work.
 18. [The proxy](proxy.md). Why the checks are gathered on the caller's machine.
 19. [The simulation](simulation.md). How faults are tested and replayed.
-20. [The whole peak on real machines](peak-on-real-machines.md). What the whole system did at its target load.
+20. [Where the time goes at the peak](where-the-time-goes.md). What the whole system did at its target load.
 
 ## The shape of the system
 
@@ -57,6 +57,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Restarting a voter](recovery.md) | Current |
 | [Restarting a voter while a region is down](demotion.md) | Current, but [watermark](watermark.md) covers most restarts sooner |
 | [A voter that proves that it has lost nothing](watermark.md) | Current |
+| [A start that does not grow with the voter's age](bounded-restart.md) | Current |
 | [Replacing a voter while an even number vote](even-votes.md) | Current |
 | [One rule for who counts](who-counts.md) | Current |
 | [Telling a copy of the cluster from a move](binding.md) | Current |
@@ -67,6 +68,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [One set of rules for slow peers](one-rule-for-peers.md) | Current |
 | [One script for failures and routine changes](events.md) | Current |
 | [Replicas that come and go, and the chart](replicas.md) | Current |
+| [Safe rollbacks of the chart](rollbacks.md) | Current |
 | [A warming node takes no check that it cannot finish](warming-nodes.md) | Current |
 | [Trimming the log and old versions](trimming.md) | Current |
 | [Hundreds of nodes that search for a voter](search-storms.md) | Current |
