@@ -111,6 +111,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Filling the skeleton, and following imports](skeleton-transfer.md) | Current |
 | [Edits of the skeleton that held up the log](skeleton-pages.md) | Current |
 | [Saving the skeleton while it changes](saved-skeleton.md) | Current, as changed by [saving changes](saving-changes.md) |
+| [The skeleton's upkeep: one ticket, and memory in pieces](skeleton-upkeep.md) | Current |
 | [Numbers for 30 billion, and other fixed limits](wide-skeleton.md) | Current, as changed by [link widths](link-widths.md) |
 | [Links of four to seven bytes](link-widths.md) | Current |
 | [Reading the skeleton on all cores](first-reading.md) | Current, but [the large node](large-node.md) has done most of what it left, and [stripes](large-size.md) replaced its flushes |
@@ -179,6 +180,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [A store for each test](serve-testing.md) | Current |
 | [The decision log](decision-log.md) | Current |
 | [Watched checks](watched-checks.md) | Current |
+| [When a client may say that a write is not saved](write-outcomes.md) | Current |
 | [Erasing an object](erasure.md) | Current |
 | [Backups in a bucket](buckets.md) | Current |
 | [Callers with OIDC tokens](oidc.md) | Current |
@@ -336,6 +338,7 @@ These entries decide nothing by themselves, so they have no status. [Performance
 - [Version 7's targets for size, failures and keys](targets-of-version-7.md)
 - [The peak on one machine](peak-on-one-machine.md)
 - [The whole peak on real machines](peak-on-real-machines.md)
+- [Where the time goes at the peak](where-the-time-goes.md)
 - [One cell of small machines, at the real share](thirty-billion.md)
 - [Rehearsing the second run at 30 billion](quarter-rehearsal.md)
 - [What grows with a node's data, and with the number of nodes](growth.md)
