@@ -185,7 +185,7 @@ var errOffersNoKeys = status.Error(codes.Unavailable, "the node has not been upg
 // saveKeys writes a snapshot's keysFile or loadsFile, and returns its checksum.
 func (s Storage) saveKeys(ctx context.Context, nodes []grpc.ClientConnInterface, dir, name, snapshot string) (checksum string, _ error) {
 	framer := newFramer()
-	err := retry(ctx, nodes, 0, func(node grpc.ClientConnInterface) (err error) {
+	err := retry(ctx, nodes, 0, patiently(ctx, func(node grpc.ClientConnInterface) (err error) {
 		if err := s.discard(join(dir, name)); err != nil {
 			return err
 		}
@@ -199,13 +199,13 @@ func (s Storage) saveKeys(ctx context.Context, nodes []grpc.ClientConnInterface,
 			return errOffersNoKeys
 		}
 		return err
-	})
+	}))
 	return checksum, err
 }
 
 func chooseSnapshot(ctx context.Context, nodes []grpc.ClientConnInterface, request loading.Backup) (snapshot loading.Snapshot, _ error) {
 	request.SavesLoads = request.Exactly
-	err := anyReady(nodes, func(node grpc.ClientConnInterface) (err error) {
+	err := anyReady(nodes, patiently(ctx, func(node grpc.ClientConnInterface) (err error) {
 		snapshot, err = loading.Client{Conn: node}.Backup(ctx, request)
 		if status.Code(err) != codes.Unimplemented || request != (loading.Backup{}) {
 			return err
@@ -214,7 +214,7 @@ func chooseSnapshot(ctx context.Context, nodes []grpc.ClientConnInterface, reque
 		reply, err := v1.NewSchemaServiceClient(node).ReadSchema(ctx, &v1.ReadSchemaRequest{})
 		snapshot = loading.Snapshot{Token: reply.GetReadAt().GetToken(), Schema: reply.GetSchemaText()}
 		return err
-	})
+	}))
 	return snapshot, err
 }
 
@@ -251,7 +251,7 @@ func export(ctx context.Context, nodes []grpc.ClientConnInterface, at *v1.ZedTok
 	}
 	for first := 0; ; first += maxAttempts {
 		advanced = false
-		if err := retry(ctx, nodes, first, read); !isPassing(err) || !advanced {
+		if err := retry(ctx, nodes, first, patiently(ctx, read)); !isPassing(err) || !advanced {
 			return err
 		}
 	}

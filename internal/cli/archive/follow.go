@@ -55,6 +55,9 @@ type Follower struct {
 	unfinished base
 	// reached is the last whole change that is on the disk.
 	reached atomic.Pointer[trail.Change]
+	// quotaDue is when a base's call, which the key's quota has refused, will be made again. Polls give
+	// way until then, or they could take all of a small rate.
+	quotaDue atomic.Pointer[time.Time]
 	// damage has what tend has found wrong with the files of bases, so that it reads each only once.
 	damage map[tuple.Revision]error
 }
@@ -67,7 +70,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		return err
 	}
 	defer lock.Close()
-	f.damage = map[tuple.Revision]error{}
+	f.damage, ctx = map[tuple.Revision]error{}, context.WithValue(ctx, quotaDueKey{}, &f.quotaDue)
 	w := newChangesWriter(f.Storage, f.Dir)
 	defer w.close()
 	if f.now != nil {
@@ -200,18 +203,33 @@ func (f *Follower) willing(ctx context.Context) (nodes []grpc.ClientConnInterfac
 // keyRefusalOf makes the calls that between them need all that a backup does. The export and the
 // request for changes have no token, so a node that takes the key refuses them for that, and does no work.
 func keyRefusalOf(ctx context.Context, node grpc.ClientConnInterface) error {
-	ctx, cancel := context.WithTimeout(ctx, firstSilence)
-	defer cancel()
-	_, chooseErr := loading.Client{Conn: node}.Backup(ctx, loading.Backup{})
-	request := &v1.ExportBulkRelationshipsRequest{Consistency: wire.Exactly(new(v1.ZedToken))}
-	rows, exportErr := v1.NewPermissionsServiceClient(node).ExportBulkRelationships(ctx, request)
-	if exportErr == nil {
-		_, exportErr = rows.Recv()
-	}
-	followErr := receiveChunks(ctx, node, trail.FollowMethod, trail.Follow{}, firstSilence, func([]byte) error { return io.EOF })
-	for _, err := range []error{chooseErr, exportErr, followErr} {
-		if code := status.Code(err); code == codes.PermissionDenied || code == codes.Unauthenticated {
+	for _, probe := range []func(context.Context) error{
+		func(ctx context.Context) error {
+			_, err := loading.Client{Conn: node}.Backup(ctx, loading.Backup{})
 			return err
+		},
+		func(ctx context.Context) error {
+			request := &v1.ExportBulkRelationshipsRequest{Consistency: wire.Exactly(new(v1.ZedToken))}
+			rows, err := v1.NewPermissionsServiceClient(node).ExportBulkRelationships(ctx, request)
+			if err == nil {
+				_, err = rows.Recv()
+			}
+			return err
+		},
+		func(ctx context.Context) error {
+			return receiveChunks(ctx, node, trail.FollowMethod, trail.Follow{}, firstSilence, func([]byte) error { return io.EOF })
+		},
+	} {
+		err := patiently(ctx, func(grpc.ClientConnInterface) error {
+			ctx, cancel := context.WithTimeout(ctx, firstSilence)
+			defer cancel()
+			return probe(ctx)
+		})(node)
+		switch status.Code(err) {
+		case codes.PermissionDenied, codes.Unauthenticated:
+			return err
+		case codes.DeadlineExceeded: // The others would only wait as long again.
+			return nil
 		}
 	}
 	return nil
@@ -294,6 +312,9 @@ func (f *Follower) follow(ctx context.Context, w *changesWriter) error {
 		next = time.Now().Add(pollInterval)
 		silence := min(firstSilence<<min(failed.failures/len(f.Nodes), 8), maxSilence)
 		before := w.last.Token
+		if due := f.quotaDue.Load(); due != nil && time.Since(*due) < pollInterval/2 {
+			continue
+		}
 		err := f.poll(ctx, f.Nodes[node], silence, w)
 		switch _, fromNode := status.FromError(err); {
 		case !fromNode:

@@ -104,7 +104,7 @@ func TestAFollowerWhoseKeyCanNeverTakeABaseEnds(t *testing.T) {
 	options, give := withAccess(t)
 	withFollower(t, options, time.Hour, func(f *followed) {
 		f.settle()
-		for _, access := range []string{"read-only,read-schema:doc,user", "read,read-schema", "export,read-schema", "audit,read-schema", "audit,export"} {
+		for _, access := range []string{"read-only,read-schema:doc,user", "read,read-schema", "export,read-schema", "audit,read-schema", "audit,export", "read-only,read-schema,rate=1:doc"} {
 			give(access)
 			time.Sleep(2 * time.Second)
 			f.dir = f.TempDir()
@@ -126,5 +126,27 @@ func TestAFollowerThatNeedsANewBaseEndsIfItMayNotTakeOne(t *testing.T) {
 		give("audit,read-schema")
 		time.Sleep(20 * time.Minute)
 		f.wantRefusal()
+	})
+}
+
+func TestAFollowerTakesItsBasesWithinAnyRate(t *testing.T) {
+	options, give := withAccess(t)
+	withFollower(t, options, time.Hour, func(f *followed) {
+		f.settle()
+		for _, quota := range []string{"rate=1", "rate=2", "rate=5", "concurrency=1"} {
+			give("read-only," + quota)
+			time.Sleep(2 * time.Second)
+			f.dir = f.TempDir()
+			f.follow()
+			time.Sleep(20 * time.Second)
+			first := f.list().bases
+			if len(first) != 1 {
+				f.Fatalf("with %s there are %d bases", quota, len(first))
+			}
+			must.Do(os.Remove(filepath.Join(first[0].dir, schemaFile))) // The next base is taken beside the polls.
+			time.Sleep(4 * tendInterval)
+			f.settle()
+			f.restored(Until{}).want(viewers(20))
+		}
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strconv"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -53,6 +55,29 @@ func infoOf(err error) *errdetails.ErrorInfo {
 	}
 	return nil
 }
+
+// patiently has a call repeated for up to a minute, whenever the node says that its key's quota will let it in.
+func patiently(ctx context.Context, call func(grpc.ClientConnInterface) error) func(grpc.ClientConnInterface) error {
+	return func(node grpc.ClientConnInterface) error {
+		for began := time.Now(); ; {
+			err := call(node)
+			millis, untold := strconv.Atoi(infoOf(err).GetMetadata()[fault.RetryAfterMillis])
+			if untold != nil || time.Since(began) > time.Minute {
+				return err
+			}
+			wait := time.Duration(millis+1) * time.Millisecond
+			if due, isKept := ctx.Value(quotaDueKey{}).(*atomic.Pointer[time.Time]); isKept {
+				due.Store(new(time.Now().Add(wait)))
+			}
+			if !pause.For(ctx, wait) {
+				return err
+			}
+		}
+	}
+}
+
+// quotaDueKey is that of a context's place in which patiently notes when it will next try.
+type quotaDueKey struct{}
 
 // retry calls one node after another, from the given one, until a failure is not a passing one.
 func retry(ctx context.Context, nodes []grpc.ClientConnInterface, first int, call func(grpc.ClientConnInterface) error) (err error) {
