@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
@@ -68,7 +70,10 @@ func (c *call) recordDecisions(failure *status.Status) {
 		c.recordScanned(d)
 		return
 	}
-	defer c.recordRefusedByAuthZEN(d)
+	if origin := authzen.OriginOf(c.ctx); origin != nil {
+		c.recordForAuthZEN(d, origin)
+		return
+	}
 	if c.watched != nil && c.recordUnanswered(d) {
 		return
 	}
@@ -88,7 +93,7 @@ func (c *call) recordDecisions(failure *status.Status) {
 		d.Token = response.GetCheckedAt().GetToken()
 		c.recordCheck(d, request, response)
 	case *v1.CheckBulkPermissionsRequest:
-		c.recordBulk(d, request)
+		c.recordBulk(d, request.GetItems())
 	case *changing.ChangeRequest:
 		c.recordRequired(d, request)
 	case *listing.FilterRequest:
@@ -118,18 +123,21 @@ func (c *call) recordUnanswered(d decisions.Decision) (hasAsked bool) {
 	return hasAsked
 }
 
-func (c *call) recordRefusedByAuthZEN(d decisions.Decision) {
-	for _, refused := range authzen.RefusedIn(c.ctx) {
-		d.Failure = refused.Failure
+// recordForAuthZEN records all the questions of the request that a bulk check was made for.
+func (c *call) recordForAuthZEN(d decisions.Decision, origin *authzen.Origin) {
+	failure := cmp.Or(origin.Failure, d.Failure)
+	c.recordBulk(d, origin.Passed)
+	for _, refused := range origin.Refused {
+		d.Failure = cmp.Or(failure, refused.Failure)
 		c.recordCheck(d, refused.Item, noAnswer)
 	}
 }
 
-func (c *call) recordBulk(d decisions.Decision, request *v1.CheckBulkPermissionsRequest) {
+func (c *call) recordBulk(d decisions.Decision, items []*v1.CheckBulkPermissionsRequestItem) {
 	response, _ := c.response.(*v1.CheckBulkPermissionsResponse)
 	isAnswered := d.Failure == nil
 	d.Token = response.GetCheckedAt().GetToken()
-	for i, item := range request.GetItems()[:min(len(request.GetItems()), maxBulkChecks)] {
+	for i, item := range items[:min(len(items), maxBulkChecks)] {
 		var pair *v1.CheckBulkPermissionsPair
 		if isAnswered {
 			pair = response.GetPairs()[i]
@@ -144,8 +152,11 @@ func (c *call) recordBulk(d decisions.Decision, request *v1.CheckBulkPermissions
 func (c *call) recordRequired(d decisions.Decision, request *changing.ChangeRequest) {
 	items := request.GetRequiredPermissions()
 	isJudged := len(c.required) == len(items)
-	if d.Failure == nil && (!isJudged || slices.ContainsFunc(c.required, func(o check.Outcome) bool { return o.Err != nil || o.Answer != check.Yes })) {
-		return
+	if saved, _ := c.response.(*changing.ChangeResponse); d.Failure == nil {
+		wasSaved := token.RevisionOf(saved.GetWrittenAt().GetToken()) <= token.RevisionOf(c.readAt.GetToken())
+		if !isJudged || wasSaved || slices.ContainsFunc(c.required, func(o check.Outcome) bool { return o.Err != nil || o.Answer != check.Yes }) {
+			return
+		}
 	}
 	for i, item := range items[:min(len(items), maxChangeParts)] {
 		setQuestion(&d, item)

@@ -29,6 +29,10 @@ import (
 	"quillhouse.example/pemba/internal/server/node"
 )
 
+func withNarrowKeys(c *node.Config) {
+	c.Keys = auth.FixedKeyring("default read-write " + testcluster.Key + "\ntyped read-write:folder typed\nstatus status status\n")
+}
+
 // namesPermission reports whether a message can ask about a permission, at any depth.
 func namesPermission(m protoreflect.MessageDescriptor, depth int) bool {
 	for i := range m.Fields().Len() {
@@ -56,8 +60,7 @@ func askAbout(ctx context.Context, c *testcluster.Client, name string, desc prot
 func TestEveryMethodThatAsksAboutAPermissionLogsItsAnswerOrItsRefusal(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
 	synctest.Test(t, func(t *testing.T) {
-		keys := auth.FixedKeyring("default read-write " + testcluster.Key + "\ntyped read-write:folder typed\nstatus status status\n")
-		cluster, logged := logging(t, testcluster.Options{Configure: func(c *node.Config) { c.Keys = keys }})
+		cluster, logged := logging(t, testcluster.Options{Configure: withNarrowKeys})
 		p, asking := cluster.Nodes[0], 0
 		p.Client().MustWrite(testcluster.Touch(anaViews))
 		for name, m := range methods.All() {
@@ -96,7 +99,7 @@ func TestEveryMethodThatAsksAboutAPermissionLogsItsAnswerOrItsRefusal(t *testing
 func TestQuestionsThatFailBesideOthersAreLogged(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
 	synctest.Test(t, func(t *testing.T) {
-		cluster, logged := logging(t, testcluster.Options{})
+		cluster, logged := logging(t, testcluster.Options{Configure: withNarrowKeys})
 		p, ctx := cluster.Nodes[0], t.Context()
 		c := p.Client()
 		c.MustWrite(testcluster.Touch(anaViews))
@@ -118,6 +121,10 @@ func TestQuestionsThatFailBesideOthersAreLogged(t *testing.T) {
 		changes := changing.NewChangeServiceClient(c.Conn)
 		_, _ = changes.Change(ctx, &changing.ChangeRequest{RequiredPermissions: itemsOf("ana", "eve")})
 		expect("Change doc:plan view user:ana allowed", "Change doc:plan view user:eve denied")
+		for range 2 {
+			must.Get(changes.Change(metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, "stay"), &changing.ChangeRequest{RequiredPermissions: itemsOf("ana")}))
+		}
+		expect("Change doc:plan view user:ana allowed")
 		leave := &changing.ChangeRequest{RequiredPermissions: itemsOf("ana"), Updates: must.Get(wire.Updates(testcluster.Delete(anaViews)))}
 		for range 2 { // The retry is told of the first try's success, though Ana may no longer view the plan.
 			must.Get(changes.Change(metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, "leave"), leave))
@@ -135,14 +142,19 @@ func TestQuestionsThatFailBesideOthersAreLogged(t *testing.T) {
 		expect("WatchChecksBidi doc:plan view user:ana denied", "WatchChecksBidi doc:plan view user:bo error INVALID_ARGUMENT",
 			"WatchChecksBidi doc:plan view user:../eve error INVALID_ARGUMENT")
 
-		post := func(path, rest string) {
-			_, body := webOf(t, p, false).post("/access/v1/"+path, strings.NewReader(`{"subject": {"type": "user", "id": "ana"}, `+rest+`}`))
+		post := func(path, rest string, headers ...string) {
+			_, body := webOf(t, p, false).post("/access/v1/"+path, strings.NewReader(`{"subject": {"type": "user", "id": "ana"}, `+rest+`}`), headers...)
 			must.Get(io.ReadAll(body))
 		}
 		post("evaluations", `"action": {"name": "view"}, "evaluations": [{"resource": {"type": "doc", "id": "plan"}},
 			{"resource": {"type": "doc"}}, {"resource": {"type": "doc", "id": "../pay"}}]`)
 		expect("CheckBulkPermissions doc:plan view user:ana denied", "CheckBulkPermissions doc: view user:ana error INVALID_ARGUMENT",
 			"CheckBulkPermissions doc:../pay view user:ana error INVALID_ARGUMENT")
+		post("evaluations", `"action": {"name": "view"}, "evaluations": [{"resource": {"type": "doc", "id": "plan"}}, {"resource": {"type": "doc"}}]`,
+			"Authorization", "Bearer status")
+		expect("CheckBulkPermissions doc:plan view user:ana error PERMISSION_DENIED", "CheckBulkPermissions doc: view user:ana error PERMISSION_DENIED")
+		post("search/action", `"resource": {"type": "doc", "id": "plan"}`)
+		expect("CheckBulkPermissions doc:plan view user:ana denied")
 		post("search/action", `"resource": {"type": "payroll", "id": "march"}`)
 		expect("CheckBulkPermissions payroll:march user:ana error FAILED_PRECONDITION")
 	})

@@ -142,8 +142,7 @@ func (s Service) decideAll(ctx context.Context, request object, items []*structp
 		sound++
 	}
 	// An item's own context must not make its answer older than the batch asked.
-	bulk := &v1.CheckBulkPermissionsRequest{Consistency: atLeastAsFresh(joined(covering, request.token())), Items: checks[:sound]}
-	answers, err := s.Permissions.CheckBulkPermissions(withRefused(ctx, refused), bulk)
+	answers, err := s.checkAll(ctx, atLeastAsFresh(joined(covering, request.token())), Origin{Passed: checks[:sound], Refused: refused})
 	for i, pair := range answers.GetPairs() {
 		*undecided[i] = decisionOf(pair.GetItem(), answers.GetCheckedAt())
 		if pair.GetError() != nil {

@@ -169,15 +169,15 @@ func (s Service) searchActions(ctx context.Context, request object) (any, error)
 		return nil, s.refuseAll(ctx, err, &v1.CheckBulkPermissionsRequestItem{Resource: resource, Subject: subject, Context: arguments})
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return name <= after })
-	checks := &v1.CheckBulkPermissionsRequest{Consistency: wire.Exactly(at)}
+	var checks []*v1.CheckBulkPermissionsRequestItem
 	for _, name := range names[:min(len(names), maxPage)] {
 		item := &v1.CheckBulkPermissionsRequestItem{Resource: resource, Permission: name, Subject: subject, Context: arguments}
 		if err := pay(ctx, question{item: item}); err != nil {
 			return nil, err
 		}
-		checks.Items = append(checks.Items, item)
+		checks = append(checks, item)
 	}
-	answers, err := s.Permissions.CheckBulkPermissions(auth.Continuing(ctx), checks)
+	answers, err := s.checkAll(auth.Continuing(ctx), wire.Exactly(at), Origin{Passed: checks})
 	if err != nil {
 		return nil, err
 	}

@@ -176,11 +176,11 @@ func (f *file) rotated() (paths []string) {
 	return paths
 }
 
-// Close returns nil only if all that was written is durable.
+// Close returns nil only if all that was written is durable, or has been read from its pipe.
 func (f *file) Close() error {
 	err := f.Sync()
 	if errors.Is(err, syscall.EINVAL) { // It is a pipe or a socket.
-		err = nil
+		err = f.awaitReader()
 	}
 	return cmp.Or(err, f.closing.Wait(), f.File.Close())
 }

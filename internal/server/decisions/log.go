@@ -278,7 +278,9 @@ func (l *Log) run(out output) {
 			return
 		}
 	}
-	if out.Close() == nil {
+	if err := out.Close(); err != nil {
+		l.logger.Warn("the decision log may have lost its last lines, so the next start will record a gap", "error", err)
+	} else {
 		markClosed(l.mark, l.unshippedFile)
 	}
 }

@@ -2,10 +2,12 @@ package decisions
 
 import (
 	"cmp"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -70,4 +72,21 @@ func (f *file) writePiece(lines []byte) (n int, err error) {
 		})
 	}
 	return n, cmp.Or(err, lockErr)
+}
+
+// readerTimeout is how long a stop waits for a pipe to be read.
+const readerTimeout = closeTimeout / 2
+
+// awaitReader fails if lines stay in a pipe. Those are lost if its reader has gone, which no write
+// shows, since the log holds the pipe open for reading too.
+func (f *file) awaitReader() error {
+	if info, err := f.Stat(); err != nil || info.Mode()&fs.ModeNamedPipe == 0 {
+		return err
+	}
+	for began := time.Now(); time.Since(began) < readerTimeout; time.Sleep(10 * time.Millisecond) {
+		if unread, err := unix.Poll([]unix.PollFd{{Fd: int32(f.Fd()), Events: unix.POLLIN}}, 0); err == nil && unread == 0 {
+			return nil
+		}
+	}
+	return errors.New("nothing has read the last lines from its pipe")
 }

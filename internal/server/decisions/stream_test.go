@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -80,4 +82,25 @@ func TestALogSharesAnyStandardOutputWithTheProcessesMessages(t *testing.T) {
 			t.Errorf("%s has %d whole decisions of %d: %v", name, whole, childDecisions, err)
 		}
 	}
+}
+
+func TestLinesThatStayInAPipeAreAGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		path := filepath.Join(dir, "pipe")
+		must.Do(unix.Mkfifo(path, 0o600))
+		for _, want := range []string{"", "gap started plan stopped", "started plan stopped"} { // At first nothing reads.
+			l := must.Get(Open(config.DecisionLog{File: path}, "east-1", dir, quiet))
+			l.Record(decision("web", "doc", "plan", Denied))
+			close(l.stop)
+			if time.Sleep(time.Second); want != "" {
+				reader, text := must.Get(os.Open(path)), make([]byte, pieceBytes)
+				if got := summary(parse(text[:must.Get(reader.Read(text))])); got != want {
+					t.Errorf("got %q, want %q", got, want)
+				}
+				must.Do(reader.Close())
+			}
+			<-l.done
+		}
+	})
 }
