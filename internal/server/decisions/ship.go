@@ -55,7 +55,6 @@ func startShipping(f *file, prefix string, l *Log) (_ *shipped, err error) {
 			if wait = time.Second; !s.shipAll() {
 				wait = shipAfter
 			}
-			l.isUnshipped.Store(wait == shipAfter)
 		}
 		s.shipAll()
 	}()
@@ -67,14 +66,36 @@ func (s *shipped) shipAll() (ok bool) {
 	for _, path := range s.rotated() {
 		s.setUploading(path)
 		// No other file has this name, so an object that has it is from a try just before a crash.
-		if err := s.upload(path); err != nil && !errors.Is(err, bucket.ErrChanged) {
-			s.log.failedUploads.Add(1)
-			s.log.logger.Error("a file of the decision log cannot be moved to the bucket, and stays on the disk while there is room", "error", err)
+		if err := s.watch(func() error { return s.upload(path) }); err != nil && !errors.Is(err, bucket.ErrChanged) {
+			s.noteFailure(err)
 			return false
 		}
+		s.log.isUnshipped.Store(false)
 		_ = os.Remove(path) // If it stays, it is uploaded again.
 	}
 	return true
+}
+
+var errSlowUpload = errors.New("the bucket is down, busy or slow, and is still being tried")
+
+// watch notes a failure for each minute that an upload takes, since the bucket's client retries for several.
+func (s *shipped) watch(upload func() error) error {
+	ended := make(chan error, 1)
+	go func() { ended <- upload() }()
+	for {
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(shipAfter):
+			s.noteFailure(errSlowUpload)
+		}
+	}
+}
+
+func (s *shipped) noteFailure(cause error) {
+	s.log.failedUploads.Add(1)
+	s.log.isUnshipped.Store(true)
+	s.log.logger.Error("a file of the decision log has not reached the bucket, and stays on the disk while there is room", "error", cause)
 }
 
 func (s *shipped) setUploading(path string) {

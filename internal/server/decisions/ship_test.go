@@ -104,3 +104,19 @@ func TestFilesThatWaitedForTheBucketAndHaveGoneAreAGap(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUploadThatIsStillBeingTriedFailsEachMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := must.Get(newLog(config.DecisionLog{}, "east-1", quiet))
+		must.Do((&shipped{log: l}).watch(func() error {
+			time.Sleep(time.Second)
+			for minutes := range int64(5) {
+				if l.FailedUploads() != minutes || int64(len(l.Warnings())) != min(minutes, 1) {
+					t.Errorf("after %d minutes %d uploads have failed, and status says %q", minutes, l.FailedUploads(), l.Warnings())
+				}
+				time.Sleep(time.Minute)
+			}
+			return nil
+		}))
+	})
+}
