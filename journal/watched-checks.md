@@ -48,6 +48,9 @@ A check is slow if a *hurried* try fails: one of over 4,096 steps or 250 µs, or
 | Four steps side by side | 1.4 s |
 | With work set aside for each check's conditions | 0.2 s |
 
+Plain checks cost more than before: 100,000 of them took 0.27, 0.28 and 0.27 of a core, against 0.24, 0.24 and 0.23, run alternately. We did not profile that, but each step now copies its requests.
+Beside 218 costly checks that took 2.2 s together, 20 changes in 10 s were each reported within 0.2 s. Checkpoints came at most 4.0 s apart, and costly checks got the error 322 times.
+
 We had guessed that the round was bound by one core. Most of its time went into a goroutine and a turn at the governor for nearly every check, since a batch's conditions share one small allowance.
 Another wrong step was to answer a large add with no checkpoint. The first checkpoint then needed two passes, and the client gave up.
 
