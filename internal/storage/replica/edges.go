@@ -34,6 +34,8 @@ type EdgeQuery struct {
 	Staged []store.ImportID
 	// Urgent has an import read without giving way to checks, on half of the cores.
 	Urgent bool
+	// Hurried, unless it is nil, says before each page whether that is to be read without giving way.
+	Hurried func() bool
 	// MostReaders, unless it is zero, bounds the goroutines that read, each of which holds a page.
 	MostReaders int
 }
@@ -86,7 +88,8 @@ func (q *EdgeQuery) filters() (filters []tuple.Filter) {
 func (r *Replica) readEdges(ctx context.Context, q *EdgeQuery, slots ident.SlotSet, visit func([]list.Edge) error) error {
 	filters := q.filters()
 	ask := func(slots ident.SlotSet, after row.Position) edgesRequest {
-		return edgesRequest{Revision: q.Revision, Kinds: filters, Slots: slots, After: after, Imported: q.Imported, Urgent: q.Urgent, Staged: q.Staged}
+		urgent := q.Urgent || (q.Hurried != nil && q.Hurried())
+		return edgesRequest{Revision: q.Revision, Kinds: filters, Slots: slots, After: after, Imported: q.Imported, Urgent: urgent, Staged: q.Staged}
 	}
 	var room []byte // One page at a time is read from this node's own disk.
 	local := func(ctx context.Context, request edgesRequest) (rowsPage, error) {
@@ -152,7 +155,7 @@ func (r *Replica) edgesInto(ctx context.Context, request edgesRequest, room []by
 		if request.Imported {
 			page.Next, err = r.store.ScanImportedEdges(ctx, request.Kinds, request.Slots, request.Revision, request.Urgent, request.After, add)
 		} else {
-			page.Next, err = r.store.ScanEdges(ctx, request.Kinds, request.Slots, request.Revision, request.After, add)
+			page.Next, err = r.store.ScanEdges(ctx, request.Kinds, request.Slots, request.Revision, request.Urgent, request.After, add)
 		}
 		return err
 	})

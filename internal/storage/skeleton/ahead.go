@@ -210,6 +210,7 @@ func (f *follower) dropAhead(a *ahead) {
 func (f *follower) weighAheads() {
 	for _, a := range slices.Clone(f.aheads) {
 		if isAbandoned := a.isReady() && time.Now().After(a.expires); isAbandoned || !f.hasRoomAhead() {
+			f.graph.Lost += 2 * (a.counts[Down] + a.counts[Member])
 			f.dropAhead(a)
 		}
 	}

@@ -1,6 +1,9 @@
 package skeleton
 
-import "runtime"
+import (
+	"fmt"
+	"runtime"
+)
 
 // The graph's Bytes count what lasts. The memory that its upkeep takes for a time is bounded in one
 // of two ways: a goroutine works on a piece at a time, and whatever may be larger is charged first.
@@ -16,6 +19,8 @@ const (
 	chargeStepBytes = 1 << 20
 )
 
+var errNoRoom = fmt.Errorf("%w, with the memory that its upkeep needs", errFull)
+
 // workers returns how many goroutines may share a job in a budget.
 func workers(maxBytes int) int {
 	return min(runtime.GOMAXPROCS(0), max(maxBytes/workerShare/workerBytes, leastWorkers))
@@ -27,13 +32,13 @@ type charge struct {
 	sizeBytes int
 }
 
-// resize fails with errFull, and changes nothing, if the charge would grow and there is no room.
+// resize fails with errNoRoom, and changes nothing, if the charge would grow and there is no room.
 func (c *charge) resize(sizeBytes int) error {
 	k, grownBytes := c.keeper, int64(sizeBytes-c.sizeBytes)
 	mostBytes := int64(k.config.MaxBytes + k.config.MaxBytes/chargeShare + leastChargeBytes)
 	if all := k.chargedBytes.Add(grownBytes); grownBytes > 0 && all+k.sizeBytes.Load() > mostBytes {
 		k.chargedBytes.Add(-grownBytes)
-		return errFull
+		return errNoRoom
 	}
 	if sizeBytes/chargeStepBytes != c.sizeBytes/chargeStepBytes {
 		k.reserve()
@@ -43,6 +48,14 @@ func (c *charge) resize(sizeBytes int) error {
 }
 
 func (c *charge) release() { _ = c.resize(0) } // Only growth can fail.
+
+// sharesRoom is the writer's. It reports whether another graph, edits or charges take so much that
+// a charge's failure says nothing about the data.
+func (f *follower) sharesRoom() bool {
+	k := f.keeper
+	othersBytes := int(k.sizeBytes.Load()+k.chargedBytes.Load()) - f.reservedBytes + f.graph.editsBytes()
+	return othersBytes > k.config.MaxBytes/pileShare
+}
 
 // reserve tells the node how much memory its lists must leave.
 func (k *Keeper) reserve() { k.config.Reserve(int(k.sizeBytes.Load() + k.chargedBytes.Load())) }

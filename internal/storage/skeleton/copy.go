@@ -46,7 +46,7 @@ func (k *Keeper) mayCopy(f *follower, objects int) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	isAlone := k.running == 1 && k.serving.Load() == f
-	return isAlone && !k.omitted.subjects && len(k.omitted.types) == 0 && (k.copiedAt.IsZero() || time.Since(k.copiedAt) > copyPause)
+	return isAlone && len(k.omitted.types) == 0 && (k.copiedAt.IsZero() || time.Since(k.copiedAt) > copyPause)
 }
 
 // copyFile replaces the keeper's file with a peer's, and reports whether it has. None of the keeper's goroutines runs meanwhile.

@@ -276,7 +276,7 @@ func (d *blockDecoder) finish() {
 // labels' rule because a flood passed while they were being saved.
 func (g *Graph) index(d *description) {
 	g.restoreBanks(d.Banks)
-	g.wear, g.labelled, g.parts = d.Wear, d.Labelled, d.Parts
+	g.wear, g.labelled, g.parts, g.garbage = d.Wear, d.Labelled, d.Parts, d.Garbage
 	var mu sync.Mutex // Guards g.Bytes and g.unflooded.
 	numbered, all := d.census(), crew{workers(g.maxBytes), func() func() { return func() {} }}
 	all.eachPaced(dictionaryShards, func(shard int) bool {

@@ -29,6 +29,11 @@ func (g *Graph) beginEdit(d Direction, before Entry, revision tuple.Revision, si
 	return putEditHeader(room, words, before, revision), (before & hashMask).weighing(before.Weight(words)+1) | editedFlag | Entry(position)
 }
 
+// editsBytes returns the part of its Bytes that folds would free.
+func (g *Graph) editsBytes() int {
+	return (g.edits[innerPart].used+g.edits[subjectPart].used)*wordBytes + g.chains.count*chainBytes
+}
+
 // warmEdits starts to load the room that the next few edits will take. Each is published by an atomic store, which
 // would otherwise wait for that memory.
 func (g *Graph) warmEdits(count int) {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -155,15 +156,6 @@ func (f *follower) countAdded(added *Usage) error {
 	return f.checkRoom(f.keeper.config.MaxBytes)
 }
 
-// checkRoom fails a read that has filled a budget.
-func (f *follower) checkRoom(maxBytes int) error {
-	f.reserve(f.graph.Bytes)
-	if f.graph.Bytes > maxBytes || len(f.graph.slabs) > fullSlabs {
-		return errFull
-	}
-	return nil
-}
-
 // flush writes all that is queued. Nothing may be added meanwhile.
 func (l *loader) flush() error {
 	return l.crew().each(stripeCount, func(pace func()) func(int) error {
@@ -244,10 +236,14 @@ func (l *loader) checkSize() error {
 func (l *loader) pacer() func() {
 	f := l.follower
 	hurry, usual := f.pacer(true), f.pacer(f.keeper.serving.Load() == f && !f.filled.Load())
+	var spell pace.Spell
 	return func() {
-		if l.read.urgent.Load() {
+		switch {
+		case l.read.pressed.Load(): // A yield at each of its short steps would leave it next to nothing of a flooded node.
+			spell.Step()
+		case l.read.urgent.Load():
 			hurry()
-		} else {
+		default:
 			usual()
 		}
 	}

@@ -89,6 +89,8 @@ type follower struct {
 	reads [parts][]*read
 	// aheads holds the imports that have been announced, and not yet committed.
 	aheads []*ahead
+	// hasGarbage is set if that is why it needs a successor.
+	hasGarbage bool
 	// hadSpareNumbers is set once the graph has had all its links, and an eighth of its numbers unused.
 	hadSpareNumbers bool
 	warnOfNumbers   sync.Once
@@ -285,14 +287,39 @@ func (f *follower) reserve(sizeBytes int) {
 // checkSize fails a graph that has outgrown the budget, even without subjects.
 func (f *follower) checkSize() error {
 	limit := withSlack(f.keeper.config.MaxBytes)
-	if f.graph.Bytes > limit && f.keepsSubjects {
-		f.shedSubjects(errFull)
+	if err := f.shortage(limit); err != nil && f.keepsSubjects {
+		f.shedSubjects(err)
 	}
+	return f.checkRoom(limit)
+}
+
+// checkRoom reserves what the graph takes, and returns its shortage.
+func (f *follower) checkRoom(maxBytes int) error {
 	f.reserve(f.graph.Bytes)
-	if f.graph.Bytes > limit || len(f.graph.slabs) > fullSlabs {
-		return errFull
+	return f.shortage(maxBytes)
+}
+
+// shortage returns errFull if what lasts takes over so much room. That is a fact about the data.
+// If only what is on its way takes the graph past the budget and its slack, it returns errCrowded.
+func (f *follower) shortage(maxBytes int) error {
+	g := f.graph
+	if g.Bytes <= maxBytes && len(g.slabs) <= fullSlabs {
+		return nil
 	}
-	return nil
+	lastingBytes := g.Bytes - g.editsBytes()
+	for _, a := range f.aheads {
+		lastingBytes -= a.sizeBytes
+	}
+	switch budget := f.keeper.config.MaxBytes; {
+	case len(g.slabs) > fullSlabs, lastingBytes > maxBytes:
+		return errFull
+	case g.Bytes <= withSlack(budget):
+		return nil
+	case lastingBytes > budget:
+		return errFull
+	default:
+		return errCrowded
+	}
 }
 
 // catchUp works through the backlog.

@@ -40,7 +40,8 @@ const (
 const mostObjects = 1 << mostVertexBits / 8 * 7
 
 var (
-	errFull = errors.New("the skeleton does not fit")
+	errFull    = errors.New("the skeleton does not fit")
+	errCrowded = errors.New("changes that could not be folded yet have taken the room of the skeleton")
 	// errOutnumbered is errFull, where more memory would not help.
 	errOutnumbered = fmt.Errorf("%w: it is for at most %d objects, whatever the memory; a larger graph needs cells of more nodes", errFull, mostObjects)
 )
@@ -145,6 +146,7 @@ type Graph struct {
 	// subjectBlocks counts those that have no entries down. Their types have had no relations, so their objects are only subjects.
 	subjectBlocks int
 	Usage
+	garbage
 	// chains lists the vertices that have edits.
 	chains chainQueue
 	labelling

@@ -93,6 +93,8 @@ type Keeper struct {
 	changes []stamped
 	// omitted is what has not fitted under the head's plan.
 	omitted omissions
+	// subjects has the pause of a graph that ended for want of room, until the next has taken it over.
+	subjects subjectKeeping
 	// The next graph has at least so many numbers. Only tests set the least bits of its lanes, those of its banks, and the size of its pieces.
 	numbers, laneBits, bankBits, pieceBytes int
 	// failingSince is when the attempts that have all failed began. No other begins before retryAt.
@@ -104,8 +106,7 @@ type Keeper struct {
 
 // omissions is what a graph leaves out for want of room. Its map is immutable.
 type omissions struct {
-	subjects bool
-	types    map[string]bool
+	types map[string]bool
 	// unfitBytes is what all types needed by the counts when they did not fit. It is zero until that is known.
 	unfitBytes int
 }
@@ -359,7 +360,7 @@ func (k *Keeper) begin(ctx context.Context, hasTurn bool) *follower {
 		k.numbers = max(k.numbers, int(f.neededNumbers.Load()))
 	}
 	f := newFollower(ctx, k, k.head, k.omitted)
-	if len(k.followers) > 0 {
+	if f.subjectKeeping, k.subjects = k.subjects, (subjectKeeping{}); len(k.followers) > 0 {
 		f.inheritPause(k.followers[0])
 	}
 	f.beginGraph()
@@ -398,8 +399,12 @@ func (k *Keeper) ended(ctx context.Context, f *follower, cause error) {
 		k.omitted = full.omitted
 	case errors.As(cause, &narrow):
 		k.numbers = max(k.numbers, narrow.numbers)
-	case errors.Is(cause, errFull):
-		k.omitted.subjects = true
+	case errors.Is(cause, errFull), errors.Is(cause, errCrowded):
+		if len(k.followers) == 0 {
+			k.subjects = subjectKeeping{subjectsPause: f.subjectsPause, subjectsAfter: f.subjectsAfter}
+		} else if !f.filled.Load() { // The next would find no more room beside it.
+			k.drop(k.followers[0], cause)
+		}
 	case !f.filled.Load() && !errors.Is(cause, errGap):
 		if k.failingSince.IsZero() {
 			k.failingSince = f.began

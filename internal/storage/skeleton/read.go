@@ -65,6 +65,8 @@ type read struct {
 	overlaid *ahead
 	// urgent is set if checks lack links that they have had, until it has ended. Each then costs so much more that they would leave it no time.
 	urgent atomic.Bool
+	// pressed is set once the edits that wait for it take much room. The owners then hurry too.
+	pressed atomic.Bool
 	// Its ticket ends once the links are no longer wanted.
 	ticket
 	cancel context.CancelFunc
@@ -176,6 +178,20 @@ func (f *follower) release(r *read) {
 	}
 }
 
+// Reads stop giving way to checks once the edits that they hold up take a pileShare of the budget, or half of the room that is left.
+const pileShare = 16
+
+// hurryIfEditsPileUp is the writer's.
+func (f *follower) hurryIfEditsPileUp() {
+	maxBytes := f.keeper.config.MaxBytes
+	if f.graph.editsBytes() <= min(maxBytes/pileShare, withSlack(maxBytes)-int(f.keeper.sizeBytes.Load())) {
+		return
+	}
+	for _, r := range slices.Concat(f.reads[:]...) {
+		r.pressed.Store(true)
+	}
+}
+
 // isAwaited reports whether some track lacks the links.
 func (r *read) isAwaited() bool { return r.overlaid == nil }
 
@@ -247,7 +263,7 @@ func (f *follower) persist(p part, r *read) error {
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()
 		}
-		isFinal := err == nil || errors.Is(err, errFull) || isNarrow(err)
+		isFinal := err == nil || errors.Is(err, errFull) || errors.Is(err, errCrowded) || isNarrow(err)
 		if isFinal || !f.filled.Load() || time.Since(firstFailure) > keptTicks*tick || !pause.For(r.ctx, tick/4) {
 			return err
 		}
@@ -274,7 +290,7 @@ func (f *follower) load(p part, r *read) error {
 	}
 	tables := byResourceType(slices.Collect(maps.Keys(r.lanes)))
 	for i, table := range tables {
-		query := replica.EdgeQuery{Revision: r.revision, Kinds: table, Imported: r.imported, Urgent: r.imported}
+		query := replica.EdgeQuery{Revision: r.revision, Kinds: table, Imported: r.imported, Urgent: r.imported, Hurried: r.pressed.Load}
 		err := f.keeper.eachEdge(r.ctx, query, l.add)
 		if err == nil {
 			err = l.flush()
@@ -317,6 +333,9 @@ func (f *follower) endRead(p part, r *read, failure error) error {
 // giveUpReads goes on without the inner objects' links that are awaited, if the rest is worth having.
 func (f *follower) giveUpReads(failure error) error {
 	var table *tableError
+	if errors.Is(failure, errNoRoom) && f.sharesRoom() {
+		failure = errCrowded
+	}
 	switch full := errors.Is(failure, errFull) && errors.As(failure, &table); {
 	case full && f.keepsSubjects:
 		f.shedSubjects(errFull) // The read is made again.

@@ -124,7 +124,9 @@ func (g *Graph) replaceRecord(r *rewriting, d draft) {
 		edits++
 	}
 	g.setEntry(r.vertex, r.direction, at)
-	g.count(r.direction, d.Len()+edits-old.Weight(words))
+	grown := d.Len() + edits - old.Weight(words)
+	g.count(r.direction, grown)
+	g.Lost += max(-grown, 0)
 	for old.edited() {
 		before, _, link := old.lastEdit(words)
 		g.freeEdit(old.position(), editHeader+storedWords(link))

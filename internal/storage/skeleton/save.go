@@ -40,6 +40,7 @@ type description struct {
 	Shape                 shape
 	Banks                 []savedBank
 	Wear, Labelled, Parts int
+	Garbage               garbage
 
 	// These are the follower's.
 	Tracks     savedTracks
@@ -123,7 +124,7 @@ func (f *follower) imageIfDue(s *saving) *image {
 	}
 	f.keeper.unsaved.Mark()
 	return &image{at: f.through, ticket: f.ticket(&f.premises.part[subjectPart]), description: description{
-		MaxBytes: config.MaxBytes, Usage: g.Usage,
+		MaxBytes: config.MaxBytes, Usage: g.Usage, Garbage: g.garbage,
 		Shape: shape{int(g.vertexBits), f.tracks.laneBits, int(g.bankBits)}, Banks: g.savedBanks(), Wear: g.wear, Labelled: g.labelled, Parts: g.parts,
 		Tracks: f.tracks.saved(), Omitted: f.omitted.types, Subjects: f.keepsSubjects,
 		UnfitBytes: f.omitted.unfitBytes, Kinds: slices.Sorted(maps.Keys(kindsByName(f.through.Plan))),

@@ -12,16 +12,21 @@ import (
 // After subjects have been shed they stay out for a time, which doubles from the first to the last of these.
 const firstSubjectsPause, lastSubjectsPause = 2 * tick, time.Hour
 
+// It begins again with the first once they have been whole for provenTime, or for as long as the last pause.
+const provenTime = 5 * time.Minute
+
 // subjectKeeping is a follower's account of subjects. A graph has all of them or none. It does without at no other
 // cost than that checks need their lists, so that is the remedy for anything that goes wrong with them.
 type subjectKeeping struct {
 	keepsSubjects bool
 	subjectsPause time.Duration
 	subjectsAfter time.Time
+	// wholeSince is zero while it lacks any.
+	wholeSince time.Time
 }
 
 func (f *follower) mayKeepSubjects() bool {
-	return f.keeper.config.SubjectRoom != nil && !f.omitted.subjects && len(f.omitted.types)+len(f.cut) == 0 && !f.spent.Load()
+	return f.keeper.config.SubjectRoom != nil && len(f.omitted.types)+len(f.cut) == 0 && !f.spent.Load()
 }
 
 func (f *follower) hasSubjects() bool {
@@ -66,6 +71,9 @@ func (f *follower) weighSubjects() {
 	if f.keeper.config.SubjectRoom == nil || !f.filled.Load() {
 		return
 	}
+	if f.wholeSince.IsZero() && f.hasSubjects() {
+		f.wholeSince = time.Now()
+	}
 	neededBytes, maxBytes := f.keeper.config.SubjectRoom()
 	maxBytes = min(maxBytes, f.keeper.config.MaxBytes)
 	neededBytes = max(neededBytes-f.graph.subjectNumberBytes(), 1) // Subjects that were shed have kept their numbers.
@@ -101,6 +109,10 @@ func (f *follower) shedSubjects(cause error) {
 		f.release(r)
 	}
 	f.keepsSubjects, f.reads[subjectPart] = false, nil
+	if !f.wholeSince.IsZero() && time.Since(f.wholeSince) >= max(f.subjectsPause, provenTime) {
+		f.subjectsPause = 0
+	}
+	f.wholeSince = time.Time{}
 	f.subjectsPause = min(cmp.Or(2*f.subjectsPause, firstSubjectsPause), lastSubjectsPause)
 	if errors.Is(cause, errFull) {
 		f.subjectsPause = max(f.subjectsPause, time.Minute)

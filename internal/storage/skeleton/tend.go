@@ -28,8 +28,6 @@ const (
 	bytesPerDeadObject = 2048
 )
 
-var errGarbage = errors.New("most of its objects have no relationships left")
-
 // run does all that would hold up the log, and returns why the graph has been given up.
 func (f *follower) run() error {
 	var workers sync.WaitGroup
@@ -38,6 +36,7 @@ func (f *follower) run() error {
 	}
 	workers.Go(func() { f.end(f.keepUp()) })
 	workers.Go(func() { f.end(f.keepSweeping()) })
+	workers.Go(func() { f.end(f.keepCountingDead()) })
 	workers.Go(func() { f.end(f.keepHubs()) })
 	workers.Go(func() { f.end(f.keepScopes()) })
 	workers.Go(func() { f.end(f.keepRelabellingParts()) })
@@ -123,6 +122,7 @@ func (f *follower) weighAtTick() *replica.Snapshot {
 	if f.ctx.Err() == nil {
 		f.weighAheads()
 		f.weighSubjects()
+		f.hurryIfEditsPileUp()
 	}
 	return f.through
 }
@@ -143,17 +143,23 @@ func (f *follower) pacer(urgent bool) func() {
 	}
 }
 
-// weighNumbers asks for a successor if most of the graph's numbers are garbage, or few are left. Numbers are never reused,
+// awaitsLinks reports whether some objects may have been numbered for links that are not in the graph yet.
+func (f *follower) awaitsLinks() bool {
+	return !f.filled.Load() || len(f.reads[innerPart])+len(f.reads[subjectPart]) > 0 || slices.ContainsFunc(f.aheads, (*ahead).hasLinks)
+}
+
+// weighNumbers asks for a successor if many of the graph's numbers are garbage, or few are left. Numbers are never reused,
 // so even one of the widest gains by that, unless it has been short of them from the start.
 func (f *follower) weighNumbers() {
 	g, config := f.graph, &f.keeper.config
-	awaitsLinks := !f.filled.Load() || len(f.reads[innerPart])+len(f.reads[subjectPart]) > 0 || slices.ContainsFunc(f.aheads, (*ahead).hasLinks)
+	awaitsLinks := f.awaitsLinks()
 	var shortage error
 	if int(g.lastVertex)*objectBytes < config.MaxBytes { // Otherwise memory runs out first.
 		shortage = g.checkNumbers(g.blocks * BlockSize)
 	}
 	switch {
-	case !awaitsLinks && g.Objects > 2*g.links()+config.MaxBytes/bytesPerDeadObject:
+	case !awaitsLinks && (g.Objects > 2*g.links()+config.MaxBytes/bytesPerDeadObject || (g.Dead > 0 && g.Dead > f.allowedDead())):
+		f.hasGarbage = true
 		f.retire(errGarbage)
 	case shortage == nil:
 		f.hadSpareNumbers = f.hadSpareNumbers || !awaitsLinks

@@ -21,7 +21,7 @@ func (k *Keeper) awaitTurn(ctx context.Context) bool {
 		return false
 	}
 	f.mu.Lock()
-	isCostly := k.isLarge(f.graph.Objects) || 2*f.graph.Bytes > k.config.MaxBytes
+	isCostly := k.isLarge(f.graph.Objects) || 2*f.graph.Bytes > k.config.MaxBytes || f.hasGarbage // Garbage can always wait.
 	f.mu.Unlock()
 	for began := time.Now(); isCostly && k.config.Peers != nil && time.Since(began) < mostTurnWait; {
 		if k.turn() != replica.TurnWanted || k.config.Peers.MayTakeTurn(ctx, FileName) || !pause.For(f.ctx, tick) {

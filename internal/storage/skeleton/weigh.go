@@ -213,7 +213,7 @@ func leaveOut(neededBytes []int, spareBytes, slots int) (indexes []int) {
 
 // without returns the error that has the graph replaced by one that leaves out some more types.
 func (f *follower) without(types ...string) error {
-	omitted := omissions{subjects: true, types: map[string]bool{}}
+	omitted := omissions{types: map[string]bool{}}
 	maps.Copy(omitted.types, f.omitted.types)
 	for _, name := range types {
 		omitted.types[name] = true
