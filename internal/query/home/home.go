@@ -3,7 +3,7 @@
 // Where groups share subgroups many levels deep, a node's own groups lead to nearly all others, so no halo of them fits.
 // The owners of such groups then agree on one label for each connected hierarchy (label.go). The label names a slot, whose
 // owner is the hierarchy's home. A group's owner has the home take the group into its halo (introduce.go), and refers checks
-// there. The home searches its halo for their subjects (search.go).
+// there. The home searches its halo for their subjects (search.go). Now and then the labels are made afresh (generation.go).
 //
 // Labels are only advice. Any node can search any group exactly, so a wrong label costs memory, and never an answer.
 package home
@@ -20,7 +20,6 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
-	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/halo"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -68,11 +67,11 @@ type Homes struct {
 	mu sync.RWMutex // Guards the rest.
 	// tangled names the types that have homes, in order. It is replaced, and never changed.
 	tangled []string
-	labels  map[ident.ID]label
-	// changes counts the labels that have been set since the last round, and quiet the rounds since one had many.
-	// rounds counts all that have not failed.
-	changes, quiet, rounds int
-	stage                  stage
+	labelling
+	// referred has the labels that checks are referred by: those of the last generation that was introduced, or nil.
+	referred map[ident.ID]label
+	// vainRenewals counts the generations that the node has begun since its halo last fitted.
+	vainRenewals int
 }
 
 // stage is how far the labels of the tangled types have come.
@@ -94,6 +93,7 @@ func (h *Homes) stageNow() stage {
 // New starts to answer other nodes.
 func New(config Config) *Homes {
 	h := &Homes{config: config, wake: make(chan struct{}, 1), searchers: newSearchers(runtime.GOMAXPROCS(0))}
+	h.generation = 1
 	mesh.Handle(config.Endpoint, labelMethod, h.serveLabels)
 	mesh.Handle(config.Endpoint, introduceMethod, h.serveIntroductions)
 	mesh.Handle(config.Endpoint, searchMethod, h.serveSearch)
@@ -115,15 +115,19 @@ func (h *Homes) State() State {
 	const inMapBytes = 32
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	return State{h.tangled, h.tangled != nil && h.stage < introduced, len(h.labels) * inMapBytes, h.searched.Load(), h.declined.Load()}
+	labels := len(h.labels)
+	if h.stage != introduced {
+		labels += len(h.referred)
+	}
+	return State{h.tangled, h.tangled != nil && h.referred == nil, labels * inMapBytes, h.searched.Load(), h.declined.Load()}
 }
 
 // Of returns the slot whose owner is the home of one of the node's own objects, if it has one.
 func (h *Homes) Of(id ident.ID) (ident.Slot, bool) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	l, ok := h.labels[id]
-	return l.home(), ok && h.stage == introduced
+	l, ok := h.referred[id]
+	return l.home(), ok
 }
 
 // Run finds the tangled types and keeps their labels, until the context ends.
@@ -142,6 +146,7 @@ func (h *Homes) Run(ctx context.Context) {
 		}
 		rest = time.Second
 		if tangled := h.addTangled(found); tangled != nil {
+			h.renewIfDue(h.config.Halo.State().Cut)
 			began := time.Now()
 			rest = h.endRound(h.round(ctx, tangled, h.stageNow() >= settled), time.Since(began))
 		}
@@ -188,8 +193,8 @@ func (h *Homes) addTangled(more []string) []string {
 	}
 	if !slices.Equal(next, h.tangled) {
 		h.config.Logger.Info("hierarchies that are too tangled for a halo will each be kept by one node", "types", next)
-		h.tangled, h.labels, h.quiet, h.rounds, h.stage = next, map[ident.ID]label{}, 0, 0, spreading
-		pause.Wake(h.wake)
+		h.tangled, h.referred = next, nil
+		h.begin(h.generation)
 	}
 	return next
 }
@@ -207,8 +212,10 @@ func (h *Homes) endRound(err error, took time.Duration) time.Duration {
 	rest := min(leastRest<<min(h.quiet, 16), mostRest)
 	switch {
 	case err != nil:
-	case h.stage >= settled:
-		h.stage = introduced
+	case h.stage == introduced:
+	case h.stage == settled:
+		h.stage, h.referred = introduced, h.labels
+		h.ended, h.endedLabels, h.hasChanged = time.Now(), len(h.labels), false
 	case h.quiet >= quietRounds, h.rounds >= mostRounds:
 		h.stage = settled
 		return leastRest

@@ -29,8 +29,12 @@ type guest struct {
 func (h *Homes) introduce(ctx context.Context, typeName string, links []link) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	guests := make([]guest, len(links))
-	h.inSlices(len(links), func(i int) { guests[i] = guest{links[i].from, h.ownLabel(links[i].from).home()} })
+	guests := make([]guest, 0, len(links))
+	h.inSlices(len(links), func(i int) {
+		if h.stage >= settled { // A new generation may have begun during the round.
+			guests = append(guests, guest{links[i].from, h.ownLabel(links[i].from).home()})
+		}
+	})
 	replica.Scatter[guest, introduction, struct{}]{
 		Method: introduceMethod, Local: h.serveIntroductions, Slot: func(g *guest) ident.Slot { return g.home }, Take: func([]*guest, struct{}) {},
 		Request: func(guests []*guest) introduction {

@@ -31,7 +31,7 @@ func appendID(b []byte, id ident.ID) []byte { return le.AppendUint64(le.AppendUi
 func idOf(b []byte) ident.ID                { return ident.ID{Hi: le.Uint64(b), Lo: le.Uint64(b[8:])} }
 
 // label is the least hash among the objects of a hierarchy, as far as that has spread. In each round, both ends of every link
-// take the lesser of their labels. Labels never rise, so a hierarchy that is cut in two keeps one home.
+// take the lesser of their labels. Labels never rise within a generation.
 type label uint32
 
 func labelOf(id ident.ID) label { return label(id.Lo >> 32) }
@@ -45,9 +45,10 @@ type link struct{ from, to ident.ID }
 // labelRequest offers labels to their objects' owner. Each offer is: ID | label u32.
 type labelRequest struct {
 	// Tangled names the types that have homes in the sender's Cell.
-	Tangled []string
-	Cell    cell
-	Offers  []byte
+	Tangled    []string
+	Cell       cell
+	Offers     []byte
+	Generation generation
 }
 
 type cell struct {
@@ -64,7 +65,10 @@ func (h *Homes) ownCell() cell {
 func (labelRequest) ExpectsBulk() {}
 
 // labelReply has the label that each object then has.
-type labelReply struct{ Labels []byte }
+type labelReply struct {
+	Labels     []byte
+	Generation generation
+}
 
 // offer returns an own object's label, once it has taken the offered one if that is less. The caller holds the lock.
 func (h *Homes) offer(id ident.ID, offered label) label {
@@ -72,7 +76,7 @@ func (h *Homes) offer(id ident.ID, offered label) label {
 	if !known || offered < l {
 		l = min(offered, labelOf(id))
 		h.labels[id] = l
-		h.changes++
+		h.changes, h.hasChanged = h.changes+1, true
 	}
 	return l
 }
@@ -116,7 +120,7 @@ func (h *Homes) exchange(ctx context.Context, tangled []string, links []link) {
 	replica.Scatter[link, labelRequest, labelReply]{
 		Method: labelMethod, Local: h.serveLabels, Slot: func(l *link) ident.Slot { return l.to.Slot() },
 		Request: func(links []*link) labelRequest {
-			q := labelRequest{Tangled: tangled, Cell: h.ownCell(), Offers: make([]byte, 0, len(links)*offerBytes)}
+			q := labelRequest{Tangled: tangled, Cell: h.ownCell(), Generation: h.generationNow(), Offers: make([]byte, 0, len(links)*offerBytes)}
 			h.inSlices(len(links), func(i int) {
 				l := links[i]
 				q.Offers = le.AppendUint32(appendID(q.Offers, l.to), uint32(h.ownLabel(l.from)))
@@ -124,7 +128,12 @@ func (h *Homes) exchange(ctx context.Context, tangled []string, links []link) {
 			return q
 		},
 		Take: func(links []*link, reply labelReply) {
-			h.inSlices(min(len(links), len(reply.Labels)/labelBytes), func(i int) { h.offer(links[i].from, label(le.Uint32(reply.Labels[i*labelBytes:]))) })
+			h.meet(reply.Generation)
+			h.inSlices(min(len(links), len(reply.Labels)/labelBytes), func(i int) {
+				if h.takes(reply.Generation) {
+					h.offer(links[i].from, label(le.Uint32(reply.Labels[i*labelBytes:])))
+				}
+			})
 		},
 	}.Run(ctx, h.config.Replica, links)
 }
@@ -143,14 +152,18 @@ func (h *Homes) inSlices(count int, step func(int)) {
 // serveLabels also gives the types homes here, since labels spread only if every owner in the cell takes part.
 func (h *Homes) serveLabels(_ context.Context, q labelRequest) (reply labelReply, _ error) {
 	if q.Cell != h.ownCell() { // Its halos may be smaller than this cell's.
-		q.Tangled = nil
+		q.Tangled, q.Generation = nil, 0
 	}
 	if h.addTangled(q.Tangled) == nil {
 		return reply, errNoHomes
 	}
+	if h.meet(q.Generation); q.Generation != 0 {
+		reply.Generation = h.generationNow()
+	}
 	h.inSlices(len(q.Offers)/offerBytes, func(i int) {
-		b := q.Offers[i*offerBytes:]
-		reply.Labels = le.AppendUint32(reply.Labels, uint32(h.offer(idOf(b), label(le.Uint32(b[idBytes:])))))
+		if b := q.Offers[i*offerBytes:]; h.takes(q.Generation) {
+			reply.Labels = le.AppendUint32(reply.Labels, uint32(h.offer(idOf(b), label(le.Uint32(b[idBytes:])))))
+		}
 	})
 	return reply, nil
 }

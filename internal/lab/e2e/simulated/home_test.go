@@ -273,3 +273,53 @@ func TestACellWhoseHalosFitTakesNoHomesFromAnother(t *testing.T) {
 		}
 	})
 }
+
+// homeUsage returns the bytes of all labels, and whether any halo lacks room.
+func (m tangled) homeUsage() (labelBytes int, isCut bool) {
+	for _, p := range m.Nodes {
+		s := p.Node.Engine.Stats()
+		labelBytes, isCut = labelBytes+s.Homes.Bytes, isCut || s.Halo.Cut
+	}
+	return labelBytes, isCut
+}
+
+func TestHierarchiesThatWereJoinedForAWhileGetTheirOwnHomesBack(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	inTangle(t, func(m tangled) {
+		var rows []string
+		for lattice := range lattices {
+			rows = append(rows, fmt.Sprintf("%s#member@team:shared#within", latticeGroup(lattice, 0, 0)))
+		}
+		m.write(testcluster.Touch(rows...))
+		m.Await("one home to have too much", func() bool { _, isCut := m.homeUsage(); return isCut })
+		m.write(testcluster.Delete(rows...))
+		time.Sleep(2 * time.Minute)
+		m.compareLattices(m.edit())
+		_, declined := m.searches()
+		rounds := m.compareLattices(m.edit())
+		if _, later := m.searches(); rounds > 2 || later > declined {
+			m.Errorf("a check took %d rounds, and homes declined %d searches", rounds, later-declined)
+		}
+	})
+}
+
+func TestDeletedGroupsLoseTheirLabels(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	inTangle(t, func(m tangled) {
+		before, _ := m.homeUsage()
+		for batch := range 6 {
+			var rows []string
+			for i := range 1000 {
+				rows = append(rows, fmt.Sprintf("team:project%d-%d#member@team:crew%[1]d-%[2]d#within", batch, i))
+			}
+			m.write(testcluster.Touch(rows...))
+			time.Sleep(35 * time.Second)
+			m.write(testcluster.Delete(rows...))
+		}
+		time.Sleep(time.Minute)
+		if after, _ := m.homeUsage(); after > 3*before {
+			m.Errorf("the labels have gone from %d bytes to %d", before, after)
+		}
+		m.compareLattices(m.edit())
+	})
+}
