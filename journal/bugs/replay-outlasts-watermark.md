@@ -11,7 +11,7 @@ Apart from that, one pause of 15 s or one step of the clock ended a voter's wate
 
 **Fix.** [A start that does not grow](../bounded-restart.md) has the design and the figures.
 
-- The watermark is taken over and renewed as soon as the log is open.
+- The watermark is taken over and renewed [before anything is opened](full-start-loses-watermark.md).
 - Memory keeps a key only while some voter's index may have missed it, which is about two minutes.
 - A dropped watermark comes back once a majority has confirmed a leader. Its file is made again if it was removed, as another voter's start does to the file of one that is paused.
 - Status names each voter that has no watermark, and says why.

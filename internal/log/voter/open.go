@@ -87,13 +87,10 @@ func (v *Voter) setAside(cause error) error {
 }
 
 func (v *Voter) load(self Member) (c *core, err error) {
-	if v.log, err = raftlog.Open(v.config.FS, v.config.Dir, v.config.bufferBytes(), v.config.Logger); err != nil {
+	if err := v.openLog(self); err != nil {
 		return nil, err
 	}
-	if err = v.keepWatermark(self); err == nil {
-		err = v.openKeys()
-	}
-	if err != nil {
+	if err := v.openKeys(); err != nil {
 		v.closeLog()
 		return nil, err
 	}

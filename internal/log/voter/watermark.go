@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/watermark"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -28,12 +29,37 @@ type marking struct {
 	renewing     sync.WaitGroup
 }
 
-// keepWatermark takes over the watermark as soon as the log is open, so that it does not lapse while the rest is loaded.
-// A voter that has no memory for a watermark runs without.
-func (v *Voter) keepWatermark(self Member) (err error) {
+// openLog takes over the watermark first, so that it does not lapse while the disk is loaded or waits for room.
+func (v *Voter) openLog(self Member) (err error) {
 	ctx, cancel := context.WithCancel(v.running)
-	m := &marking{stopRenewing: cancel}
-	v.marking = m
+	v.marking = &marking{stopRenewing: cancel}
+	// A new folder has no identity yet, and a watermark whose folder is in use is another process's.
+	isIdle := raftlog.IsIdle(v.config.FS, v.config.Dir)
+	if isIdle {
+		err = v.takeWatermark(ctx, self)
+	}
+	if err == nil {
+		v.log, err = raftlog.Open(v.config.FS, v.config.Dir, v.config.bufferBytes(), v.config.Logger)
+	}
+	if err != nil {
+		v.marking.close()
+		return err
+	}
+	if !isIdle {
+		err = v.takeWatermark(ctx, self)
+	}
+	if err == nil && v.marking.kept != nil {
+		v.marking.diskIsLatest, err = v.log.KeepWatermark(v.marking.kept)
+	}
+	if err != nil {
+		v.closeLog()
+	}
+	return err
+}
+
+// takeWatermark renews it until the context ends. A voter that has no memory for one runs without.
+func (v *Voter) takeWatermark(ctx context.Context, self Member) (err error) {
+	m := v.marking
 	memory, folder := v.config.Watermark, v.config.lockset(bootName()).Folder
 	if memory == nil {
 		if folder == 0 {
@@ -51,7 +77,7 @@ func (v *Voter) keepWatermark(self Member) (err error) {
 		}
 		memory = m.shared
 	}
-	m.kept, m.diskIsLatest, err = v.log.KeepWatermark(watermark.Config{Memory: memory, Folder: folder, Clocks: v.watermarkClocks(), Logger: v.config.Logger})
+	m.kept, err = watermark.Open(watermark.Config{Memory: memory, Folder: folder, Clocks: v.watermarkClocks(), Logger: v.config.Logger})
 	if err != nil {
 		return err
 	}
@@ -94,13 +120,17 @@ func (v *Voter) regainWatermark() {
 	}
 }
 
-// closeLog leaves the watermark for the next run.
 func (v *Voter) closeLog() {
-	v.marking.stopRenewing()
-	v.marking.renewing.Wait()
+	v.marking.close() // Once the folder is free, the memory may be another process's.
 	v.log.Close()
-	if v.marking.shared != nil {
-		_ = v.marking.shared.Close() // Every store has been made.
+}
+
+// close leaves the watermark for the next run.
+func (m *marking) close() {
+	m.stopRenewing()
+	m.renewing.Wait()
+	if m.shared != nil {
+		_ = m.shared.Close() // Every store has been made.
 	}
 }
 

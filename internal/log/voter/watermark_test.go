@@ -5,7 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -211,15 +212,24 @@ func TestAVoterRegainsItsWatermarkOnlyFromALeader(t *testing.T) {
 }
 
 func TestASlowStartKeepsTheWatermark(t *testing.T) {
+	startSlowly(t, func(op errorfs.Op) bool { return op.Kind == errorfs.OpList && strings.HasSuffix(op.Path, keysFolder) })
+}
+
+func TestAStartThatWaitsForRoomKeepsTheWatermark(t *testing.T) {
+	startSlowly(t, func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite })
+}
+
+// startSlowly restarts a voter beside a dead one, and holds up the first use of its disk that passes a test.
+func startSlowly(t *testing.T, isSlow func(errorfs.Op) bool) {
 	withWatermarks(t, 3, func(g *group) {
 		slow := g.hosts[0]
 		revision := g.write(slow, "kept")
 		g.crash(slow, g.hosts[1])
-		delay := sync.OnceFunc(func() { time.Sleep(3 * watermark.Life) })
+		var delayed atomic.Bool
 		slow.wrap = func(fs vfs.FS) vfs.FS {
 			return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-				if op.Kind == errorfs.OpList && strings.HasSuffix(op.Path, keysFolder) {
-					delay()
+				if isSlow(op) && !delayed.Swap(true) {
+					time.Sleep(3 * watermark.Life)
 				}
 				return nil
 			}))
@@ -241,8 +251,7 @@ func TestADiskThatIsNotTheLatestPromisesNothingBeforeItHasNotedThat(t *testing.T
 		vote := raftlog.Write{HardState: &raftpb.HardState{Term: new(uint64(99))}}
 		for _, note := range []string{"none", "the same", "new"} {
 			log := must.Get(raftlog.Open(h.copyDisk(), config.Dir, config.bufferBytes(), config.Logger))
-			_, _, err := log.KeepWatermark(watermark.Config{Memory: new(sharedMemory), Clocks: clocks, Logger: config.Logger})
-			g.must(err)
+			must.Get(log.KeepWatermark(must.Get(watermark.Open(watermark.Config{Memory: new(sharedMemory), Clocks: clocks, Logger: config.Logger}))))
 			noted := raftlog.Write{Note: map[string][]byte{"the same": log.Note(), "new": {1}}[note]}
 			if err := errors.Join(log.Commit(noted), log.Commit(vote)); (err == nil) != (note == "new") {
 				g.Errorf("after a note that is %s, a vote gave %v", note, err)
@@ -250,4 +259,30 @@ func TestADiskThatIsNotTheLatestPromisesNothingBeforeItHasNotedThat(t *testing.T
 			log.Close()
 		}
 	})
+}
+
+func TestAWriteThatFailsLeavesTheWatermarkWithTheDisk(t *testing.T) {
+	for _, failing := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSyncData} {
+		withWatermarks(t, 3, func(g *group) {
+			h, full := g.hosts[0], new(atomic.Bool)
+			g.crash(h)
+			h.wrap = func(fs vfs.FS) vfs.FS {
+				return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind == failing && full.Load() {
+						return syscall.ENOSPC
+					}
+					return nil
+				}))
+			}
+			g.start(h)
+			g.eventually("it has a watermark", func() bool { return h.Status().NoWatermark == "" && h.Status().Serving })
+			revision := g.write(h, "kept")
+			full.Store(true)
+			g.eventually("it stops", func() bool { return h.Err() != nil })
+			g.crash(h, g.hosts[1])
+			full.Store(false)
+			g.start(h)
+			g.mustHold(h, revision, "kept")
+		})
+	}
 }

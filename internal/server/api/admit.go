@@ -122,6 +122,9 @@ func (c *call) judge(g *group) (err error) {
 		return g.key.Require(c.needs)
 	}
 	c.firstKey, c.permitted = g.key, g.key
+	if c.namesHistory = c.headers != nil && c.headers.HasHeader(checkstream.HistoryHeader); c.namesHistory {
+		c.epochs = c.Feed.Epochs() // If they change before the comparison below, that fails.
+	}
 	if c.headers != nil {
 		if err := c.node.checkExpected(c.headers); err != nil {
 			return err

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -41,6 +43,9 @@ type caller struct {
 	exchange
 	// deadline is when the caller gives up, or zero.
 	deadline time.Time
+	// namesHistory is set if the call has said which history it expects, and epochs are then that one's.
+	namesHistory bool
+	epochs       token.Epochs
 
 	mu sync.Mutex // guards the fields below
 	// permitted is the last key that was found to meet every need.
@@ -133,9 +138,18 @@ func (c *caller) permitScanned(key *auth.Key) error {
 }
 
 func (c *caller) check() error {
-	_, err := c.key()
-	return err
+	if _, err := c.key(); err != nil || !c.namesHistory {
+		return err
+	}
+	if now := c.Feed.Epochs(); len(now) != len(c.epochs) && len(now.ForksAfter(c.epochs.Last().First)) > 0 {
+		return errForked
+	}
+	return nil
 }
+
+// errForked ends a call of a proxy or a Go client, which must not follow a fork. Unlike
+// checkstream.ErrOtherHistory, it does not say that the call has changed nothing.
+var errForked = fault.Unavailable("the cluster has been declared rolled back since this call began; the client must connect again")
 
 // mayHear returns the outcome of a call, or a refusal if its key no longer permits the call. One that makes changes is
 // still told that it has made them, or may have.

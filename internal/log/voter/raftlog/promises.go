@@ -40,14 +40,14 @@ func (p promises) digest() watermark.Digest {
 	return sha256.Sum256(append(data, p.note[:]...))
 }
 
-// KeepWatermark has every Commit move a watermark, and reports whether the last one shows this disk to be the latest.
+// KeepWatermark has every Commit move a watermark, and reports whether that shows this disk to be the latest.
 // It must come before the first Commit. If the disk is not the latest, the watermark stands for it only from the first
 // Commit that changes a promise, so that Commit fails unless it has a new note, which must record the doubt.
-func (l *Log) KeepWatermark(config watermark.Config) (_ *watermark.Watermark, isLatest bool, err error) {
+func (l *Log) KeepWatermark(w *watermark.Watermark) (isLatest bool, err error) {
 	l.promised = promises{lastTerm: l.lastTerm, lastIndex: l.lastIndex}.after(Write{HardState: l.hard, Note: l.note})
-	l.watermark, isLatest, err = watermark.Open(config, l.promised.digest())
-	l.owesNote = !isLatest
-	return l.watermark, isLatest, err
+	isLatest, err = w.Match(l.promised.digest())
+	l.watermark, l.owesNote = w, !isLatest
+	return isLatest, err
 }
 
 // promise calls commit, which must make the writes.

@@ -79,6 +79,12 @@ func openRows(fs vfs.FS, dir string, bufferBytes int, logger *slog.Logger) (*row
 	return d, nil
 }
 
+// IsIdle reports whether dir exists, and no process has a log open there.
+func IsIdle(fs vfs.FS, dir string) bool {
+	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK")) // It is Pebble's.
+	return err == nil && lock.Close() == nil
+}
+
 func (d *rows) checkVersion() error {
 	var found uint64
 	err := d.each(versionKey, 0, 1, func(_ uint64, value []byte) bool {

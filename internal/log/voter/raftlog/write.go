@@ -42,7 +42,9 @@ func (d *rows) Commit(writes ...Write) error {
 		}
 	}
 	d.upkeep.Committing(b.Len())
-	return d.Check(errors.Join(d.promise(writes, func() error { return b.Commit(options) }), b.Close()))
+	// Pebble is not told that a write has failed, and the watermark must not move past one.
+	commit := func() error { return d.Check(b.Commit(options)) }
+	return d.Check(errors.Join(d.promise(writes, commit), b.Close()))
 }
 
 func (d *rows) stage(b *pebble.Batch, w Write) error {

@@ -85,20 +85,28 @@ type Watermark struct {
 	buffer          []byte
 }
 
-// Open takes over the watermark in a memory, and reports whether that shows a disk to be the latest. If not, the
-// watermark matches no disk until the first Move.
-func Open(config Config, disk Digest) (_ *Watermark, isLatest bool, _ error) {
+// Open takes over the watermark in a memory, unless that has lapsed. It needs no disk, so it can
+// be renewed however long the disk takes to open. Match must come before the first Move.
+func Open(config Config) (*Watermark, error) {
 	w := &Watermark{config: config}
 	w.last = w.now()
 	var found record
-	if _, err := binary.Decode(config.Memory.Load(), binary.BigEndian, &found); err == nil {
-		matches := found.Folder == config.Folder && (disk == found.Before || disk == found.After)
-		isLatest = matches && w.last.follows(found)
+	_, err := binary.Decode(config.Memory.Load(), binary.BigEndian, &found)
+	if err == nil && found.Folder == config.Folder && w.last.follows(found) {
+		w.last.Before, w.last.After = found.Before, found.After
 	}
-	if isLatest {
-		w.last.Before, w.last.After = disk, disk
-	}
-	return w, isLatest, w.Renew()
+	return w, w.Renew()
+}
+
+// Match reports whether a disk is the latest. If not, the watermark matches no disk until the first Move.
+func (w *Watermark) Match(disk Digest) (isLatest bool, _ error) {
+	err := w.store(func(r *record) {
+		if isLatest = w.drops == 0 && (disk == r.Before || disk == r.After); !isLatest {
+			disk = Digest{}
+		}
+		r.Before, r.After = disk, disk
+	})
+	return isLatest, err
 }
 
 // Move calls write, which must give the disk the next digest durably. Once Move has returned nil, no earlier disk matches.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"quillhouse.example/pemba/internal/lab/must"
 )
 
 type machine struct {
@@ -23,11 +25,12 @@ func (m *machine) Store(data []byte) error {
 }
 
 func (m *machine) open(disk byte) (_ *Watermark, isLatest bool) {
-	w, isLatest, err := Open(Config{m, m.folder, func() Clocks { return m.clocks }, slog.New(slog.DiscardHandler)}, Digest{disk})
-	if err != nil {
-		m.Fatal(err)
-	}
-	return w, isLatest
+	w := m.takeOver()
+	return w, must.Get(w.Match(Digest{disk}))
+}
+
+func (m *machine) takeOver() *Watermark {
+	return must.Get(Open(Config{m, m.folder, func() Clocks { return m.clocks }, slog.New(slog.DiscardHandler)}))
 }
 
 func (m *machine) move(w *Watermark, to byte) {
@@ -133,4 +136,19 @@ func TestOnlyAConfirmationThatBeganAfterThePauseRegainsAWatermark(t *testing.T) 
 	m.move(w, 3)
 	regain(0, true)
 	m.expect("after a confirmation", 3)
+}
+
+func TestAWatermarkIsKeptWhileItsDiskOpensButNotThroughAPause(t *testing.T) {
+	m := &machine{T: t}
+	w, _ := m.open(1)
+	m.move(w, 2)
+	w = m.takeOver()
+	for range 3 {
+		m.clocks.SinceBoot += Life - time.Second
+		must.Do(w.Renew())
+	}
+	m.expect("while the disk opens", 2)
+	if m.clocks.SinceBoot += Life; must.Get(w.Match(Digest{2})) {
+		t.Error("a process that was paused as it started has a proof")
+	}
 }
