@@ -125,4 +125,4 @@ Each new or changed test was repeated as it landed: with four threads on two cro
 | Test | Rate | Cause | Change |
 |---|---|---|---|
 | `TestStatusSaysThatAVotersDiskIsFull` | 6 of 50 with four threads, and 0 of 10 with the voter slowed | It restarted the voter and waited only for the node, which had never stopped serving. So the disk could fill before the voter had started, and status then said that it was starting | The disk fills once the voter serves. It then passed 200 of 200 |
-| `TestQuestionsThatFailBesideOthersAreLogged` | 30 of 30 with `platform/mesh` slowed | The retry of a change reached its node before the first try's record. The node then checked the required permission at the earlier snapshot, and truly logged that | The retry waits a second, so that the permission has gone, as the test meant. It then passed 30 of 30 |
+| `TestQuestionsThatFailBesideOthersAreLogged` | 30 of 30 with `platform/mesh` slowed | The retry of a change reached its node before the first try's record. The node then checked the required permission at the earlier snapshot, and truly logged that | The retry waits a second, as does that of a later case, which failed 10 of 10. Both then passed 30 of 30 |

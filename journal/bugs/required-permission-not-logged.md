@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Cause.** The change's row in the table of methods lacked `Decides`, and `release` had no case for it.
 
-**Fix.** The call keeps the outcomes of its last attempt, and `release` logs each with that snapshot. A retry that is answered from an earlier try decides nothing, so it has lines only if all its permissions still held at its own snapshot.
+**Fix.** The call keeps the outcomes of its last attempt, and `release` logs each with that snapshot. A retry that is answered from an earlier try decides nothing, and has no line. But if its node has yet to apply that try, it cannot tell, and logs its own true answers at the earlier snapshot.
 
 **Cost.** None without a decision log.
 

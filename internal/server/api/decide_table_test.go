@@ -123,12 +123,13 @@ func TestQuestionsThatFailBesideOthersAreLogged(t *testing.T) {
 		expect("Change doc:plan view user:ana allowed", "Change doc:plan view user:eve denied")
 		for range 2 {
 			must.Get(changes.Change(metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, "stay"), &changing.ChangeRequest{RequiredPermissions: itemsOf("ana")}))
+			time.Sleep(time.Second) // A write may return before its node has applied it.
 		}
 		expect("Change doc:plan view user:ana allowed")
 		leave := &changing.ChangeRequest{RequiredPermissions: itemsOf("ana"), Updates: must.Get(wire.Updates(testcluster.Delete(anaViews)))}
 		for range 2 { // The retry is told of the first try's success, though Ana may no longer view the plan.
 			must.Get(changes.Change(metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, "leave"), leave))
-			time.Sleep(time.Second) // A write may return before its node has applied it.
+			time.Sleep(time.Second)
 		}
 		expect("Change doc:plan view user:ana allowed")
 
