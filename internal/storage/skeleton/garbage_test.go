@@ -112,12 +112,32 @@ func TestAReadStopsGivingWayOnceEditsPileUpBehindIt(t *testing.T) {
 		w.slow.Store(true)
 		first := w.Numbering()
 		w.Retire()
+		rows := shares("same", 300)
+		for i := range 300 {
+			rows = append(rows, fmt.Sprintf("group:same#member@user:%d", i))
+		}
 		for range 30 { // At its own pace the successor would take minutes.
-			w.comeAndGo(shares("same", 300))
+			w.comeAndGo(rows)
 			time.Sleep(time.Second)
 		}
 		if w.Numbering() == first {
 			t.Errorf("the successor has not taken over from %+v", w.State())
 		}
+	})
+}
+
+func TestAnOverlayGivesWayBesideEditsThatItDoesNotHoldUp(t *testing.T) {
+	inOffice(t, 4<<20, func(w *world) {
+		settle()
+		s := w.announce(append(newcomers(10), testcluster.Touch(separateFolders(10_000)...)...))
+		synctest.Wait()
+		w.PauseFloodsWith(func() {})
+		w.busy.Store(true)
+		imported := w.commitStaged(s, asLarge)
+		time.Sleep(3 * time.Second)
+		if view := w.View(imported.Snapshot); !view.IsOverlaid(view.Find(w.cluster.Of(query(bobViews).Subject.Object))) {
+			t.Errorf("the overlay has been written while checks left no time: %+v", w.State())
+		}
+		w.busy.Store(false)
 	})
 }

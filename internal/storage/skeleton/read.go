@@ -184,11 +184,11 @@ const pileShare = 16
 // hurryIfEditsPileUp is the writer's.
 func (f *follower) hurryIfEditsPileUp() {
 	maxBytes := f.keeper.config.MaxBytes
-	if f.graph.editsBytes() <= min(maxBytes/pileShare, withSlack(maxBytes)-int(f.keeper.sizeBytes.Load())) {
-		return
-	}
-	for _, r := range slices.Concat(f.reads[:]...) {
-		r.pressed.Store(true)
+	mostBytes := min(maxBytes/pileShare, withSlack(maxBytes)-int(f.keeper.sizeBytes.Load()))
+	for p, reads := range f.reads {
+		for i := 0; i < len(reads) && f.graph.edits[p].used*wordBytes > mostBytes; i++ {
+			reads[i].pressed.Store(true)
+		}
 	}
 }
 
