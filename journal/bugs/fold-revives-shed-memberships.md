@@ -11,5 +11,6 @@ Found by a reader of the code (a model), and shown on real processes by an indep
 **Fix.** All work that is prepared outside the lock now takes a [ticket](../skeleton-upkeep.md#one-ticket) under it, and one function installs it unless a shedding has voided that. The saved skeleton has a new format, so a file that an earlier program wrote is thrown away with its changes, and neither program sends its file to the other.
 
 **Cost.** At its first start after the upgrade, a node reads its skeleton from the cell, or copies it from a node that has been upgraded already. A rollback does the same.
+In one run, two cells of one node had 20 million relationships and no load, on five busy cores. A restart had its subjects after 1.5 s in either version. The first node to be upgraded took 10.9 s, since its peer of version 7 sent nothing. The second copied from the first, and took 3.4 s.
 
 **Test.** `TestNoWorkThatOverlapsASheddingLeavesAMembershipBehind` stops a fold, a read, an overlay, a sweep and a save at each of their steps, and lets each go on in the midst of a shedding. `TestTheFilesOfVersion7AreThrownAway` starts on files that version 7 wrote.
