@@ -85,7 +85,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: The disk of {{ $labels.instance }} is over 85% full. A node stops when it cannot write.
+          summary: The disk of {{ $labels.instance }} is over 85% full. A node refuses writes when it has no room.
           runbook: docs/runbooks.md#pembadiskfilling
 
       - alert: PembaVoterShortOfSpace

@@ -18,5 +18,5 @@ A sync is never tried again, since the kernel may have dropped the pages.
 
 **Cost.** One more call on the way of each write to a file. A process whose own data has filled its disk now waits, where it exited.
 
-**Tests.** `TestFullDiskSeeds`, `TestStatusSaysThatAVotersDiskIsFull` and `TestAWriteWaitsForRoomAndASyncDoesNot`. They wrap the disk as the program does, so only a run by hand covers those two lines of the commands.
+**Tests.** `TestFullDiskSeeds`, `TestStatusSaysThatAVotersDiskIsFull` and `TestAWriteWaitsForRoomAndASyncDoesNot`. They wrap the disk as the program does, and no simulated node's write can wait, since that would stop the simulated clock. So only a run by hand covers the commands, and a node that waits.
 In that run, a second program kept disks of 300 MiB in memory full for 40 s, under writes. The processes were then stopped and started while the disks were full again. With `pemba serve`, and with three voters and a node, none exited, and no write was lost or saved after its refusal. Writes resumed within 0.3 s of there being room, or 1.9 s after the cold start.

@@ -88,7 +88,9 @@ type NodeStatus struct {
 	// Slots counts the slots that the node serves, and Missing those that it has yet to copy.
 	Slots, Missing        int
 	StoreBytes, FreeBytes uint64
-	Load                  meter.Load
+	// DiskBytes is the size of its disk. It and FreeBytes are zero if that cannot be measured.
+	DiskBytes uint64
+	Load      meter.Load
 	// KeyErrors says what is wrong with its key file, if anything.
 	KeyErrors string
 	// Warnings says what needs a look, although nothing has failed.
@@ -246,7 +248,7 @@ func (s *Controller) describeRegion(ctx context.Context, routes *replica.Routes,
 			node = NodeStatus{
 				Member: *m, Alive: true, Fresh: r.Fresh, Warming: !r.Cold.Empty(), Head: r.Head, Durable: r.Durable, Purged: r.Purged,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
-				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, Load: r.Load,
+				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, DiskBytes: r.Usage.TotalBytes, Load: r.Load,
 				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors, Warnings: r.Warnings, Format: r.Format, Version: r.Version,
 				Complaints: r.Complaints, SyncTime: r.SyncTime, Resuming: r.Resuming,
 			}

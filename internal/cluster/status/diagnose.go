@@ -78,8 +78,12 @@ func symptoms(r *Report, logWorks bool) []symptom {
 			"Refusing checks, being cut off from the log or more than 5 s behind it. If that lasts, see the node's own messages",
 		},
 		{
+			func(n Node) bool { return n.diskIsFull },
+			"Disk full. Writes are refused there, even revocations, until you enlarge the disk or remove other programs' files",
+		},
+		{
 			func(n Node) bool { return n.FreeBytes > 0 && n.FreeBytes < max(lowDiskBytes, n.StoreBytes/10) },
-			"Disk nearly full. A node stops when it cannot write",
+			"Disk nearly full. A node refuses writes when it has no room",
 		},
 		{
 			func(n Node) bool { return n.MissingSlots > 0 && n.syncTime < worryingSync },

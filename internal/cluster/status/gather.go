@@ -145,7 +145,7 @@ func nodeOf(n controller.NodeStatus, surveyedAt time.Time) Node {
 	node := Node{
 		Name: n.Member.Name, API: n.Member.API, Cell: n.Member.Cell, State: n.Member.State.String(),
 		Reachable: n.Alive, Fresh: n.Fresh, Warming: n.Warming, Revision: uint64(n.Head), KeyErrors: n.KeyErrors,
-		Slots: n.Slots, MissingSlots: n.Missing, StoreBytes: n.StoreBytes, FreeBytes: n.FreeBytes, Load: n.Load,
+		Slots: n.Slots, MissingSlots: n.Missing, StoreBytes: n.StoreBytes, FreeBytes: n.FreeBytes, diskIsFull: n.DiskBytes > 0 && n.FreeBytes == 0, Load: n.Load,
 		purged: n.Purged, progress: progress{n.Head, n.HeadTime, surveyedAt.Add(-n.Age)}, cover: n.Cover,
 		addr: n.Member.Addr, complaints: n.Complaints, syncTime: n.SyncTime, resuming: n.Resuming, warnings: n.Warnings,
 	}

@@ -196,6 +196,8 @@ type Node struct {
 	// purged is a revision such that its disk has nothing that had been removed by then.
 	purged tuple.Revision
 	cover  controller.Cover
+	// diskIsFull tells a disk with no byte free from one that cannot be measured.
+	diskIsFull bool
 	// addr is its address on the mesh, and the rest are as in controller.NodeStatus.
 	addr       string
 	complaints []controller.Complaint

@@ -23,22 +23,28 @@ import (
 type hogged struct {
 	vfs.FS
 	full *atomic.Bool
+	symptoms
 }
 
 func (d hogged) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if d.full.Load() {
+	if d.reportsNoRoom && d.full.Load() {
 		return vfs.DiskUsage{TotalBytes: 100 << 30}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}, nil
 }
 
+// symptoms are how a full disk shows. A wait for a mutex stops the simulated clock, which rules some out:
+// a node's store holds one while it writes, and so does a busy log while it begins a journal, for which a
+// voter that sees its disk to be full would wait as it frees space.
+type symptoms struct{ failsWrites, reportsNoRoom bool }
+
 // hog restarts a process on such a disk, which it uses as the real program does.
-func hog(ctx context.Context, p *testcluster.Process) (full *atomic.Bool) {
+func hog(ctx context.Context, p *testcluster.Process, shows symptoms) (full *atomic.Bool) {
 	full = new(atomic.Bool)
 	refuse := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind { //nolint:exhaustive // The rest take no space.
 		case errorfs.OpCreate, errorfs.OpMkdirAll, errorfs.OpLink, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
-			if full.Load() {
+			if shows.failsWrites && full.Load() {
 				return syscall.ENOSPC
 			}
 		}
@@ -46,7 +52,7 @@ func hog(ctx context.Context, p *testcluster.Process) (full *atomic.Bool) {
 	})
 	p.Stop()
 	p.WrapDisk = func(fs vfs.FS) vfs.FS {
-		return disk.WaitForRoom(ctx, hogged{errorfs.Wrap(fs, refuse), full}, slog.New(slog.DiscardHandler))
+		return disk.WaitForRoom(ctx, hogged{errorfs.Wrap(fs, refuse), full, shows}, slog.New(slog.DiscardHandler))
 	}
 	p.Start()
 	return full
@@ -57,7 +63,7 @@ func withHoggedDisks(w *world, regions int, test func(fill func(*testcluster.Pro
 	w.Cluster = testcluster.Start(w.T, testcluster.Options{Regions: regions, Delays: true, MemoryBytes: 4 << 20, LogLevel: slog.Level(*logLevel)})
 	fullness := map[*testcluster.Process]*atomic.Bool{}
 	for _, p := range w.Processes() {
-		fullness[p] = hog(w.Context(), p)
+		fullness[p] = hog(w.Context(), p, symptoms{failsWrites: p.Voter != nil, reportsNoRoom: p.Voter == nil})
 		w.AwaitServing()
 	}
 	test(func(p *testcluster.Process, full bool) { fullness[p].Store(full) })
@@ -114,7 +120,7 @@ func (r *rollbacks) expectWritesWithin(limit time.Duration) {
 // fillVotersDisk fills the disk of a lone voter that serves. Its node goes on serving as it restarts.
 func fillVotersDisk(t *testing.T, c *testcluster.Cluster) {
 	p := c.Voters[0]
-	full := hog(t.Context(), p)
+	full := hog(t.Context(), p, symptoms{failsWrites: true, reportsNoRoom: true})
 	c.Await("the voter to serve", func() bool { return p.Voter.Log.Status().Serving })
 	c.AwaitServing()
 	full.Store(true)
@@ -139,5 +145,17 @@ func TestChecksGoOnWhileTheVotersDisksAreFullToTheLastByte(t *testing.T) {
 				t.Error("the node refuses checks")
 			}
 		})
+	})
+}
+
+func TestStatusSaysThatANodesDiskIsFull(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, c *testcluster.Cluster) {
+		full := hog(t.Context(), c.Nodes[0], symptoms{reportsNoRoom: true})
+		c.AwaitServing()
+		full.Store(true)
+		time.Sleep(10 * time.Second)
+		if problems := c.Nodes[0].Node.Status.Report(t.Context()).Problems; len(problems) == 0 || !strings.Contains(problems[0], "Disk full") {
+			t.Errorf("the problems are %q", problems)
+		}
 	})
 }

@@ -35,7 +35,7 @@ type Process struct {
 	Disk *vfs.MemFS
 	// SharedMemory is nil unless a voter keeps a watermark. It outlasts Crash, and a test replaces it to reboot the machine.
 	SharedMemory *SharedMemory
-	// WrapDisk, if set, is applied to a voter's disk at each start.
+	// WrapDisk, if set, is applied to the disk at each start.
 	WrapDisk func(vfs.FS) vfs.FS
 	// Skew is how far a voter's wall clock is ahead, in nanoseconds. Any goroutine may set it.
 	Skew atomic.Int64
@@ -82,12 +82,14 @@ func (p *Process) Start() {
 	}
 	p.plug = &plug{Network: c.Network.Host(p.Name)}
 	host := node.Host{FS: storefault.SlowSegments(p.Disk, &p.SyncDelay), Dir: Dir, Network: p.plug, Bind: p.Addr, Logger: c.logger.With("name", p.Name), Format: p.reads}
+	if p.isVoter {
+		host.FS, host.VoterBytes = storefault.Slow(p.Disk, &p.SyncDelay), c.options.VoterBytes
+	}
+	if p.WrapDisk != nil {
+		host.FS = p.WrapDisk(host.FS)
+	}
 	var err error
 	if p.isVoter {
-		host.VoterBytes = c.options.VoterBytes
-		if host.FS = storefault.Slow(p.Disk, &p.SyncDelay); p.WrapDisk != nil {
-			host.FS = p.WrapDisk(host.FS)
-		}
 		config := node.VoterConfig{Host: host, Name: p.AsVoter.Name, Voters: p.listedVoters(), Clock: p.clock, History: c.options.History, Version: version}
 		if p.SharedMemory != nil {
 			config.Watermark, config.Boot = p.SharedMemory, p.SharedMemory.Boot

@@ -111,7 +111,7 @@ func countRun(seconds *atomic.Int64, goesOn bool) {
 
 func (l *lookout) warnings() (found []string) {
 	if l.fillingSeconds.Load() >= warnAfterSeconds {
-		found = append(found, "The disk is over 85% full, and a node stops when it cannot write")
+		found = append(found, "The disk is over 85% full, and a node refuses writes when it has no room")
 	}
 	if l.laggingSeconds.Load() >= lagForSeconds {
 		found = append(found, "For two minutes, the node's newest record has been over 2 s behind its clock. Unless it lags, correct its clock or the voters'")
