@@ -35,7 +35,7 @@ The budget counted the graph, and nothing that its upkeep held. A link with an e
 | Recovering changes that were not saved | A quarter of the budget, and a copy | One file of changes |
 | Saving the halo | Every bucket that was replaced meanwhile | The same, but counted. The save hurries at a 32nd of the halo, and is given up at a quarter |
 
-A charge is told to the store, whose lists make room, and is refused once graphs and charges pass the budget by a quarter and 16 MiB. With the limit that the manual advises, that is about what is left beside `--memory` and the requests' budget.
+A charge is told to the store, whose lists make room, and is refused once graphs and charges pass the budget by half and 16 MiB. With the limit that the manual advises, that is about what is left beside `--memory` and the requests' budget.
 A read has one goroutine for each 64 MiB of the budget, at least four, and at most one for each thread.
 
 **One object can be as large as the budget.** Three designs were weighed, and only the last was built.

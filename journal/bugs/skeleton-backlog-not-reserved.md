@@ -10,6 +10,6 @@ Found by a reader of the code (a model). It was not run on real processes.
 
 **Fix.** The backlog is a [charge](../skeleton-upkeep.md), in bytes, with its contexts. It keeps copies of their text. If there is no room, the graph is given up and read again.
 
-**Cost.** Beside a skeleton that fills its budget, the backlog may take a quarter of that and 16 MiB, where it could take all of it again.
+**Cost.** Beside a skeleton that fills its budget, the backlog may take half of that and 16 MiB, where it could take all of it again.
 
 **Test.** `TestABacklogIsReservedAndBoundedByItsBytes`.

@@ -14,7 +14,8 @@ const (
 	// take at most a workerShare of the budget, but there may always be leastWorkers.
 	workerBytes, workerShare, leastWorkers = 4 << 20, 16, 4
 	// Charges may take the graphs past their budget by a chargeShare of it, and leastChargeBytes.
-	chargeShare, leastChargeBytes = 4, 16 << 20
+	// That is enough to label a graph of nothing but groups.
+	chargeShare, leastChargeBytes = 2, 16 << 20
 	// The node hears of a charge in steps of chargeStepBytes.
 	chargeStepBytes = 1 << 20
 )
@@ -35,7 +36,7 @@ type charge struct {
 // resize fails with errNoRoom, and changes nothing, if the charge would grow and there is no room.
 func (c *charge) resize(sizeBytes int) error {
 	k, grownBytes := c.keeper, int64(sizeBytes-c.sizeBytes)
-	mostBytes := int64(k.config.MaxBytes + k.config.MaxBytes/chargeShare + leastChargeBytes)
+	mostBytes := int64(k.config.MaxBytes + k.config.MaxBytes/chargeShare + k.leastChargeBytes)
 	if all := k.chargedBytes.Add(grownBytes); grownBytes > 0 && all+k.sizeBytes.Load() > mostBytes {
 		k.chargedBytes.Add(-grownBytes)
 		return errNoRoom

@@ -54,6 +54,9 @@ func (k *Keeper) LimitPieces(sizeBytes int) {
 	k.pieceBytes = sizeBytes
 }
 
+// ChargeAsIfLarge leaves charges only their share of the budget, which is nearly all that a large node has for them.
+func (k *Keeper) ChargeAsIfLarge() { k.leastChargeBytes = 0 }
+
 // ChargedBytes returns what its work holds beside the graphs.
 func (k *Keeper) ChargedBytes() int { return int(k.chargedBytes.Load()) }
 

@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/storage/saved"
 )
 
 // comeAndGo adds some rows and removes them again, without troubling the world's lists.
@@ -139,5 +140,27 @@ func TestAnOverlayGivesWayBesideEditsThatItDoesNotHoldUp(t *testing.T) {
 			t.Errorf("the overlay has been written while checks left no time: %+v", w.State())
 		}
 		w.busy.Store(false)
+	})
+}
+
+// New labels take over half as much again as a graph of nested groups does.
+func TestGroupsThatFitAreNotLeftOutForTheMemoryThatLabellingThemTakes(t *testing.T) {
+	g := &grid{subjects: 100_000, groups: 1, nests: true, isUnweighed: true}
+	synctest.Test(t, func(t *testing.T) {
+		g.world = newWorld(t, roomy)
+		g.setSchema("definition user {}\ndefinition group { relation member: user | group#member }")
+		k, stop := g.run(roomy, saved.File{})
+		sizeBytes := k.State().Bytes
+		stop()
+		for _, maxBytes := range []int{sizeBytes * 11 / 10, sizeBytes * 16 / 10, sizeBytes * 2} { // Only the last can label a second graph.
+			k, stop := g.run(maxBytes, saved.File{})
+			first := k.Numbering()
+			k.Retire()
+			settle()
+			if state := k.State(); state.Omitted > 0 || state.Relationships != g.subjects || k.Numbering() == first {
+				t.Errorf("in %d bytes the skeleton is %+v", maxBytes, state)
+			}
+			stop()
+		}
 	})
 }

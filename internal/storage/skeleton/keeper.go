@@ -76,8 +76,10 @@ type Keeper struct {
 	wake     chan struct{}
 	// sizeBytes is the sum of the followers' graphs, and chargedBytes that of all charges.
 	sizeBytes, chargedBytes atomic.Int64
-	saves                   atomic.Int64
-	readAhead               atomic.Int64
+	// leastChargeBytes is the constant, unless a test has lowered it before the keeper ran.
+	leastChargeBytes int
+	saves            atomic.Int64
+	readAhead        atomic.Int64
 	// unsaved records the log's changes since the last save.
 	unsaved *saved.Changes
 	// yield is called between the slices of a flood, and of other work that must not give way to checks.
@@ -127,6 +129,7 @@ func NewKeeper(config Config) *Keeper {
 		config.LeastNumbers = linked
 	}
 	k := &Keeper{config: config, unsaved: newUnsaved(&config), wake: make(chan struct{}, 1), yield: runtime.Gosched, numbers: config.LeastNumbers}
+	k.leastChargeBytes = leastChargeBytes
 	if config.Peers != nil {
 		config.Peers.ShowTurn(FileName, k.turn)
 	}

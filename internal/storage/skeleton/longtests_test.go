@@ -33,6 +33,7 @@ var longTests = longtest.Only(
 	"TestConditionsInAMeshCostAboutOneWalk",
 	"TestDeletedObjectsAreReclaimedBeforeTheyCostTheSubjects",
 	"TestEdgesThatComeWhileAHierarchyIsRelabelledAreNotHidden",
+	"TestGroupsThatFitAreNotLeftOutForTheMemoryThatLabellingThemTakes",
 	"TestImportsThatAreReadAheadMatchTheReference",
 	"TestLabelsStayRightWhileTheLogOvertakesLabellingAhead",
 	"TestLongRunsOfAListMatchTheReferenceInABatch",

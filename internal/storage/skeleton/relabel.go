@@ -87,8 +87,8 @@ func (r *relabeller) node(v Vertex) *relabelled {
 	return &(*place)[v%BlockSize]
 }
 
-// relabelledPageBytes allows each vertex its node, its new label, and a word or two for finding regions.
-const relabelledPageBytes = BlockSize*(int(unsafe.Sizeof(relabelled{}))+8) + labelPageBytes
+// relabelledPageBytes allows each vertex its node, its new label, and a word for finding regions.
+const relabelledPageBytes = BlockSize*(int(unsafe.Sizeof(relabelled{}))+wordBytes) + labelPageBytes
 
 // chargeFor raises the charge to what the pages and some stacks take, or else gives up.
 func (r *relabeller) chargeFor(c *climb) {

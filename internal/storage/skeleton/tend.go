@@ -217,7 +217,7 @@ func (f *follower) relabel(c crew, isDue func() bool) error {
 	return f.install(r.ticket, func() error {
 		if r.isFull {
 			f.graph.sinceRelabel = nil
-			return errFull
+			return errNoRoom
 		}
 		r.install()
 		f.graph.Relabellings++

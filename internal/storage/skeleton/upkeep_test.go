@@ -31,6 +31,8 @@ type grid struct {
 	payload          tuple.Payload
 	// nests makes the subjects groups too.
 	nests bool
+	// isUnweighed spares the time of weighing the heap.
+	isUnweighed bool
 
 	mu sync.Mutex // Guards the rest.
 	// The heap had baseBytes before any keeper ran. At most it has had excessBytes beyond that, and what was reserved.
@@ -74,7 +76,7 @@ func (g *grid) reserve(sizeBytes int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.reservedBytes = max(g.reservedBytes, sizeBytes) // The node's lists do not come back at once.
-	if g.steps++; g.steps%7 == 0 {
+	if g.steps++; g.steps%7 == 0 && !g.isUnweighed {
 		g.excessBytes = max(g.excessBytes, liveBytes()-g.baseBytes-g.reservedBytes)
 	}
 }
@@ -84,6 +86,7 @@ func (g *grid) run(maxBytes int, file saved.File) (_ *skeleton.Keeper, stop func
 		Source: g, MaxBytes: maxBytes, SubjectRoom: func() (int, int) { return 1, maxBytes }, File: file,
 		Reserve: g.reserve, Pacer: func() func() { return g.pace }, Logger: slog.New(slog.DiscardHandler),
 	})
+	k.ChargeAsIfLarge()
 	k.Reset(g.head.Snapshot)
 	ctx, cancel := context.WithCancel(g.Context())
 	var running sync.WaitGroup
