@@ -76,6 +76,10 @@ func start(t *testing.T, name string, scenarios ...string) *fixture {
 	f.Session, err = bench.Open(f.dir, workload.Spec{Workload: name, Seed: 3, Tuples: 10_000}, server, io.Discard)
 	f.must(err)
 	f.must(f.Load(t.Context(), scenarios, target.Part{Of: 1}, 2))
+	// Until its skeleton has an import, a busy node may answer from before it, which no run can verify.
+	for f.cluster.Nodes[0].Node.Engine.Stats().Skeleton.Behind {
+		time.Sleep(time.Millisecond)
+	}
 	return f
 }
 

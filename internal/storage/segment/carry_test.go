@@ -181,8 +181,10 @@ func TestAMergeAllocatesLittleButItsLists(t *testing.T) {
 	all := modelOf(60_000, func(i int) tuple.Tuple { return tuple.MustParse(fmt.Sprintf("doc:%d#rel0@user:%d", i/3, i%1000)) })
 	base := must.Get(open(all.encode(testLayout)))
 	numberAll(t, base, Numbers{})
-	least := math.MaxInt
-	for range 10 { // The first fills the pools, and the race detector has them drop some.
+	least, lists := math.MaxInt, base.Tables[0].ResidentBytes()
+	most := lists + lists/16
+	// The first try fills the pools, and under the race detector they lose something in every other.
+	for try := 0; try < 100 && least > most; try++ {
 		var c Cursor
 		var before, after runtime.MemStats
 		c.Reset(base)
@@ -202,7 +204,7 @@ func TestAMergeAllocatesLittleButItsLists(t *testing.T) {
 		runtime.ReadMemStats(&after)
 		least = min(least, int(after.TotalAlloc-before.TotalAlloc))
 	}
-	if lists := base.Tables[0].ResidentBytes(); least > lists+lists/16 {
+	if least > most {
 		t.Errorf("a merge allocated %d bytes, for lists of %d", least, lists)
 	}
 }
