@@ -36,7 +36,7 @@ So if the costly checks take over a second, and other answers change more often 
 | End the stream | Rejected as the only remedy. One costly check would close every editor on its stream every 5 s |
 | Send the change, make the slow checks afresh, and after 4 s give the unfinished ones an error | Chosen. An error is no answer, so the checkpoint stays exact, and only the costly checks fail closed |
 
-A check that waits for a peer gets no such error. Its node may be at fault, so the stream ends, and the client tries another.
+A check that waits for a peer gets no such error. Its node may be at fault, so the stream ends, and the client tries another. Costly checks wait too, so they are blamed only after [a second of work](bugs/waiting-check-called-costly.md).
 
 A check is slow if a *hurried* try fails: one of over 4,096 steps or 250 µs, or one that waits for 100 ms. Every slow check is hurried again before it is made in full, so no verdict outlives its cause.
 

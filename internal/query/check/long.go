@@ -41,13 +41,17 @@ func (t *task) runLong() {
 	step := pace.Pacer(e.Replica.Store().Governor().Begin(ctx, t.owner(ctx)))
 	u := &turn{spare: spareWork}
 	defer e.endTurn(u)
-	began := e.clock()
+	meter, began := WorkMeterOf(ctx), e.clock()
+	metered := began
 	t.pass(eval.Effort{Steps: int(cmp.Or(t.request.MaxSteps, MaxSteps)), Pause: func() error {
 		if t.request.Hurried && e.clock()-began > hurriedTime {
 			return eval.ErrTooLong
 		}
 		step()
-		return t.overdue(e.clock())
+		now := e.clock()
+		meter.Add(now - metered)
+		metered = now
+		return t.overdue(now)
 	}}, u)
 }
 

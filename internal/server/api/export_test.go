@@ -67,7 +67,10 @@ func (s *Server) MakeWatchedChecksCostly() {
 			case isCostly:
 				took, _ := time.ParseDuration(cost)
 				processors <- struct{}{}
-				pause.For(ctx, took)
+				const slice = 10 * time.Millisecond
+				for ; took > 0 && pause.For(ctx, slice); took -= slice {
+					check.WorkMeterOf(ctx).Add(slice)
+				}
 				<-processors
 			}
 		}

@@ -24,6 +24,8 @@ const (
 	roundInterval = 500 * time.Millisecond
 	// costlyTime is how long after a checkpoint costly checks may hold back the next.
 	costlyTime = watching.MaxSilence - time.Second
+	// costlyWork is how much of that they must have worked to be blamed for it.
+	costlyWork = costlyTime / 4
 )
 
 // watchedService tells clients when the answers of their checks change.
@@ -80,6 +82,8 @@ type watchStream struct {
 	// vouched is the time of the last checkpoint, or of the first round until hasVouched is set.
 	vouched    time.Time
 	hasVouched bool
+	// work is that of the slow checks since the last checkpoint.
+	work check.WorkMeter
 	// trouble is why the last round had no checkpoint, if that is known.
 	trouble error
 }
@@ -195,6 +199,7 @@ func (w *watchStream) makeRound(ctx context.Context, isDue bool) error {
 			if failed, err = r.failCostly(); failed && err == nil {
 				return w.conclude(r, due)
 			}
+			overdue = time.After(roundInterval / 2)
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
@@ -246,6 +251,7 @@ func (w *watchStream) conclude(r *watchRound, due int) error {
 	}
 	err := w.stream.SendMsg(&watching.WatchChecksResponse{CheckedAt: r.at})
 	w.vouched, w.hasVouched, w.trouble = time.Now(), true, nil
+	w.work.Reset()
 	return err
 }
 

@@ -241,7 +241,7 @@ func (r *watchRound) makeSlow(request check.Request, o slowOutcome) {
 
 func (r *watchRound) makeOne(request check.Request) (o check.Outcome) {
 	defer fault.Contain(&o.Err)
-	outcomes, err := r.checkAll(r.ctx, r.snap, []check.Request{request})
+	outcomes, err := r.checkAll(r.work.In(r.ctx), r.snap, []check.Request{request})
 	if err != nil {
 		return check.Outcome{Err: err}
 	}
@@ -258,11 +258,12 @@ func (r *watchRound) settleSlow(o *slowOutcome) error {
 
 func (r *watchRound) isBusy() bool { return r.running != [checkSpeeds]int{} }
 
-// failCostly gives an error to the checks that the round still lacks, if all are costly.
-// It reports whether it did. One that waits may mean that this node is at fault.
+// failCostly gives an error to the checks that the round still lacks, if all are costly, and their
+// work has held up the checkpoint. It reports whether it did. A wait may mean that this node is at fault.
 func (r *watchRound) failCostly() (failed bool, _ error) {
 	lacking := r.positions(0, r.lacks)
-	if r.passing != nil || slices.ContainsFunc(lacking, func(i int32) bool { return r.checks[i].speed != costlyCheck }) {
+	isOther := func(i int32) bool { return r.checks[i].speed != costlyCheck }
+	if r.passing != nil || r.work.Total() < costlyWork || slices.ContainsFunc(lacking, isOther) {
 		return false, nil
 	}
 	tooCostly := status.New(codes.ResourceExhausted, "this node cannot keep up with the stream's costly checks; watch fewer, or give them a stream of their own")

@@ -197,19 +197,56 @@ func TestAVeryCostlyCheckDelaysNoNewsOfALessCostlyOne(t *testing.T) {
 	})
 }
 
+// fillShelf returns a costly check, which allows.
+func fillShelf(t *testing.T, c *testcluster.Client) check.Request {
+	c.MustWriteSchema(`definition user {}
+		definition shelf { relation reader: user
+			relation book: book
+			permission purge = book.all(read) }
+		definition book { relation shelf: shelf
+			permission read = shelf->reader }`)
+	must.Get(importAll(t, c, slices.Concat(numbered("book:%d#shelf@shelf:s", 3000), numbered("shelf:s#book@book:%d", 3000))...))
+	c.MustAllow(wire.AtLeast(c.MustWrite(testcluster.Touch("shelf:s#reader@user:ana"))), "shelf:s#purge@user:ana")
+	purge := check.Request{Resource: tuple.Object{Type: "shelf", ID: "s"}, Permission: "purge"}
+	purge.Subject.Object = tuple.Object{Type: "user", ID: "ana"}
+	return purge
+}
+
+func TestACostlyCheckThatWaitsForAPeerIsNotBlamed(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1, Configure: alwaysAsk}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		fillShelf(t, c)
+		w := watchChecks(t.Context(), c, "shelf:s#purge@user:ana")
+		w.expect(t, "0:yes")
+		defer cluster.SlowLinks(testcluster.Names(cluster.Nodes[1]), testcluster.Names(cluster.Nodes[0]), netem.Slowness{Delay: 4500 * time.Millisecond})()
+		c.MustWrite(testcluster.Touch(slices.Concat(numbered("book:new%d#shelf@shelf:s", 20), numbered("shelf:s#book@book:new%d", 20))...))
+		for began := time.Now(); time.Since(began) < 20*time.Second; {
+			response, err := w.Recv()
+			if status.Code(err) == codes.Unavailable { // Its client tries another node.
+				return
+			}
+			if err != nil || len(response.GetChanges()) > 0 {
+				t.Fatalf("the stream should give only checkpoints, and gave %v and %v", response, err)
+			}
+		}
+	})
+}
+
+func TestTheWorkOfACostlyCheckIsMetered(t *testing.T) {
+	process := testcluster.Start(t, testcluster.Options{}).Nodes[0]
+	var meter check.WorkMeter
+	purge := fillShelf(t, process.Client())
+	must.Get(process.Node.Engine.Check(meter.In(t.Context()), process.Node.Replica.Head(), purge))
+	if meter.Total() <= 0 {
+		t.Errorf("it worked for %v", meter.Total())
+	}
+}
+
 func TestACostlyCheckIsNotHurriedButIsWatched(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		node, c := cluster.Nodes[0].Node, cluster.Nodes[0].Client()
-		c.MustWriteSchema(`definition user {}
-			definition shelf { relation reader: user
-				relation book: book
-				permission purge = book.all(read) }
-			definition book { relation shelf: shelf
-				permission read = shelf->reader }`)
-		must.Get(importAll(t, c, slices.Concat(numbered("book:%d#shelf@shelf:s", 3000), numbered("shelf:s#book@book:%d", 3000))...))
-		c.MustAllow(wire.AtLeast(c.MustWrite(testcluster.Touch("shelf:s#reader@user:ana"))), "shelf:s#purge@user:ana")
-		purge := check.Request{Resource: tuple.Object{Type: "shelf", ID: "s"}, Permission: "purge", Hurried: true}
-		purge.Subject.Object = tuple.Object{Type: "user", ID: "ana"}
+		purge := fillShelf(t, c)
+		purge.Hurried = true
 		if _, err := node.Engine.Check(t.Context(), node.Replica.Head(), purge); !errors.Is(err, check.ErrCostly) {
 			t.Errorf("the hurried check ended with %v", err)
 		}
