@@ -32,7 +32,7 @@ type Config struct {
 	// to the client. See docs/proxy.md, and journal/client-routing.md for the gain.
 	RoutingKey string
 	// Cluster, if set, is the ID that `pemba status` shows. The client then starts only with that cluster, or with one
-	// that has been promoted in its place. Otherwise it takes the first cluster that answers.
+	// that has been promoted in its place. Otherwise it takes the first that answers, unless that awaits a promotion.
 	Cluster string
 	// TLS configures encryption. If it is nil, loopback addresses are reached in plaintext, and all
 	// others over TLS with the system's authorities.

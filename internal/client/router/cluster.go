@@ -29,6 +29,12 @@ func wrongCluster(err error) bool { return errors.Is(err, errOtherCluster) }
 func (g *Group) admit(l *link) error {
 	d := &g.directory
 	if err := g.checkFirst(l); err != nil {
+		// The group's own cluster has been restored into, unless this node only trails a promotion.
+		if d.history == l.history && l.headRevision() >= d.identifiedAt {
+			for old := range g.links {
+				old.sever(errMoved)
+			}
+		}
 		return err
 	}
 	if d.history != l.history {

@@ -7,12 +7,15 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/watching"
 )
 
 const awaitsPromotion = "restored, moved or rolled back, and has not been promoted"
@@ -67,6 +70,25 @@ func TestAGroupThatMetAnEmptyClusterRefusesARestoreIntoIt(t *testing.T) {
 		a.expect(r, awaitsPromotion)
 		drill.Promote()
 		a.expect(r, "definition copied")
+	})
+}
+
+func TestARestoreIntoAnEmptyClusterEndsItsGroupsStreams(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, original *testcluster.Cluster) {
+		named(original, "copied")
+		drill := testcluster.Start(t, testcluster.Options{})
+		a, r := groupAt(t, drill, "")
+		a.expect(r, "no schema")
+		stream := must.Get(watching.NewWatchedCheckServiceClient(r).WatchChecks(t.Context(), &watching.WatchChecksRequest{}))
+		must.Get(stream.Recv())
+		drill.RestoreFrom(original)
+		var err error
+		for began := time.Now(); err == nil && time.Since(began) < 12*time.Second; {
+			_, err = stream.Recv()
+		}
+		if status.Code(err) != codes.Unavailable {
+			t.Errorf("the stream gave %v", err)
+		}
 	})
 }
 
