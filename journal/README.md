@@ -160,6 +160,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Regions in the subgraph, one flattener, and what could not be deleted](regions.md) | Current |
 | [Naps: what a check costs in a wide cell](naps.md) | Current |
 | [Deep groups without a skeleton](deep-groups.md) | Current |
+| [Homes' labels are made afresh, in generations](home-generations.md) | Current |
 | [Letting a cold node take load](warm-starts.md) | Current |
 | [Ask the folder's owner, instead of fetching its lists](questions.md) | Superseded by [subproblems](subproblems.md) |
 
@@ -347,6 +348,7 @@ These entries decide nothing by themselves, so they have no status. [Performance
 - [Porting the speed of 3be771b](port.md)
 - [What the fixes cost](cost-of-the-fixes.md)
 - [What version 6's fixes cost the main job](cost-of-the-sixth-versions-fixes.md)
+- [What version 8's first fixes cost the main job](cost-of-the-eighth-versions-fixes.md)
 - [Power cuts on real machines](runs-power-cuts.md)
 
 ### Measurements of designs that came before the skeleton
