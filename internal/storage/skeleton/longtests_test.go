@@ -18,6 +18,7 @@ var longTests = longtest.Only(
 	"TestASchemaThatWantsMoreThanFitsLeavesTheRestServing",
 	"TestASearchGuidesAWalkThroughIntersections",
 	"TestASearchOfADeepAndWideMeshIsShort",
+	"TestASearchOfWideGroupsIsChargedBeforeItTakesMuchMemory",
 	"TestASearchPassesExclusionsThatExcludeNothing",
 	"TestASlowImportLeavesTheRestInUse",
 	"TestAStoredSchemaIsPreparedInBoundedMemoryAndStillSearchesItsGroups",
