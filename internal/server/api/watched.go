@@ -123,13 +123,16 @@ func (w *watchStream) run(ctx context.Context) error {
 		select {
 		case <-w.next.C:
 			isDue = true
-			w.dropRemoved(ctx)
 		case <-w.edits.readied:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		before := w.newest
 		if err := w.makeRound(ctx, isDue); err != nil {
 			return err
+		}
+		if w.newest.After(before) { // The round has passed over every check, so it pays for one more pass.
+			w.dropRemoved(ctx)
 		}
 	}
 }

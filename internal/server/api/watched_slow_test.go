@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/protocol/watching"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
@@ -194,6 +196,28 @@ func TestAVeryCostlyCheckDelaysNoNewsOfALessCostlyOne(t *testing.T) {
 		cluster.Nodes[0].Node.API.MakeWatchedChecksCostly()
 		f := follow(t, watchChecks(t.Context(), c, "doc:costly3s#view@user:bo", "doc:costly20ms#view@user:ana"))
 		f.toggle(c, 1, "doc:costly20ms#viewer@user:ana", 8)
+	})
+}
+
+func TestRemovedChecksAreFreedWhileCostlyOnesKeepComing(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		node := cluster.Nodes[0].Node
+		node.API.MakeWatchedChecksCostly()
+		f, checks := follow(t, watchChecks(t.Context(), c)), append(numbered("doc:%d#view@user:bo", 999), "doc:costly10ms#view@user:bo")
+		var last []uint32
+		var firstBytes int
+		for round := range 20 {
+			f.edit(last, checks...)
+			f.listen(200 * time.Millisecond)
+			last = nil
+			for i := range checks {
+				last = append(last, uint32(round*len(checks)+i))
+			}
+			heldBytes := node.Budget.Usage().HeldBytes[budget.Watches]
+			if firstBytes = cmp.Or(firstBytes, heldBytes); heldBytes == 0 || heldBytes > 5*firstBytes {
+				t.Fatalf("the first checks took %d bytes, and after %d replacements they take %d", firstBytes, round, heldBytes)
+			}
+		}
 	})
 }
 
