@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import * as grpc from "@grpc/grpc-js";
 import type { IMessageType, PartialMessage } from "@protobuf-ts/runtime";
 import { Channels } from "./channels.js";
-import { encode, requireFields } from "./encoding.js";
+import { encode, mistyped, requireFields } from "./encoding.js";
 import { codeOf, failure, invalid } from "./errors.js";
 import { OneToken } from "./messages.js";
 
@@ -59,6 +59,9 @@ export class Connection {
 
   constructor(options: Options) {
     requireFields(options, "the client's options", ["endpoint", "key", "keyFile", "ca", "plaintext", "timeoutMs"]);
+    for (const [name, type] of [["plaintext", "boolean"], ["timeoutMs", "number"]] as const) {
+      if (options[name] != null && typeof options[name] !== type) throw mistyped(`the option ${name}`, `a ${type}`, options[name]);
+    }
     const key = keyReader(options);
     this.#timeoutMs = options.timeoutMs ?? 5000;
     this.channels = new Channels(options);

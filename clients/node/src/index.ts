@@ -148,7 +148,8 @@ export class Client extends Calls {
   }
 
   /** Starts a session from the token at which an earlier one ended, or from none. */
-  session(token?: string | null): Session {
+  session(token?: string | null, ...more: never[]): Session {
+    requireNoMore("session", more);
     requireToken(token, "a session's token");
     return new Session(this.connection, token ?? "");
   }

@@ -230,6 +230,8 @@ test("a call sends all that it was given, or is refused at once", async () => {
   const [all, consistency] = [{ type: "doc", permission: "view", subject: user("ana") }, { requirement: { oneofKind: "fullyConsistent", fullyConsistent: true } }];
   const watcher = loose.watchChecks();
   const calls: [RegExp, () => unknown][] = [
+    [/plaintext must be a boolean/, () => new Client({ endpoint: "pemba:1", key: "secret", plaintext: "false" as any })],
+    [/session/, () => loose.session("", schema)],
     [/await/, () => loose.write(Promise.resolve({ updates: [update] }))],
     [/await/, () => loose.change({ updates: Promise.resolve([update]) })],
     [/await/, () => loose.write({ updates: [{ ...update, relationship: { ...update.relationship, optionalExpiresAt: Promise.resolve({}) } }] })],
