@@ -120,9 +120,13 @@ These were repeated on six shared cores, with about 150 runnable threads on the 
 
 ## The tests of version 8
 
-Each new or changed test was repeated as it landed: with four threads on two crowded cores, with the race detector on one thread, and with `.ci/slow`.
+New and changed tests were repeated as they landed, with four threads on two crowded cores, with the race detector on one thread, and with `.ci/slow`. So were about 200 older tests of the code that had changed.
+Quick tests ran dozens or hundreds of times. Those that take seconds ran only a few times to a few dozen, and mostly without the detector. The tests that start a cluster of real processes were left out.
+Use both orders. Four threads found the first race below, which `.ci/slow` did not. The second was certain under `.ci/slow`, and rare without it.
 
 | Test | Rate | Cause | Change |
 |---|---|---|---|
 | `TestStatusSaysThatAVotersDiskIsFull` | 6 of 50 with four threads, and 0 of 10 with the voter slowed | It restarted the voter and waited only for the node, which had never stopped serving. So the disk could fill before the voter had started, and status then said that it was starting | The disk fills once the voter serves. It then passed 200 of 200 |
-| `TestQuestionsThatFailBesideOthersAreLogged` | 30 of 30 with `platform/mesh` slowed | The retry of a change reached its node before the first try's record. The node then checked the required permission at the earlier snapshot, and truly logged that | The retry waits a second, as does that of a later case, which failed 10 of 10. Both then passed 30 of 30 |
+| `TestQuestionsThatFailBesideOthersAreLogged` | 30 of 30 with `platform/mesh` slowed. A later case of the same kind failed 1 of 32 with four threads | The retry of a change reached its node before the first try's record. The node then checked the required permission at the earlier snapshot, and truly logged that | The retry waits a second, in both cases. The test then passed 30 of 30 |
+| `TestEveryWorkloadIsVerifiedThroughEveryClient` | Once, in a whole run, under the detector | A busy node may answer from before an import until its skeleton has that, and the run cannot verify such answers | The fixture waits for the skeleton |
+| `TestAMergeAllocatesLittleButItsLists` | Once, in the same run | The detector has pools drop values at random, and none of ten merges was spared | It tries up to 100 merges. The bound is unchanged |
