@@ -59,6 +59,13 @@ await() {
 cap() {
 	local bytes=$(($2 * 40 + (512 << 20)))
 	if [[ $CAP == disk ]]; then bytes=$(($2 * 5 + (256 << 20))); fi
+	cap_at "$1" "$bytes"
+	cap_mb=$((bytes / 1000000)) memory=${MEMORY:-$((bytes * 7 / 10 >> 20))MiB}
+}
+
+# cap_at NAME BYTES leaves in $confine the prefix for a cap of that size.
+cap_at() {
+	local bytes=$2
 	if [[ -d /sys/fs/cgroup/memory ]]; then
 		local cgroup=/sys/fs/cgroup/memory$(awk -F: '$2 == "memory" { print $3 }' /proc/self/cgroup)/pemba-$$-$1
 		if [[ ! -d $cgroup ]]; then mkdir "$cgroup" && cgroups+=("$cgroup"); fi
@@ -67,7 +74,6 @@ cap() {
 	else
 		confine=(systemd-run --quiet --scope -p "MemoryMax=$bytes" -p MemorySwapMax=0)
 	fi
-	cap_mb=$((bytes / 1000000)) memory=${MEMORY:-$((bytes * 7 / 10 >> 20))MiB}
 }
 
 # uncache DIR drops its files from the page cache, where they would not count against a cap.
