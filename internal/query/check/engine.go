@@ -122,7 +122,7 @@ func New(cfg Config) *Engine {
 	e.cache.Reset(cfg.Replica.Head())
 	cfg.Replica.Observe(e.cache)
 	e.skeleton = skeleton.NewKeeper(skeleton.Config{
-		Source: cfg.Replica, MaxBytes: t.SkeletonBytes, Reserve: e.reserveSkeleton, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
+		Source: cfg.Replica, Opening: cfg.Replica.Opening(), MaxBytes: t.SkeletonBytes, Reserve: e.reserveSkeleton, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
 		SubjectRoom: e.subjectRoom, Counter: cfg.Replica, Peers: cfg.Replica, LargeObjects: t.LargeSkeletonObjects,
 		File: saved.File{FS: cfg.FS, Dir: cfg.Dir, Name: skeleton.FileName, Busy: cfg.Replica.Store().Governor().Busy},
 	})
@@ -295,7 +295,7 @@ func (e *Engine) Cold() ident.SlotSet {
 func (e *Engine) Starting() bool {
 	if !e.warmed.Load() && e.Replica.Ready() {
 		warm := !e.warming() && !e.awaitsFirstRoom() && !e.Replica.AwaitsOwnSlots()
-		needed := e.Replica.Store().IsLoaded() && len(e.Replica.Routes().Placement.Members()) == 1
+		needed := e.Replica.Store().IsLoaded() && e.skeleton.Prospect() == nil && len(e.Replica.Routes().Placement.Members()) == 1
 		if warm || needed {
 			e.warmed.Store(true)
 		}

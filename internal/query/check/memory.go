@@ -1,12 +1,14 @@
 package check
 
 import (
+	"context"
 	"math"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/platform/pause"
+	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/segment"
+	"quillhouse.example/pemba/internal/storage/skeleton"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -28,17 +30,36 @@ func (e *Engine) subjectRoom() (neededBytes, maxBytes int) {
 // keepSparing tells the store which lists the skeleton stands in for, until the engine stops.
 func (e *Engine) keepSparing() {
 	var numbers segment.Numbers
-	for pause.For(e.ctx, time.Second) {
+	for prospect := (*skeleton.Prospect)(nil); e.awaitSparing(prospect); {
 		var spared store.Spared
-		if at := e.skeleton.Newest(); at != nil {
-			view := e.skeleton.View(at)
-			spared = store.Spared{Tables: view.Spares(at.Plan), SchemaRevision: at.SchemaRevision, Plan: at.Plan, Solved: e.halo.Types()}
+		if prospect = e.skeleton.Prospect(); prospect != nil {
+			spared, numbers = e.sparedAt(prospect.At, prospect.Spares), segment.Numbers{}
+			if prospect.Numbering != nil { // The replay may add objects, so every later edition is higher.
+				numbers = segment.Numbers{Numbering: prospect.Numbering, Edition: 1}
+			}
+		} else {
+			if at := e.skeleton.Newest(); at != nil {
+				view := e.skeleton.View(at)
+				spared = e.sparedAt(at, view.Spares(at.Plan))
+			}
+			numbers = e.nextNumbers(numbers)
 		}
-		numbers = e.nextNumbers(numbers)
 		spared.Numbers = numbers
 		e.cache.Number(numbers.Numbering)
 		e.Replica.Store().Spare(spared)
 	}
+}
+
+// awaitSparing waits for a second, or until a skeleton that is being restored has come further. It reports false once the engine stops.
+func (e *Engine) awaitSparing(known *skeleton.Prospect) bool {
+	ctx, cancel := context.WithTimeout(e.ctx, time.Second)
+	defer cancel()
+	e.skeleton.AwaitProspect(ctx, known)
+	return e.ctx.Err() == nil
+}
+
+func (e *Engine) sparedAt(at *replica.Snapshot, tables []bool) store.Spared {
+	return store.Spared{Tables: tables, SchemaRevision: at.SchemaRevision, Plan: at.Plan, Solved: e.halo.Types()}
 }
 
 // editionsPerDoubling is how often lists may be numbered again while the skeleton's objects double.

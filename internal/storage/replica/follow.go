@@ -109,6 +109,7 @@ func (f *follower) resume(ctx context.Context) error {
 	if err := f.matchLog(ctx, onDisk, inLog); err != nil {
 		return err
 	}
+	f.logger.Info("the log has vouched for the disk", "revision", onDisk.Revision, "log", inLog.Revision)
 	f.disk.announce()
 	return f.jump(onDisk)
 }
@@ -167,8 +168,8 @@ func (f *follower) startOver(ctx context.Context) error {
 
 // jump moves to a checkpoint without the records that led to it.
 func (f *follower) jump(to change.Checkpoint) error {
-	at := Snapshot{Revision: to.Revision, Time: to.Time, Format: to.Format()}
-	if err := f.schemas.set(&at, to.SchemaRevision, to.SchemaText); err != nil {
+	at, err := f.snapshotOf(to)
+	if err != nil {
 		return err
 	}
 	if to.PlacementRevision != 0 {

@@ -28,6 +28,9 @@ func (r *Replica) Replay(ctx context.Context, after tuple.Revision, through *Sna
 	if after >= through.Revision {
 		return nil
 	}
+	if err := r.awaitHead(ctx); err != nil {
+		return err
+	}
 	errReached := errors.New("the snapshot has been reached")
 	var resolved list.Resolved
 	err := r.log.Follow(ctx, after, func(records []change.Record) error {
@@ -47,7 +50,14 @@ func (r *Replica) Replay(ctx context.Context, after tuple.Revision, through *Sna
 
 // Identify returns what tells the record at a revision from that of any other cluster or history: its term and its time.
 // It waits for as long as the node is behind the log or cannot reach it, since only a fresh node knows that a revision is absent.
+//
+// Until the log has vouched for the disk, it answers at once for what the disk has. That is as certain as the Opening.
 func (r *Replica) Identify(ctx context.Context, revision tuple.Revision) (string, error) {
+	if o := r.opening; o != nil && r.Head().Revision == 0 && revision <= o.Head.Revision {
+		if at, err := r.store.TimeAt(revision); err == nil {
+			return r.identity(o.Cluster, revision, at), nil
+		}
+	}
 	for {
 		wasFresh := r.Fresh()
 		if err := r.AwaitDisk(ctx, revision); err == nil {
@@ -60,6 +70,10 @@ func (r *Replica) Identify(ctx context.Context, revision tuple.Revision) (string
 	if err != nil {
 		return "", err
 	}
+	return r.identity(r.Cluster(), revision, at.Time), nil
+}
+
+func (r *Replica) identity(cluster *ident.Cluster, revision tuple.Revision, at tuple.Time) string {
 	onDisk := r.store.Checkpoint()
-	return fmt.Sprintf("%x/%x/%d/%d", r.Cluster().Name, onDisk.AllTerms().Stamp(revision).Epoch, revision, at.Time), nil
+	return fmt.Sprintf("%x/%x/%d/%d", cluster.Name, onDisk.AllTerms().Stamp(revision).Epoch, revision, at)
 }

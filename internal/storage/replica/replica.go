@@ -75,7 +75,8 @@ type Replica struct {
 	logger *slog.Logger
 	store  *store.Store
 	// oldest is the lowest format at which the node serves.
-	oldest format.Level
+	oldest  format.Level
+	opening *Opening
 
 	// cluster is set, and head leaves revision 0, once the log has vouched for the disk and has a placement.
 	cluster atomic.Pointer[ident.Cluster]
@@ -116,6 +117,9 @@ func Open(config Config) (*Replica, error) {
 		return nil, err
 	}
 	if r.disk, err = newDisk(r.store, &r.router, r.logger); err != nil {
+		return nil, cmp.Or(err, r.store.Close())
+	}
+	if r.opening, err = r.openingOf(r.store.Checkpoint()); err != nil {
 		return nil, cmp.Or(err, r.store.Close())
 	}
 	mesh.Handle(config.Endpoint, echoMethod, serveEcho)

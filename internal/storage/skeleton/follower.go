@@ -134,7 +134,7 @@ func newFollower(ctx context.Context, k *Keeper, head *replica.Snapshot, omitted
 	for p := range parts {
 		f.wakeReader[p] = make(chan struct{}, 1)
 	}
-	f.wanted = wantedLayout(head.Plan, k.config.Source.Cluster(), omitted.types)
+	f.wanted = wantedLayout(head.Plan, k.cluster(), omitted.types)
 	return f
 }
 

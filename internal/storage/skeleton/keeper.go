@@ -39,6 +39,8 @@ type Source interface {
 // Config is what a keeper is made from.
 type Config struct {
 	Source Source
+	// Opening, unless it is nil, lets the keeper restore its file before the first Reset. It publishes nothing until then.
+	Opening *replica.Opening
 	// Counter, unless it is nil, spares the keeper reading a type that cannot fit.
 	Counter Counter
 	// Peers, unless it is nil, may spare it reading a large graph by giving it their files, and take turns with it to read one.
@@ -74,6 +76,10 @@ type Keeper struct {
 	// replaced is notified whenever a follower publishes, or is dropped.
 	replaced pause.Signal
 	wake     chan struct{}
+	// vouched is closed by the first Reset.
+	vouched         chan struct{}
+	prospect        atomic.Pointer[Prospect]
+	prospectChanged pause.Signal
 	// sizeBytes is the sum of the followers' graphs, and chargedBytes that of all charges.
 	sizeBytes, chargedBytes atomic.Int64
 	// leastChargeBytes is the constant, unless a test has lowered it before the keeper ran.
@@ -86,8 +92,9 @@ type Keeper struct {
 	yield func()
 
 	mu sync.Mutex // Guards the rest, and each follower's backlog. It is taken before a follower's lock.
-	// head is the last that the keeper was told of.
-	head *replica.Snapshot
+	// head is the last that the keeper was told of, or before that the opening's.
+	head      *replica.Snapshot
+	isVouched bool
 	// followers holds at most two: the one that serves, and its successor.
 	followers []*follower
 	// running also counts those that have been dropped, until they have ended.
@@ -129,7 +136,11 @@ func NewKeeper(config Config) *Keeper {
 		config.LeastNumbers = linked
 	}
 	k := &Keeper{config: config, unsaved: newUnsaved(&config), wake: make(chan struct{}, 1), yield: runtime.Gosched, numbers: config.LeastNumbers}
-	k.leastChargeBytes = leastChargeBytes
+	k.leastChargeBytes, k.vouched = leastChargeBytes, make(chan struct{})
+	if config.Opening != nil {
+		k.head = config.Opening.Head
+		k.unsaved.Reset(k.head)
+	}
 	if config.Peers != nil {
 		config.Peers.ShowTurn(FileName, k.turn)
 	}
@@ -237,6 +248,13 @@ func (k *Keeper) State() (s State) {
 func (k *Keeper) Reset(head *replica.Snapshot) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if !k.isVouched {
+		k.isVouched = true
+		defer close(k.vouched)
+		if opening := k.config.Opening; opening != nil && opening.Is(head) {
+			return
+		}
+	}
 	k.head = head
 	k.unsaved.Reset(head)
 	for len(k.followers) > 0 {
@@ -325,7 +343,7 @@ func (k *Keeper) runUntilCopyable(ctx context.Context, mayRestore bool) *copyabl
 		}
 		running.Go(func() { k.keepSaving(ctx, account) })
 	}
-	for ctx.Err() == nil {
+	for k.awaitLog(ctx) == nil && ctx.Err() == nil {
 		if copyable := k.takeCopyable(); copyable != nil {
 			return copyable
 		}

@@ -12,16 +12,16 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/saved"
 )
 
 // restore makes the saved graph the keeper's first, and returns its follower. That is nil if there is no file that is beyond doubt.
 func (k *Keeper) restore(ctx context.Context) (f *follower, _ saving) {
+	defer k.expect(nil)
 	began := time.Now()
 	var d description
-	var readTime time.Duration
+	var times restoreTimes
 	err := k.config.File.Read(func(r io.Reader) error {
 		in := saved.NewDecoder(r, magic)
 		if !in.Require(in.Value(&d) && d.isSound()) {
@@ -31,11 +31,18 @@ func (k *Keeper) restore(ctx context.Context) (f *follower, _ saving) {
 			return err
 		}
 		defer k.config.Source.Pin(d.Revision)() // The rows of later imports will be read.
+		g := k.newGraph(d.Revision, d.Shape)
+		prospect := k.prospectOf(g, &d)
+		k.expect(prospect)
 		k.config.Reserve(d.Usage.Bytes)
-		g, end, err := k.decode(ctx, in, &d)
-		if readTime = time.Since(began); err == nil {
-			f, err = k.resume(ctx, g, &d, end)
+		end, err := k.decode(ctx, in, g, &d)
+		if err != nil {
+			return err
 		}
+		if times.reading = time.Since(began); d.Subjects {
+			k.expect(&Prospect{prospect.At, prospect.Spares, numbering{g}})
+		}
+		f, err = k.resume(ctx, g, &d, end, &times)
 		return err
 	})
 	if f == nil {
@@ -47,9 +54,13 @@ func (k *Keeper) restore(ctx context.Context) (f *follower, _ saving) {
 		}
 		return nil, saving{}
 	}
-	k.config.Logger.Info("restored the skeleton", "objects", d.Usage.Objects, "revision", d.Revision, "reading", readTime, "took", time.Since(began))
+	k.config.Logger.Info("restored the skeleton", "objects", d.Usage.Objects, "revision", d.Revision,
+		"reading", times.reading, "replaying", times.replaying, "awaiting_log", times.awaitingLog, "took", time.Since(began))
 	return f, saving{saved.Schedule{Ended: time.Now()}, d, f.began, false}
 }
+
+// restoreTimes are those of the phases that need only the disk, and of the wait after them.
+type restoreTimes struct{ reading, replaying, awaitingLog time.Duration }
 
 func (k *Keeper) lastHead() *replica.Snapshot {
 	k.mu.Lock()
@@ -86,19 +97,18 @@ func (k *Keeper) judge(ctx context.Context, d *description) error {
 }
 
 // decode reads what follows the description, and returns the stamp from which the graph can be made exact.
-func (k *Keeper) decode(ctx context.Context, in *saved.Decoder, d *description) (_ *Graph, end saved.Stamp, _ error) {
-	g := k.newGraph(d.Revision, d.Shape)
+func (k *Keeper) decode(ctx context.Context, in *saved.Decoder, g *Graph, d *description) (end saved.Stamp, _ error) {
 	g.decodeBlocks(ctx, in, d)
 	in.Value(&end)
 	if err := cmp.Or(ctx.Err(), in.Finish()); err != nil {
-		return nil, end, err
+		return end, err
 	}
 	g.index(d)
-	return g, end, k.unsaved.Chain().Confirm(ctx, end)
+	return end, k.unsaved.Chain().Confirm(ctx, end)
 }
 
 // resume has a decoded graph follow the log from the head on, and publishes it once it has replayed what it missed.
-func (k *Keeper) resume(ctx context.Context, g *Graph, d *description, end saved.Stamp) (*follower, error) {
+func (k *Keeper) resume(ctx context.Context, g *Graph, d *description, end saved.Stamp, times *restoreTimes) (*follower, error) {
 	k.mu.Lock()
 	if err := end.LeadsTo(k.head); err != nil {
 		k.mu.Unlock()
@@ -117,7 +127,7 @@ func (k *Keeper) resume(ctx context.Context, g *Graph, d *description, end saved
 	k.add(f)
 	k.mu.Unlock()
 
-	err := f.replay(d)
+	err := f.replay(d, times)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if err != nil {
@@ -147,75 +157,4 @@ func (f *follower) adoptPlan(savedKinds []string) {
 			}
 		}
 	}
-}
-
-// replay makes the log's changes up to the follower's first snapshot, and leaves the rows of imports to reads.
-// No other goroutine of the follower runs yet.
-func (f *follower) replay(d *description) error {
-	head := f.through
-	_, _ = f.keeper.unsaved.Flush(f.ctx) // The log's tail may pass during a long replay. If this fails, the log must do.
-	chain := f.keeper.unsaved.Chain().Since(d.Revision)
-	missed := chain.Missed(d.Kinds)
-	f.mu.Lock()
-	maps.DeleteFunc(f.tracks.named, func(name trackName, _ *track) bool { return missed[name.kind] })
-	f.relayOut()
-	f.mu.Unlock()
-	var changes []stamped
-	sizeBytes := 0
-	err := chain.Replay(f.ctx, d.Revision, head, func(record *list.Resolved) error {
-		earlier := len(changes)
-		changes = appendChanges(changes, record)
-		sizeBytes += changesBytes(changes[earlier:])
-		rows := importedBy(record.Record, head)
-		if rows == nil && sizeBytes < pieceBytes {
-			return nil
-		}
-		err := cmp.Or(f.replayChanges(changes), f.replayImport(rows, record.Revision))
-		if changes, sizeBytes = changes[:0], 0; err == nil && f.lastImport == 0 && (f.graph.isCluttered() || f.graph.hasManyEdits()) {
-			err = f.fold(&replica.Snapshot{Revision: record.Revision, Time: record.Time})
-		}
-		return err
-	})
-	if err == nil {
-		err = cmp.Or(f.replayChanges(changes), f.fold(head)) // That also gives up the snapshots before the head.
-	}
-	if err != nil {
-		return err
-	}
-	return f.write(func() {
-		f.replaying = false
-		f.extend(nil)
-		f.reveal()
-	})
-}
-
-// hasManyEdits reports whether they take half of what withSlack allows for them. A replay may bring hours of them.
-func (g *Graph) hasManyEdits() bool {
-	return 2*wordBytes*(g.edits[innerPart].live+g.edits[subjectPart].live) > withSlack(g.maxBytes)-g.maxBytes
-}
-
-// replayChanges is applyAll without its yields. The log waits for nothing yet, and each would lose a turn to the loading of lists.
-func (f *follower) replayChanges(changes []stamped) error {
-	return f.locked(func() error {
-		defer f.graph.flood(len(changes)*EditCost, false)
-		return f.apply(changes, allDirections)
-	})
-}
-
-// replayImport does nothing if the rows are nil.
-func (f *follower) replayImport(rows *imported, revision tuple.Revision) error {
-	if rows == nil {
-		return nil
-	}
-	if err := f.weighImport(rows, revision); err != nil {
-		return err
-	}
-	var unread []wantedLinks
-	for _, k := range rows.kinds {
-		unread = append(unread, wantedLinks{k, allDirections})
-	}
-	return f.write(func() {
-		f.lastImport = revision
-		f.deferImport(unread, revision)
-	})
 }

@@ -102,8 +102,12 @@ func newLimitedWorld(t *testing.T, limits skeleton.Config) *world {
 }
 
 // start runs a new keeper, until stop is called.
-func (w *world) start() {
+func (w *world) start() { w.startAt(nil) }
+
+// startAt is start. With an opening, the keeper has not been told of the log yet.
+func (w *world) startAt(opening *replica.Opening) {
 	c := w.config
+	c.Opening = opening
 	c.Source, c.SubjectRoom = w, func() (int, int) { return 1, int(w.subjectRoom.Load()) }
 	c.Reserve, c.Pacer, c.Logger = w.reserve, func() func() { return w.pace }, slog.New(slog.DiscardHandler)
 	k := skeleton.NewKeeper(c)
@@ -112,7 +116,9 @@ func (w *world) start() {
 		k.Widen(w.linkBytes)
 	}
 	k.LimitPieces(pieceBytes)
-	k.Reset(w.head.Snapshot)
+	if opening == nil {
+		k.Reset(w.head.Snapshot)
+	}
 	var running sync.WaitGroup
 	ctx, cancel := context.WithCancel(w.Context())
 	running.Go(func() { k.Run(ctx) })

@@ -8,8 +8,8 @@ import (
 	"quillhouse.example/pemba/internal/query/check"
 )
 
-// restartBeforeTheVoters cuts the power of a cluster, and starts its voters a minute after its nodes.
-func restartBeforeTheVoters(c *testcluster.Cluster) {
+// restartBeforeTheVoters cuts the power of a cluster, and starts its voters a minute after its nodes and a call of meanwhile.
+func restartBeforeTheVoters(c *testcluster.Cluster, meanwhile func()) {
 	for _, p := range c.Nodes {
 		must(p.Node.Replica.Store().Sync())
 	}
@@ -18,6 +18,7 @@ func restartBeforeTheVoters(c *testcluster.Cluster) {
 		p.Start()
 	}
 	time.Sleep(time.Minute)
+	meanwhile()
 	for _, p := range c.Voters {
 		p.Start()
 	}
@@ -30,7 +31,15 @@ func TestASavedSkeletonWaitsForALogThatIsLate(t *testing.T) {
 	inMesh(t, testcluster.Options{}, func(m *meshed) {
 		m.Await("a save", func() bool { return m.state().Saves > 0 })
 		m.edit()
-		restartBeforeTheVoters(m.Cluster)
+		restartBeforeTheVoters(m.Cluster, func() {
+			node := m.asker.Node
+			if m.state().Objects == 0 || !node.Replica.Store().IsLoaded() {
+				m.Errorf("the node has not read its disk while it waited: %+v", m.state())
+			}
+			if node.API.Serving() || node.Replica.Head().Revision != 0 || m.state().Restored {
+				m.Errorf("the node serves what the log has not vouched for: %+v", m.state())
+			}
+		})
 		if !m.state().Restored {
 			m.Errorf("the skeleton is %+v", m.state())
 		}
@@ -44,7 +53,7 @@ func TestSavedHalosWaitForALogThatIsLate(t *testing.T) {
 	inTowers(t, check.Thresholds{}, func(f *forest) {
 		f.setSchema(f.settled().Schema.Text + "\n") // That has every node save its halo.
 		time.Sleep(3 * time.Second)
-		restartBeforeTheVoters(f.cluster)
+		restartBeforeTheVoters(f.cluster, func() {})
 		var restored uint64
 		for _, p := range f.cluster.Nodes {
 			restored += p.Node.Engine.Stats().Halo.Restored
