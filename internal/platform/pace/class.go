@@ -15,12 +15,15 @@ const (
 	Writes
 	Imports
 	Watches
-	// Upkeep is what a node does for itself: merges, copies of slots, and reading data into memory.
+	// Upkeep is what a node does for itself that checks do not miss yet, such as saves and most merges.
 	Upkeep
-	// Urgent is upkeep for want of which checks are slow, or memory is running out.
+	// Urgent is upkeep that the log waits for.
 	Urgent
 	// Unhurried is upkeep that has plenty of time, such as the merges of a steady flow of writes.
 	Unhurried
+	// Healing is upkeep for want of which checks are dearer, on this node or on the one that asks.
+	// A saturated node that delayed it would stay saturated, so it refuses checks instead.
+	Healing
 	classes
 )
 
@@ -38,6 +41,8 @@ type rule struct {
 	inStep bool
 	// matchesAllKeys gives the class as much time as all keys together. Otherwise it shares its key's time.
 	matchesAllKeys bool
+	// guaranteed work has guaranteedShare of the cores, whatever checks need. It must be inStep.
+	guaranteed bool
 	// leastCores is the least that Governor.Cores allows the class, on a node so small that leastShare is less.
 	leastCores float64
 	// mostShare, unless it is zero, is the part of a busy node's cores that one worker may take, though more are idle.
@@ -53,6 +58,7 @@ var rules = [classes]rule{
 	Watches:    {inStep: true},
 	Imports:    {},
 	Upkeep:     {matchesAllKeys: true},
+	Healing:    {matchesAllKeys: true, inStep: true, guaranteed: true},
 	// All nodes follow one log, and so merge at the same moments. If that took all their idle time, a process that
 	// shares their machine, such as a voter, would find none, and the kernel would give it the time of checks.
 	Unhurried: {matchesAllKeys: true, mostShare: 1.0 / 8},

@@ -14,6 +14,8 @@ import (
 const (
 	// leastShare is the part of the cores that no flood of checks can take from paced work, and again from writers.
 	leastShare = 1.0 / 16
+	// guaranteedShare is the part that Healing has besides, so that it takes at most twice as long as on an idle node.
+	guaranteedShare = 1.0 / 2
 
 	// A check that queues for longer than lateDelay is in danger of taking 10 ms. That is tested once in each probeInterval.
 	lateDelay     = 3 * time.Millisecond
@@ -40,8 +42,11 @@ type Governor struct {
 	saturated  atomic.Bool
 	wake       chan struct{}
 
-	mu    sync.Mutex // guards the fields below
-	queue queue
+	mu        sync.Mutex // guards the fields below
+	queue     queue
+	guarantee guarantee
+	// guaranteeDue fires when the guarantee allows the next of the slices that wait for it.
+	guaranteeDue *time.Timer
 	// stopped is set once Run has returned, and nothing waits any more.
 	stopped bool
 	// share is the part of the cores that writers may use.
@@ -86,16 +91,23 @@ func (g *Governor) rest(r *rule, worked time.Duration) {
 }
 
 // await waits until a slice of the job may begin. It reports false if the job would have to wait, and join does not let it.
-func (g *Governor) await(j *job, join func(*queue, *job, time.Duration) *waiter) bool {
-	if g.processors == nil || j.owner.rule().exempt {
+func (g *Governor) await(j *job, owner Owner, worked time.Duration, join func(*queue, *job, Owner, time.Duration, time.Duration) *waiter) bool {
+	rule := owner.rule()
+	if g.processors == nil || rule.exempt {
 		return true
 	}
 	g.mu.Lock()
-	if g.stopped || (g.queue.empty() && g.processors.Idle()) {
+	now, othersWait := g.clock(), g.queue.firstGuaranteed() != nil
+	if g.stopped || (g.queue.empty() && g.processors.Idle()) ||
+		(rule.guaranteed && !othersWait && g.guarantee.take(worked, guaranteedCores(), false, now)) {
 		g.mu.Unlock()
 		return true
 	}
-	w := join(&g.queue, j, g.clock())
+	w := join(&g.queue, j, owner, worked, now)
+	if w != nil && rule.guaranteed {
+		w.worked = worked
+		g.admitGuaranteed()
+	}
 	g.mu.Unlock()
 	if w == nil {
 		return false
@@ -109,6 +121,29 @@ func (g *Governor) await(j *job, join func(*queue, *job, time.Duration) *waiter)
 		g.queue.remove(w)
 	}
 	return true
+}
+
+func guaranteedCores() float64 { return guaranteedShare * float64(runtime.GOMAXPROCS(0)) }
+
+// admitGuaranteed begins the slices that the guarantee allows, and sets a timer for the rest.
+// The caller holds g.mu.
+func (g *Governor) admitGuaranteed() {
+	now, cores := g.clock(), guaranteedCores()
+	w := g.queue.firstGuaranteed()
+	for ; w != nil && g.guarantee.take(w.worked, cores, true, now); w = g.queue.firstGuaranteed() {
+		g.queue.begin(w)
+	}
+	switch wait := g.guarantee.usedUntil - now; {
+	case w == nil:
+	case g.guaranteeDue != nil:
+		g.guaranteeDue.Reset(wait)
+	default:
+		g.guaranteeDue = time.AfterFunc(wait, func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.admitGuaranteed()
+		})
+	}
 }
 
 // Run begins the slices that wait, and watches how long checks queue, until the context ends.

@@ -5,7 +5,7 @@
 // most, however many workers there are, and no time goes unused. When checks leave nothing, slices begin anyway, at a least share.
 //
 // Waiting slices are chosen fairly: half of the time is the node's own upkeep, and keys share the rest equally.
-// Each Class of work has a row in one table of rules.
+// Each Class of work has a row in one table of rules. One, Healing, has half of the cores even if checks need them.
 //
 // Writes cannot wait their turn, since a node must follow the log. They are limited at their source instead, by
 // how long checks have lately had to queue: see Governor.Cores.
@@ -27,12 +27,23 @@ const (
 // job is one call, or one piece of upkeep. Several goroutines may work on it.
 type job struct {
 	governor *Governor
-	owner    Owner
-	done     <-chan struct{}
+	// owner has the class, unless class is set.
+	owner Owner
+	class func() Class
+	done  <-chan struct{}
 	// began is by the governor's clock.
 	began time.Duration
 	// resumed is when its latest slice began, and worked is the sum of its slices.
 	resumed, worked atomic.Int64
+	// waited is the sum of the waits that it has declared, and resumedAfter that when its latest slice began.
+	waited, resumedAfter atomic.Int64
+}
+
+func (j *job) currentOwner() Owner {
+	if j.class != nil {
+		return Owner{Class: j.class()}
+	}
+	return j.owner
 }
 
 type contextKey struct{}
@@ -54,7 +65,7 @@ func (g *Governor) Begin(ctx context.Context, owner Owner) context.Context {
 // OwnerOf returns whom the context's work is charged to, for a peer that does a part of it.
 func OwnerOf(ctx context.Context) Owner {
 	if j, ok := ctx.Value(contextKey{}).(*job); ok {
-		return j.owner
+		return j.currentOwner()
 	}
 	return Owner{}
 }
@@ -89,7 +100,7 @@ func Enter(ctx context.Context) bool {
 		return true
 	}
 	defer func() { j.resumed.Store(int64(j.governor.clock())) }()
-	return j.governor.await(j, (*queue).enter)
+	return j.governor.await(j, j.currentOwner(), 0, (*queue).enter)
 }
 
 func (g *Governor) newJob(owner Owner, done <-chan struct{}) *job {
@@ -106,20 +117,22 @@ func (j *job) pacer() func() {
 	if j.owner.rule().exempt {
 		return func() {}
 	}
-	resumed := time.Duration(j.resumed.Load())
+	resumed, waited := time.Duration(j.resumed.Load()), j.resumedAfter.Load()
 	return func() {
-		if worked := j.governor.clock() - resumed; worked >= slice {
-			resumed = j.next(min(worked, mostCharged))
+		if worked := j.governor.clock() - resumed - time.Duration(j.waited.Load()-waited); worked >= slice {
+			resumed, waited = j.next(min(worked, mostCharged)), j.waited.Load()
 		}
 	}
 }
 
 // next charges for a slice, waits until the next may begin, and returns that time.
 func (j *job) next(worked time.Duration) time.Duration {
+	owner := j.currentOwner()
 	j.worked.Add(int64(worked))
-	j.governor.rest(j.owner.rule(), worked)
-	j.governor.await(j, func(q *queue, j *job, now time.Duration) *waiter { return q.resume(j, worked, now) })
+	j.governor.rest(owner.rule(), worked)
+	j.governor.await(j, owner, worked, (*queue).resume)
 	now := j.governor.clock()
 	j.resumed.Store(int64(now))
+	j.resumedAfter.Store(j.waited.Load())
 	return now
 }

@@ -291,7 +291,8 @@ func TestExemptClassesNeverWait(t *testing.T) {
 			step := Pacer(g.Begin(t.Context(), Owner{Class: class}))
 			time.Sleep(slice)
 			step()
-			if waited, exempt := time.Since(began) > slice, class == Checks || class == Urgent; waited == exempt {
+			// One worker that heals is within the guarantee.
+			if waited, exempt := time.Since(began) > slice, class == Checks || class == Urgent || class == Healing; waited == exempt {
 				t.Errorf("class %d took %v", class, time.Since(began))
 			}
 		}

@@ -57,7 +57,9 @@ type waiter struct {
 	account *account
 	// began is when its job did, and due is its place in line.
 	began, due time.Duration
-	line       *waiters
+	// worked is what its last slice took.
+	worked time.Duration
+	line   *waiters
 	// index is its place in the line's heap, or -1 once it has left.
 	index    int
 	admitted chan struct{}
@@ -68,8 +70,11 @@ func (q *queue) empty() bool { return len(q.active) == 0 }
 func (a *account) empty() bool { return len(a.short)+len(a.long) == 0 }
 
 // resume adds a job whose last slice took so long. Each slice is charged as it begins, so only an excess is left to charge.
-func (q *queue) resume(j *job, worked, now time.Duration) *waiter {
-	a, excess := q.activate(j.owner), max(worked-slice, 0)
+func (q *queue) resume(j *job, owner Owner, worked, now time.Duration) *waiter {
+	a, excess := q.activate(owner), max(worked-slice, 0)
+	if a.rule.guaranteed { // The guarantee pays for its excess, which must not take from the others' least share.
+		excess = 0
+	}
 	q.charge(a, excess)
 	q.overrun = min(q.overrun+excess, mostCharged)
 	line, due := &a.long, now
@@ -84,8 +89,8 @@ func (q *queue) resume(j *job, worked, now time.Duration) *waiter {
 }
 
 // enter adds a job that has not begun, or returns nil.
-func (q *queue) enter(j *job, now time.Duration) *waiter {
-	a := q.activate(j.owner)
+func (q *queue) enter(j *job, owner Owner, _, now time.Duration) *waiter {
+	a := q.activate(owner)
 	if len(a.entrants) >= crowd && now+entryDelay-a.entrants[0].due > crowdDelay {
 		return nil
 	}
@@ -163,9 +168,22 @@ func (q *queue) admit() {
 	a := q.next()
 	q.used = a.used
 	q.charge(a, slice)
-	w := a.choose()
+	q.begin(a.choose())
+}
+
+func (q *queue) begin(w *waiter) {
 	q.remove(w)
 	close(w.admitted)
+}
+
+// firstGuaranteed returns the waiter of the guaranteed class that asked first, or nil.
+func (q *queue) firstGuaranteed() (first *waiter) {
+	for _, a := range q.active {
+		if a.rule.guaranteed && (first == nil || a.long[0].due < first.due) {
+			first = a.long[0]
+		}
+	}
+	return first
 }
 
 // choose returns the waiter that has the account's next slice.

@@ -122,7 +122,8 @@ func New(cfg Config) *Engine {
 	e.cache.Reset(cfg.Replica.Head())
 	cfg.Replica.Observe(e.cache)
 	e.skeleton = skeleton.NewKeeper(skeleton.Config{
-		Source: cfg.Replica, Opening: cfg.Replica.Opening(), MaxBytes: t.SkeletonBytes, Reserve: e.reserveSkeleton, Pacer: cfg.Replica.Store().Pacer, Logger: cfg.Logger,
+		Source: cfg.Replica, Opening: cfg.Replica.Opening(), MaxBytes: t.SkeletonBytes, Reserve: e.reserveSkeleton, Logger: cfg.Logger,
+		Pacer: cfg.Replica.Store().Pacer, Healer: cfg.Replica.Store().Healer,
 		SubjectRoom: e.subjectRoom, Counter: cfg.Replica, Peers: cfg.Replica, LargeObjects: t.LargeSkeletonObjects,
 		File: saved.File{FS: cfg.FS, Dir: cfg.Dir, Name: skeleton.FileName, Busy: cfg.Replica.Store().Governor().Busy},
 	})
@@ -324,7 +325,7 @@ func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(p
 func (e *Engine) Stats() Stats {
 	return Stats{
 		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Batched: e.batched.Load(), Bidirectional: e.searches.Load(),
-		Counts: e.fetcher.Counts(), Warming: e.warming() || e.awaitsFirstRoom(),
+		Counts: e.fetcher.Counts(), Warming: e.warming() || e.awaitsFirstRoom() || e.halo.State().Stalled,
 		Halo: e.halo.State(), Homes: e.homes.State(), Cached: e.solver.CacheHits(), Searched: e.haloSearches.Load(),
 	}
 }

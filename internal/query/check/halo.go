@@ -41,7 +41,8 @@ func (e *Engine) reserveSkeleton(sizeBytes int) { e.reserve(&e.reserved.skeleton
 // prepareSubproblems makes all that stands in for the parts of the skeleton that the node lacks.
 func (e *Engine) prepareSubproblems() {
 	e.halo = halo.New(halo.Config{
-		Source: haloSource{e.Replica, e}, MemoryBytes: e.MemoryBytes, FS: e.FS, Dir: e.Dir, Pacer: e.Replica.Store().Pacer, Logger: e.Logger,
+		Source: haloSource{e.Replica, e}, MemoryBytes: e.MemoryBytes, FS: e.FS, Dir: e.Dir, Logger: e.Logger,
+		Pacer: e.Replica.Store().Pacer, Healer: e.Replica.Store().Healer,
 	})
 	e.solver = subproblem.NewSolver(subproblem.Config{
 		Halo: e.halo, Skeleton: e.skeleton, CacheBytes: min(e.MemoryBytes/resultShare, mostResultBytes),
@@ -77,8 +78,9 @@ func (e *Engine) haloScope() (_ halo.Scope, known bool) {
 }
 
 // awaitsHalo reports whether the node needs a halo, and is reading it for the first time.
+// It does not wait for owners that have stopped answering, since checks of other slots need none of their lists.
 func (e *Engine) awaitsHalo() bool {
-	if e.halo.State().Filled {
+	if state := e.halo.State(); state.Filled || state.Stalled {
 		return e.homes.State().Labelling
 	}
 	scope, _ := e.haloScope()

@@ -23,7 +23,7 @@ const bulkMethod = "lists.bulk"
 const (
 	// A reply ends once it has fullReplyBytes, or as much as one list may.
 	fullReplyBytes = 256 << 10
-	// An owner has bulkTimeout to reply, since it gives way to checks after each pacedLists.
+	// An owner has bulkTimeout to reply, since it takes turns with checks after each pacedLists.
 	bulkTimeout = 10 * time.Second
 	pacedLists  = 128
 )
@@ -103,7 +103,7 @@ func (f *Fetcher) serveBulk(ctx context.Context, request bulkRequest) (reply bul
 	if at.Plan.Fingerprint != request.Fingerprint {
 		return reply, fault.Unavailable("%v", errRefused)
 	}
-	view, step := f.Cache.View(at), f.Replica.Store().Pacer()
+	view, step := f.Cache.View(at), f.Replica.Store().Healer()
 	disk := &diskReader{fetcher: f, mostBytes: max(f.longListBytes(), request.MaxListBytes)}
 	var scratch store.Scratch
 	in := reader{rest: request.Objects}

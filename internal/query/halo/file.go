@@ -86,7 +86,7 @@ func (h *Halo) file() saved.File {
 func (h *Halo) saveIfDue(ctx context.Context, t *table, background *sync.WaitGroup) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	isWhole := h.filled && len(h.gaps) == 0 && len(h.imports) == 0 && t.marks == nil
+	isWhole := (h.filled || h.isStalled()) && len(h.gaps) == 0 && len(h.imports) == 0 && t.marks == nil
 	if h.config.FS == nil || !isWhole || t.lists() == 0 || t.tangled != nil || h.isSaving || !h.isSaveDue(t) {
 		return
 	}

@@ -145,7 +145,7 @@ func (h *Halo) readImport(ctx context.Context, t *table, g gap) error {
 		return err
 	}
 	for _, kinds := range kindsByType(g.plan, isStamped) {
-		if err := h.config.Source.EachEdge(ctx, replica.EdgeQuery{Revision: g.last, Kinds: kinds, Imported: true, Urgent: true}, visit); err != nil {
+		if err := h.config.Source.EachEdge(ctx, replica.EdgeQuery{Revision: g.last, Kinds: kinds, Imported: true}, visit); err != nil {
 			return err
 		}
 	}

@@ -26,6 +26,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/query/arena"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -100,9 +101,10 @@ type Config struct {
 	// The halo is saved in Dir, unless FS is nil.
 	FS  vfs.FS
 	Dir string
-	// Pacer returns what a piece of background work calls between its steps.
-	Pacer  func() func()
-	Logger *slog.Logger
+	// Pacer returns what a piece of background work calls between its steps. Healer does so for the
+	// reading of lists, without which checks take more rounds. If it is nil, Pacer does.
+	Pacer, Healer func() func()
+	Logger        *slog.Logger
 }
 
 // Halo is a replica.Observer. It holds no list until it runs.
@@ -150,6 +152,9 @@ type Counts struct {
 
 // New returns an empty halo.
 func New(config Config) *Halo {
+	if config.Healer == nil {
+		config.Healer = config.Pacer
+	}
 	h := &Halo{config: config, wakeSurvey: make(chan struct{}, 1), wakeGaps: make(chan struct{}, 1), wakeSubgraphs: make(chan struct{}, 1)}
 	h.stamps.cells, h.former = newStampCells(config.MemoryBytes), arena.New(min(config.MemoryBytes/formerShare, mostFormerBytes))
 	h.yield, h.unsaved = runtime.Gosched, h.file().Changes(config.Source, isStamped, config.MemoryBytes, config.Logger)
@@ -161,7 +166,7 @@ func New(config Config) *Halo {
 // Run fills the halo and keeps it complete, until the context ends.
 func (h *Halo) Run(ctx context.Context) {
 	var loops sync.WaitGroup
-	loops.Go(func() { h.keepClosingGaps(ctx) })
+	loops.Go(func() { h.keepClosingGaps(pace.Heal(ctx)) })
 	loops.Go(func() { h.keepSubgraphFresh(ctx) })
 	h.keepSurveying(ctx, &loops)
 	loops.Wait()
@@ -243,8 +248,9 @@ type State struct {
 	Bytes, Lists int
 	// Wanted counts the lists that it has yet to read.
 	Wanted int
-	// Filled is set once it has been complete or full, or has been failing to get there. Behind is set while it has a gap.
-	Filled, Behind bool
+	// Filled is set once it has been complete or full. Until then it is Stalled whenever the
+	// owners of all that it lacks have been failing for some time. Behind is set while it has a gap.
+	Filled, Stalled, Behind bool
 	// Cut is set if it has left out some lists for want of room.
 	Cut bool
 }
@@ -258,6 +264,7 @@ func (h *Halo) State() State {
 		s.Bytes, s.Lists, s.Wanted = int(t.sizeBytes.Load())+t.marks.sizeBytes()+h.former.Usage().Bytes, t.lists(), h.countWanted(t)
 		s.Bytes += h.stamps.subgraph.Load().sizeBytes() + t.image.sizeBytes()
 		s.Filled, s.Behind, s.Cut = h.filled, len(h.gaps) > 0, t.cut
+		s.Stalled = h.isStalled()
 	}
 	return s
 }

@@ -77,6 +77,32 @@ func TestWhatAHaloIsExtendedByIsExactUntilASweepTakesIt(t *testing.T) {
 	})
 }
 
+func TestAHaloIsNotFilledUntilItsOwnersHaveAnswered(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.stop()
+		w.write(w.moves(3 * folders))
+		w.set(func() { w.silent = ident.AllSlots() })
+		w.start()
+		for _, phase := range []struct {
+			silent          ident.SlotSet
+			lasts           time.Duration
+			filled, stalled bool
+		}{
+			{ident.AllSlots(), hopefulTime - tick, false, false},
+			{ident.AllSlots(), time.Minute, false, true},
+			{slotRange(ident.Slots/2, ident.Slots), hopefulTime - tick, false, false},
+			{slotRange(ident.Slots/2, ident.Slots), time.Minute, false, true},
+			{ident.SlotSet{}, hopefulTime, true, false},
+		} {
+			w.set(func() { w.silent = phase.silent })
+			time.Sleep(phase.lasts)
+			if s := w.State(); s.Filled != phase.filled || s.Stalled != phase.stalled {
+				t.Errorf("%v with %d silent slots left %+v", phase.lasts, phase.silent.Len(), s)
+			}
+		}
+	})
+}
+
 func TestAHaloThatLacksRoomIsNotExtended(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.grow()

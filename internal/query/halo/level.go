@@ -135,7 +135,7 @@ func (l *level) appendWanted(readings []Reading, types *[typeCodes]*plan.Type) [
 func (l *level) adopt(b batch) {
 	pace := func() {}
 	if len(b.readings) >= fewLists { // Checks take more rounds until the few that the log leads to have come.
-		pace = l.config.Pacer()
+		pace = l.config.Healer()
 	}
 	var named []ident.ID
 	for some := range slices.Chunk(b.readings, sliceLists) {
@@ -190,6 +190,7 @@ func (l *level) adoptInto(index int, readings []Reading, at *replica.Snapshot) {
 		case !found || b.form(n.position()).state() != wanted:
 		case r.Outcome == Failed:
 			l.failed.Add(r.ID.Slot())
+			l.unanswered.Add(r.ID.Slot())
 			t.wanting.add(index)
 		case r.Outcome == Postponed || !isCurrent:
 			t.wanting.add(index)
@@ -201,6 +202,7 @@ func (l *level) adoptInto(index int, readings []Reading, at *replica.Snapshot) {
 			lists = t.pack(lists, r.List, at.Plan)
 			adoptions = append(adoptions, adoption{n, true, start, len(lists)})
 			l.counts.Read++
+			l.noteAnswer(r.ID.Slot())
 		}
 	}
 	r := t.rewrite(index)

@@ -8,6 +8,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -20,7 +21,7 @@ const (
 	gatherTime = 20 * time.Millisecond
 	// What has failed, or was not known, is tried again after retryTime.
 	retryTime = tick / 4
-	// Nodes that start together refuse each other at first, so a halo counts as filled only after failing for hopefulTime.
+	// Nodes that start together refuse each other at first, so a halo is stalled only after failing for hopefulTime.
 	hopefulTime = 4 * time.Second
 	// A halo that has never been filled waits until no import has come for loadPause, since each would undo some of the work.
 	loadPause = time.Second
@@ -38,9 +39,25 @@ type progress struct {
 	loosened int
 	// warned is set once it has said that it lacks room.
 	filled, warned bool
+	// unanswered holds the slots whose owners failed when they were last asked.
+	unanswered ident.SlotSet
 
 	began, lastImport, failingSince, sweepAfter time.Time
 	saving
+}
+
+// isStalled reports whether it has never been filled, and has lately come no nearer to that.
+func (p *progress) isStalled() bool {
+	return !p.filled && !p.failingSince.IsZero() && time.Since(p.failingSince) > hopefulTime
+}
+
+// noteAnswer gives new hope if the slot's owner had been failing.
+func (p *progress) noteAnswer(slot ident.Slot) {
+	if p.unanswered.Has(slot) {
+		var answered ident.SlotSet
+		answered.Add(slot)
+		p.unanswered, p.failingSince = p.unanswered.Minus(answered), time.Time{}
+	}
 }
 
 func (p *progress) forgetRoots() {
@@ -61,7 +78,7 @@ func (h *Halo) keepSurveying(ctx context.Context, background *sync.WaitGroup) {
 	for pause.For(ctx, gatherTime) {
 		t, known := h.rescope(ctx, background)
 		wait := tick
-		if !known || (t != nil && !h.survey(ctx, t)) {
+		if !known || (t != nil && !h.survey(pace.Heal(ctx), t)) {
 			wait = retryTime
 		}
 		if t != nil {
@@ -165,6 +182,11 @@ func (h *Halo) survey(ctx context.Context, t *table) bool {
 	ok, stoppedEarly := !isLoading, false
 	if ok {
 		err := h.readRoots(ctx, t)
+		h.locked(func() {
+			if err == nil && h.unanswered.Empty() {
+				h.failingSince = time.Time{}
+			}
+		})
 		ok, stoppedEarly = h.readLevels(ctx, t)
 		ok = ok && err == nil
 	}
@@ -188,7 +210,7 @@ func (h *Halo) survey(ctx context.Context, t *table) bool {
 	case isComplete && !h.filled && t.lists() > 0:
 		h.config.Logger.Info("read the halo", "lists", t.lists(), "restored", h.counts.Restored, "bytes", t.sizeBytes.Load(), "took", time.Since(h.began))
 	}
-	h.filled = h.filled || isComplete || (!ok && time.Since(h.failingSince) > hopefulTime)
+	h.filled = h.filled || isComplete
 	return ok
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -61,7 +62,7 @@ func (h *Halo) sweepIfDue(ctx context.Context, t *table, background *sync.WaitGr
 	hasGainedRoom := t.cut && t.hasSpareRoom()
 	hasTooManyGuests := t.cut && t.guests.next(0) >= 0
 	isDue := h.loosened*perLoss > t.lists() || hasGainedRoom || hasTooManyGuests
-	if !isDue || !h.filled || t.marks != nil || time.Now().Before(h.sweepAfter) {
+	if !isDue || (!h.filled && !h.isStalled()) || t.marks != nil || time.Now().Before(h.sweepAfter) {
 		return
 	}
 	numbers := len(t.buckets) * maxEntries
@@ -73,10 +74,11 @@ func (h *Halo) sweepIfDue(ctx context.Context, t *table, background *sync.WaitGr
 	copy(t.marks.unvisited, t.guests)
 	s, scope, head, loosened := &sweep{Halo: h, table: t, marks: t.marks}, h.scope, h.head, h.loosened
 	background.Go(func() {
-		began := time.Now()
+		stopwatch := pace.StartStopwatch()
+		s.pace = stopwatch.Around(h.config.Pacer())
 		err := s.run(ctx, scope, head)
 		h.locked(func() {
-			t.marks, h.sweepAfter = nil, time.Now().Add(max(sweepPause, (sweepShare-1)*time.Since(began)))
+			t.marks, h.sweepAfter = nil, time.Now().Add(max(sweepPause, (sweepShare-1)*stopwatch.Worked()))
 			if err != nil {
 				return
 			}
@@ -93,7 +95,6 @@ func (h *Halo) sweepIfDue(ctx context.Context, t *table, background *sync.WaitGr
 
 func (s *sweep) run(ctx context.Context, scope Scope, head *replica.Snapshot) error {
 	t := s.table
-	s.pace = s.config.Pacer()
 	if err := s.nameRoots(ctx, t, scope, head, replica.EdgeQuery{Revision: head.Revision}, scope.Slots); err != nil {
 		return err
 	}

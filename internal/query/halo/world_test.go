@@ -55,6 +55,8 @@ type world struct {
 	history        string
 	maxBytes       int
 	failing        bool
+	// silent holds the slots whose owners never answer.
+	silent ident.SlotSet
 	// The log has no records before trimmed, and the node no history before forgotten.
 	trimmed, forgotten tuple.Revision
 }
@@ -143,7 +145,7 @@ func (w *world) Read(_ context.Context, at *replica.Snapshot, readings []Reading
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for i := range readings {
-		if r := &readings[i]; !w.failing || w.random.IntN(8) > 0 {
+		if r := &readings[i]; !w.silent.Has(r.ID.Slot()) && (!w.failing || w.random.IntN(8) > 0) {
 			r.Outcome, r.List, r.From = Given, w.lists[at.Revision][r.ID], at.Revision
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/query/halo"
 	"quillhouse.example/pemba/internal/query/subproblem"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -148,7 +149,7 @@ func (h *Homes) Run(ctx context.Context) {
 		if tangled := h.addTangled(found); tangled != nil {
 			h.renewIfDue(h.config.Halo.State().Cut)
 			began := time.Now()
-			rest = h.endRound(h.round(ctx, tangled, h.stageNow() >= settled), time.Since(began))
+			rest = h.endRound(h.round(pace.HealIf(ctx, h.State().Labelling), tangled, h.stageNow() >= settled), time.Since(began))
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/store"
@@ -32,21 +33,19 @@ type EdgeQuery struct {
 	Imported bool
 	// Staged holds the parts of an import that has yet to be committed.
 	Staged []store.ImportID
-	// Urgent has an import read without giving way to checks, on half of the cores.
-	Urgent bool
-	// Hurried, unless it is nil, says before each page whether that is to be read without giving way.
-	Hurried func() bool
 	// MostReaders, unless it is zero, bounds the goroutines that read, each of which holds a page.
 	MostReaders int
 }
 
 // edgesRequest names kinds by their filters, so it depends on no plan.
 type edgesRequest struct {
-	Revision         tuple.Revision
-	Kinds            []tuple.Filter
-	Slots            ident.SlotSet
-	After            row.Position
+	Revision tuple.Revision
+	Kinds    []tuple.Filter
+	Slots    ident.SlotSet
+	After    row.Position
+	// Urgent is what the previous release has for Heals, and then does not give way at all.
 	Imported, Urgent bool
+	Heals            bool             `cbor:",omitempty"`
 	Staged           []store.ImportID `cbor:",omitempty"`
 }
 
@@ -54,6 +53,7 @@ type edgesRequest struct {
 func (edgesRequest) ExpectsBulk() {}
 
 // EachEdge visits the relationships wherever they are held, a page at a time and from several goroutines.
+// The context says whether that heals, on this node and on its peers.
 func (r *Replica) EachEdge(ctx context.Context, q EdgeQuery, visit func([]list.Edge) error) error {
 	defer r.Pin(q.Revision - 1)()
 	if _, err := r.Await(ctx, q.Revision); err != nil {
@@ -62,7 +62,7 @@ func (r *Replica) EachEdge(ctx context.Context, q EdgeQuery, visit func([]list.E
 	readers, ctx := errgroup.WithContext(ctx)
 	// Each reader takes a range of slots, which in a wide cell is spread over all the owners.
 	count := runtime.GOMAXPROCS(0)
-	if q.Urgent || q.Staged != nil {
+	if q.Imported || q.Staged != nil {
 		count = (count + 1) / 2
 	}
 	if q.MostReaders > 0 {
@@ -88,8 +88,11 @@ func (q *EdgeQuery) filters() (filters []tuple.Filter) {
 func (r *Replica) readEdges(ctx context.Context, q *EdgeQuery, slots ident.SlotSet, visit func([]list.Edge) error) error {
 	filters := q.filters()
 	ask := func(slots ident.SlotSet, after row.Position) edgesRequest {
-		urgent := q.Urgent || (q.Hurried != nil && q.Hurried())
-		return edgesRequest{Revision: q.Revision, Kinds: filters, Slots: slots, After: after, Imported: q.Imported, Urgent: urgent, Staged: q.Staged}
+		heals := pace.Heals(ctx)
+		return edgesRequest{
+			Revision: q.Revision, Kinds: filters, Slots: slots, After: after, Staged: q.Staged,
+			Imported: q.Imported, Urgent: heals && q.Imported, Heals: heals,
+		}
 	}
 	var room []byte // One page at a time is read from this node's own disk.
 	local := func(ctx context.Context, request edgesRequest) (rowsPage, error) {
@@ -125,7 +128,7 @@ func appendEdges(edges []list.Edge, rows []byte, kinds []*plan.Kind, slots *iden
 }
 
 func (r *Replica) edgesLocal(ctx context.Context, request edgesRequest) (rowsPage, error) {
-	return r.edgesInto(ctx, request, nil)
+	return r.edgesInto(pace.HealIf(ctx, request.Heals || request.Urgent), request, nil)
 }
 
 // edgesInto reads a page into the memory of room.
@@ -153,9 +156,9 @@ func (r *Replica) edgesInto(ctx context.Context, request edgesRequest, room []by
 	}
 	err = r.awaitSlots(ctx, request.Slots, request.Revision, func() (err error) {
 		if request.Imported {
-			page.Next, err = r.store.ScanImportedEdges(ctx, request.Kinds, request.Slots, request.Revision, request.Urgent, request.After, add)
+			page.Next, err = r.store.ScanImportedEdges(ctx, request.Kinds, request.Slots, request.Revision, request.After, add)
 		} else {
-			page.Next, err = r.store.ScanEdges(ctx, request.Kinds, request.Slots, request.Revision, request.Urgent, request.After, add)
+			page.Next, err = r.store.ScanEdges(ctx, request.Kinds, request.Slots, request.Revision, request.After, add)
 		}
 		return err
 	})

@@ -9,6 +9,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/platform/mesh"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
@@ -23,10 +24,11 @@ type gapRequest struct {
 
 // fetchGap fills the gap for as many of its slots as the peer can, and returns those.
 func (r *Replica) fetchGap(ctx context.Context, peer *placement.Member, gap store.Gap) (offered ident.SlotSet, _ error) {
+	ctx = pace.Heal(ctx) // The slots serve nothing meanwhile.
 	err := r.withStream(ctx, peer, gapService, func(stream *mesh.Stream) error {
 		stalled := closeIfStalled(stream)
 		defer stalled.Stop()
-		if err := cmp.Or(stream.SendValue(gapRequest{gap, r.asRecipient()}), stream.RecvValue(&offered)); err != nil {
+		if err := cmp.Or(stream.SendValue(gapRequest{gap, r.asRecipient(ctx)}), stream.RecvValue(&offered)); err != nil {
 			return err
 		}
 		if offered = gap.Slots.Intersect(offered); offered.Empty() {
@@ -55,7 +57,7 @@ func (r *Replica) serveGap(ctx context.Context, stream *mesh.Stream) {
 	if request.Slots = request.Slots.Intersect(held.givable(request.Revisions)); err != nil || stream.SendValue(request.Slots) != nil || request.Slots.Empty() {
 		return
 	}
-	ctx = r.upkeep(ctx)
+	ctx = r.upkeepFor(ctx, request.recipient)
 	intact := func() bool { return r.disk.withdrawals.Load() == withdrawals }
 	err = r.store.ExportGap(ctx, request.Gap, r.frameSender(ctx, stream, request.recipient, intact))
 	// The other end will give up its slots, so this one must be able to send them whole.

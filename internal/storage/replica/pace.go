@@ -40,15 +40,17 @@ type recipient struct {
 	Addr string
 	// Busy says that it is answering checks.
 	Busy bool
+	// Heals says that checks are dearer until it has the rows.
+	Heals bool `cbor:",omitempty"`
 }
 
-func (r *Replica) asRecipient() recipient {
-	return recipient{Addr: r.config.Self.Addr, Busy: r.store.Governor().Busy()}
+func (r *Replica) asRecipient(ctx context.Context) recipient {
+	return recipient{Addr: r.config.Self.Addr, Busy: r.store.Governor().Busy(), Heals: pace.Heals(ctx)}
 }
 
-// upkeep paces the work of a context as the node's own.
-func (r *Replica) upkeep(ctx context.Context) context.Context {
-	return r.store.Governor().Context(ctx, pace.Owner{Class: pace.Upkeep})
+// upkeepFor paces the work of a context as the node's own, in the class that a recipient asks for.
+func (r *Replica) upkeepFor(ctx context.Context, to recipient) context.Context {
+	return r.store.Governor().Upkeep(pace.HealIf(ctx, to.Heals))
 }
 
 // charged paces what a peer asks for as the work of the key that it names, if it does.
@@ -70,6 +72,7 @@ func (r *Replica) frameSender(ctx context.Context, stream *mesh.Stream, to recip
 			return ErrNotServed
 		}
 		packed.Set(frame)
+		defer pace.Waiting(ctx)()
 		sentBytes, err := stream.SendPacked(&packed)
 		if err != nil || (!to.Busy && !r.store.Governor().Busy()) {
 			return err

@@ -15,6 +15,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/store"
 )
@@ -73,8 +74,13 @@ func (r *Replica) maintain(ctx context.Context) error {
 // AwaitsOwnSlots reports whether the node, or the new cell that it is in, is still copying its slots from another cell of its
 // region. That cell had better answer for them meanwhile, since this node would ask it for every list.
 func (r *Replica) AwaitsOwnSlots() bool {
+	return !r.hasNoNearCopy.Load() && r.lacksOwnSlots()
+}
+
+// lacksOwnSlots is false while the node only awaits slots that are being moved to it, and that their owners still serve.
+func (r *Replica) lacksOwnSlots() bool {
 	routes := r.Routes()
-	if routes.Placement == nil || routes.Placement.Member(routes.Self.Name) == nil || r.hasNoNearCopy.Load() {
+	if routes.Placement == nil || routes.Placement.Member(routes.Self.Name) == nil {
 		return false
 	}
 	cell := routes.Placement.CellOf(routes.Self)
@@ -212,7 +218,7 @@ func (f *filling) copyPartition(ctx context.Context, peer *placement.Member, slo
 		for _, slot := range batch {
 			request.Slots.Add(slot)
 		}
-		copied, err := f.fillFrom(f.upkeep(ctx), peer, request)
+		copied, err := f.fillFrom(f.store.Governor().Upkeep(pace.HealWhile(ctx, f.lacksOwnSlots)), peer, request)
 		f.mu.Lock()
 		if err == nil {
 			f.missing, f.tried[peer] = f.missing.Minus(copied), f.tried[peer].Union(request.Slots)

@@ -38,13 +38,13 @@ type savedRequest struct {
 	recipient
 }
 
-// ShareSaved lets other nodes copy the saved file that has a name. It is sent as slots are, in the time that checks leave.
+// ShareSaved lets other nodes copy the saved file that has a name. It is sent as slots are.
 func (r *Replica) ShareSaved(name string, write func(context.Context, SavedWish, io.Writer) error) {
 	r.config.Endpoint.HandleStream(savedService+name, func(ctx context.Context, stream *mesh.Stream) {
 		var request savedRequest
 		err := stream.RecvValue(&request)
 		if err == nil {
-			ctx = r.upkeep(ctx)
+			ctx = r.upkeepFor(ctx, request.recipient)
 			out := bufio.NewWriterSize(frameWriter(r.frameSender(ctx, stream, request.recipient, func() bool { return true })), savedFrameBytes)
 			if err = write(ctx, request.SavedWish, out); err == nil {
 				err = out.Flush()
@@ -67,7 +67,7 @@ func (r *Replica) CopySaved(ctx context.Context, name string, wish SavedWish, re
 	rand.Shuffle(len(near), func(i, j int) { near[i], near[j] = near[j], near[i] })
 	for _, peer := range peers[:min(len(peers), mostSavedSources)] {
 		err := r.withStream(ctx, peer, savedService+name, func(stream *mesh.Stream) error {
-			if err := stream.SendValue(savedRequest{wish, r.asRecipient()}); err != nil {
+			if err := stream.SendValue(savedRequest{wish, r.asRecipient(ctx)}); err != nil {
 				return err
 			}
 			return read(&frameReader{stream: stream})

@@ -43,7 +43,7 @@ func (r *Replica) fetch(ctx context.Context, peer *placement.Member, request exp
 }
 
 func (r *Replica) fetchOn(ctx context.Context, stream *mesh.Stream, request exportRequest, accept func(exportOffer, startTransfer) error) error {
-	request.recipient = r.asRecipient()
+	request.recipient = r.asRecipient(ctx)
 	start := r.store.Checkpoint()
 	if err := stream.SendValue(request); err != nil {
 		return err
@@ -60,6 +60,7 @@ func (r *Replica) fetchOn(ctx context.Context, stream *mesh.Stream, request expo
 		step := pace.Pacer(ctx)
 		span, err := ingest(func() ([]byte, error) {
 			step()
+			defer pace.Waiting(ctx)()
 			defer closeIfStalled(stream).Stop()
 			return stream.Recv()
 		}, r.reachUnder(ctx, start.Epochs()))
@@ -100,7 +101,7 @@ func (r *Replica) reachUnder(ctx context.Context, epochs token.Epochs) store.Rea
 }
 
 func (r *Replica) export(ctx context.Context, stream *mesh.Stream) {
-	if err := r.exportTo(r.upkeep(ctx), stream); err != nil {
+	if err := r.exportTo(ctx, stream); err != nil {
 		r.logger.Debug("a transfer to another node ended early", "error", err)
 	}
 }
@@ -110,6 +111,7 @@ func (r *Replica) exportTo(ctx context.Context, stream *mesh.Stream) error {
 	if err := stream.RecvValue(&request); err != nil {
 		return err
 	}
+	ctx = r.upkeepFor(ctx, request.recipient)
 	routes := r.Routes()
 	offer := exportOffer{Slots: request.Slots.Intersect(routes.served), Timeline: request.Timeline && r.store.HasTimeline()}
 	if err := stream.SendValue(offer); err != nil {

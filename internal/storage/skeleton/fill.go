@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/plan"
-	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -232,22 +231,7 @@ func (l *loader) checkSize() error {
 	return l.follower.checkRoom(maxBytes)
 }
 
-// pacer does not give way to checks if the read is urgent, or on a node that has no skeleton yet.
-func (l *loader) pacer() func() {
-	f := l.follower
-	hurry, usual := f.pacer(true), f.pacer(f.keeper.serving.Load() == f && !f.filled.Load())
-	var spell pace.Spell
-	return func() {
-		switch {
-		case l.read.pressed.Load(): // A yield at each of its short steps would leave it next to nothing of a flooded node.
-			spell.Step()
-		case l.read.urgent.Load():
-			hurry()
-		default:
-			usual()
-		}
-	}
-}
+func (l *loader) pacer() func() { return l.follower.pacer(l.read.heals.Load) }
 
 // finish gives back the dictionary's spare room, and labels the new nesting, which may then be searched.
 func (l *loader) finish() error {

@@ -31,7 +31,7 @@ func (f *follower) fold(oldest *replica.Snapshot) error {
 	pace := func() {}
 	err := f.write(func() {
 		if !f.replaying {
-			pace = f.pacer(f.graph.isCluttered())
+			pace = f.foldingPacer()
 		}
 		f.graph.forget(oldest.Revision, oldest.Time)
 		all.left = f.graph.chains.count

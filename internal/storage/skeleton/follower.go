@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -48,6 +49,7 @@ type follower struct {
 	metExpired atomic.Bool
 	// blurred is set while floods have raised so many labels that searches are costly.
 	blurred atomic.Bool
+	arrears [parts]arrears
 	// committing is set from when it begins to apply an import that it has read ahead, until it has caught up or meets another.
 	committing atomic.Bool
 	wake       chan struct{}
@@ -403,12 +405,12 @@ func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread 
 	f.graph.importing, f.lastImport = quick.Has(Up), revision
 	f.mu.Unlock()
 
-	ctx, cancel := context.WithDeadline(f.ctx, rows.at.Add(ImportWait))
+	ctx, cancel := context.WithDeadline(pace.Heal(f.ctx), rows.at.Add(ImportWait))
 	defer cancel()
 	made := map[*plan.Kind]DirectionSet{}
 	var foldedBytes atomic.Int64 // Their records will be there beside the edits for a time.
 	for _, table := range byResourceType(kinds) {
-		query := replica.EdgeQuery{Revision: revision, Kinds: table, Imported: true, Urgent: true}
+		query := replica.EdgeQuery{Revision: revision, Kinds: table, Imported: true}
 		err := f.keeper.eachEdge(ctx, query, func(edges []list.Edge) error {
 			changes, sizeBytes := make([]stamped, len(edges)), 0
 			for i, e := range edges {

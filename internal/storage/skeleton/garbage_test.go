@@ -111,6 +111,7 @@ func TestAReadStopsGivingWayOnceEditsPileUpBehindIt(t *testing.T) {
 		w.start()
 		settle()
 		w.slow.Store(true)
+		w.guaranteesHealing.Store(true)
 		first := w.Numbering()
 		w.Retire()
 		rows := shares("same", 300)

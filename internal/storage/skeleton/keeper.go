@@ -16,6 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -58,8 +59,9 @@ type Config struct {
 	SubjectRoom func() (neededBytes, maxBytes int)
 	// Reserve is told how much memory the skeleton takes, now and then.
 	Reserve func(sizeBytes int)
-	// Pacer returns what a piece of background work calls between its steps.
-	Pacer func() func()
+	// Pacer returns what a piece of background work calls between its steps. Healer does so for work
+	// without which checks are dearer. If it is nil, such work never waits.
+	Pacer, Healer func() func()
 	// The skeleton is saved in File, unless that has no FS, and the changes since in a directory beside it.
 	File   saved.File
 	Logger *slog.Logger
@@ -108,6 +110,7 @@ type Keeper struct {
 	numbers, laneBits, bankBits, pieceBytes int
 	// failingSince is when the attempts that have all failed began. No other begins before retryAt.
 	failingSince, retryAt time.Time
+	rest                  time.Duration
 	// copyable is set if a peer's file is to be tried before the next graph, and copiedAt is when that was last done.
 	copyable *copyableError
 	copiedAt time.Time
@@ -315,7 +318,7 @@ func (k *Keeper) Apply(records []list.Resolved, head *replica.Snapshot) {
 // Run restores, copies or reads a skeleton and tends it, and another whenever that is called for, until the context ends.
 func (k *Keeper) Run(ctx context.Context) {
 	for copyable := k.runUntilCopyable(ctx, true); copyable != nil; {
-		copyable = k.runUntilCopyable(ctx, k.copyFile(ctx, copyable.objects))
+		copyable = k.runUntilCopyable(ctx, k.copyFile(pace.Heal(ctx), copyable.objects))
 	}
 }
 
@@ -428,10 +431,11 @@ func (k *Keeper) ended(ctx context.Context, f *follower, cause error) {
 		}
 	case !f.filled.Load() && !errors.Is(cause, errGap):
 		if k.failingSince.IsZero() {
-			k.failingSince = f.began
+			k.failingSince, k.rest = f.began, 0
 		}
-		rest := max(tick/4, time.Since(f.began))
-		k.retryAt = time.Now().Add(rest)
+		// The rests double, up to what an attempt takes. One that was long and failed once is not the fault of the next.
+		rest := max(tick/4, min(time.Since(f.began), 2*k.rest))
+		k.retryAt, k.rest = time.Now().Add(rest), rest
 		time.AfterFunc(rest, func() { pause.Wake(k.wake) })
 	}
 }

@@ -46,7 +46,7 @@ func (f *follower) beginLabelAhead(a *ahead) (r *relabeller, err error) {
 		isApplying := false
 		err = f.install(a.read.ticket, func() error {
 			if isApplying = f.applying; f.mayRelabel() {
-				r = f.beginRelabel(f.pacer(false))
+				r = f.beginRelabel(f.pacer(f.missesLabels))
 				r.coming = append(r.coming, a.links)
 			}
 			return nil

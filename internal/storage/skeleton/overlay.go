@@ -92,17 +92,7 @@ func (f *follower) overlay(a *ahead, revision tuple.Revision) {
 	f.graph.addOverlay(overlay{revision, a.links})
 	r := f.newRead(f.ticket(&f.premises.part[subjectPart]), revision, nil)
 	r.imported, r.overlaid = true, a
-	if f.enqueue(subjectPart, r); len(f.reads[subjectPart]) > manyImports { // Each check looks in them all.
-		f.hurryOverlays(subjectPart)
-	}
-}
-
-func (f *follower) hurryOverlays(p part) {
-	for _, r := range f.reads[p] {
-		if r.overlaid != nil {
-			r.urgent.Store(true)
-		}
-	}
+	f.enqueue(subjectPart, r)
 }
 
 // writeOverlay is load, for a read whose links are at hand.

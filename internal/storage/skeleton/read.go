@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/branchless"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -63,10 +64,8 @@ type read struct {
 	since  time.Time
 	// overlaid, unless it is nil, has the links already. Readers see them as an overlay, so no track waits for them.
 	overlaid *ahead
-	// urgent is set if checks lack links that they have had, until it has ended. Each then costs so much more that they would leave it no time.
-	urgent atomic.Bool
-	// pressed is set once the edits that wait for it take much room. The owners then hurry too.
-	pressed atomic.Bool
+	// heals is set while checks are dearer for want of it, or soon will be.
+	heals atomic.Bool
 	// Its ticket ends once the links are no longer wanted.
 	ticket
 	cancel context.CancelFunc
@@ -141,10 +140,7 @@ func (f *follower) schedule(p part, wanted []wantedLinks, revision tuple.Revisio
 	}
 	context.AfterFunc(r.ctx, f.keeper.config.Source.Pin(revision-1))
 	r.imported = imported
-	if f.enqueue(p, r); imported {
-		r.urgent.Store(true)
-		f.hurryOverlays(p)
-	}
+	f.enqueue(p, r)
 	return true
 }
 
@@ -167,6 +163,7 @@ func (f *follower) newRead(t ticket, revision tuple.Revision, wanted []wantedLin
 
 func (f *follower) enqueue(p part, r *read) {
 	f.reads[p] = append(f.reads[p], r)
+	f.weighReads(p)
 	pause.Wake(f.wakeReader[p])
 }
 
@@ -175,20 +172,6 @@ func (f *follower) release(r *read) {
 	if r.cancel(); r.overlaid != nil {
 		f.graph.removeFirstOverlay()
 		f.resizeAhead(r.overlaid, 0)
-	}
-}
-
-// Reads stop giving way to checks once the edits that they hold up take a pileShare of the budget, or half of the room that is left.
-const pileShare = 16
-
-// hurryIfEditsPileUp is the writer's.
-func (f *follower) hurryIfEditsPileUp() {
-	maxBytes := f.keeper.config.MaxBytes
-	mostBytes := min(maxBytes/pileShare, withSlack(maxBytes)-int(f.keeper.sizeBytes.Load()))
-	for p, reads := range f.reads {
-		for i := 0; i < len(reads) && f.graph.edits[p].used*wordBytes > mostBytes; i++ {
-			reads[i].pressed.Store(true)
-		}
 	}
 }
 
@@ -290,8 +273,8 @@ func (f *follower) load(p part, r *read) error {
 	}
 	tables := byResourceType(slices.Collect(maps.Keys(r.lanes)))
 	for i, table := range tables {
-		query := replica.EdgeQuery{Revision: r.revision, Kinds: table, Imported: r.imported, Urgent: r.imported, Hurried: r.pressed.Load}
-		err := f.keeper.eachEdge(r.ctx, query, l.add)
+		query := replica.EdgeQuery{Revision: r.revision, Kinds: table, Imported: r.imported}
+		err := f.keeper.eachEdge(pace.HealWhile(r.ctx, r.heals.Load), query, l.add)
 		if err == nil {
 			err = l.flush()
 		}

@@ -41,21 +41,6 @@ func (v *View) PayForLabels(high, low Vertex, marked int) {
 	}
 }
 
-// relabellingPacer gives way to checks, but for the steps that costly searches have paid for. No part can be relabelled
-// beside the whole graph, so those searches could otherwise take all the time that their cure needs.
-func (f *follower) relabellingPacer() func() {
-	const marksPerStep = 16 * BlockSize // They take about as long.
-	credit, patient, urgent := &f.graph.relabelDemand.credit, f.pacer(false), f.pacer(true)
-	return func() {
-		if credit.Load() < marksPerStep {
-			patient()
-			return
-		}
-		credit.Add(-marksPerStep)
-		urgent()
-	}
-}
-
 // keepRelabellingParts makes the attempts that searches have paid for, until the graph is given up.
 func (f *follower) keepRelabellingParts() error {
 	s := &f.graph.relabelDemand

@@ -100,6 +100,7 @@ func TestEdgesThatComeWhileAHierarchyIsRelabelledAreNotHidden(t *testing.T) {
 func TestCostlySearchesBuyTimeForTheWholeGraphsLabels(t *testing.T) {
 	inBlurredMesh(t, 1, func(m *mesh) {
 		m.busy.Store(true)
+		m.guaranteesHealing.Store(true)
 		defer m.busy.Store(false)
 		before, view := m.State().Relabellings, m.View(m.head.Snapshot)
 		view.PayForLabels(0, 0, 500_000) // That is too little for a part.

@@ -94,6 +94,7 @@ func (f *follower) keepMembersBelow(costly site) bool {
 	g.raiseOldest(subjectPart, f.through.Revision) // The tracks will be exact only from there on.
 	f.schedule(subjectPart, wanted, f.through.Revision, false)
 	f.reads[subjectPart][len(f.reads[subjectPart])-1].forScopes = true
+	f.weighReads(subjectPart)
 	f.reveal()
 	return true
 }

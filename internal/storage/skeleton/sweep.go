@@ -16,7 +16,7 @@ func (f *follower) keepSweeping() error {
 	for ticks := 1; pause.For(f.ctx, tick); ticks++ {
 		f.relieveDictionary()
 		for p := range parts {
-			if err := f.sweep(p, ticks%expiryTicks == 0, f.keeper.config.Pacer()); err != nil {
+			if err := f.sweep(p, ticks%expiryTicks == 0, f.pacer(f.arrears[p].isLittered.Load)); err != nil {
 				return err
 			}
 		}

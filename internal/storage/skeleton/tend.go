@@ -3,7 +3,6 @@ package skeleton
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +21,7 @@ const (
 	// Labels are recomputed for at most this share of the time.
 	relabelShare, urgentRelabelShare = 20, 2
 	// Once an urgentShare of the objects have edits to fold, or of the labels are blurred, as after a large import, checks
-	// cost several times as much. Mending that then does not give way to them, or they would leave it no time.
+	// cost several times as much. Mending that then heals.
 	urgentShare, fewChains = 8, 1 << 15
 	// Objects that have no relationships may take about a fiftieth of the budget, and as much as those that have.
 	bytesPerDeadObject = 2048
@@ -39,6 +38,7 @@ func (f *follower) run() error {
 	workers.Go(func() { f.end(f.keepCountingDead()) })
 	workers.Go(func() { f.end(f.keepHubs()) })
 	workers.Go(func() { f.end(f.keepScopes()) })
+	workers.Go(func() { f.end(f.keepRelabelling()) })
 	workers.Go(func() { f.end(f.keepRelabellingParts()) })
 	workers.Go(f.keepWeighingOmissions)
 	f.end(f.tend())
@@ -80,13 +80,11 @@ func (f *follower) flood() (err error) {
 	return err
 }
 
-// tend folds edits, renews labels, and decides about subjects.
+// tend folds edits, and decides about subjects.
 func (f *follower) tend() error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var kept []*replica.Snapshot
-	var relabelled time.Time
-	var relabelTime time.Duration
 	for {
 		var oldest *replica.Snapshot
 		select {
@@ -100,19 +98,31 @@ func (f *follower) tend() error {
 		case <-f.ctx.Done():
 			return f.ctx.Err()
 		}
-		err := f.fold(oldest)
-		rest := relabelShare * relabelTime
-		if f.blurred.Load() {
-			rest = urgentRelabelShare * relabelTime
-		}
-		if began := time.Now(); err == nil && began.Sub(relabelled) >= rest {
-			err = f.relabelIfWorn()
-			relabelled, relabelTime = began, time.Since(began)
-		}
-		if err != nil {
+		if err := f.fold(oldest); err != nil {
 			return err
 		}
 	}
+}
+
+// keepRelabelling renews the labels whenever they are worn, until the graph is given up.
+func (f *follower) keepRelabelling() error {
+	var ended time.Time
+	var worked time.Duration
+	for pause.For(f.ctx, tick) {
+		rest := (relabelShare - 1) * worked
+		if f.blurred.Load() {
+			rest = (urgentRelabelShare - 1) * worked
+		}
+		if time.Since(ended) < rest {
+			continue
+		}
+		stopwatch := pace.StartStopwatch()
+		if err := f.relabelIfWorn(func() func() { return stopwatch.Around(f.pacer(f.missesLabels)) }); err != nil {
+			return err
+		}
+		ended, worked = time.Now(), stopwatch.Worked()
+	}
+	return f.ctx.Err()
 }
 
 // weighAtTick decides about subjects, and returns the newest snapshot.
@@ -122,26 +132,13 @@ func (f *follower) weighAtTick() *replica.Snapshot {
 	if f.ctx.Err() == nil {
 		f.weighAheads()
 		f.weighSubjects()
-		f.hurryIfEditsPileUp()
+		f.weighArrears()
 	}
 	return f.through
 }
 
 func (g *Graph) isBlurred() bool   { return g.wear*urgentShare > g.labelled }
 func (g *Graph) isCluttered() bool { return g.chains.count > max(g.Objects/urgentShare, fewChains) }
-
-// pacer gives way to checks, unless the work is urgent or the labels are blurred.
-func (f *follower) pacer(urgent bool) func() {
-	giveWay, spell := f.keeper.config.Pacer(), new(pace.Spell)
-	return func() {
-		if urgent || f.blurred.Load() {
-			runtime.Gosched()
-			spell.Step()
-		} else {
-			giveWay()
-		}
-	}
-}
 
 // awaitsLinks reports whether some objects may have been numbered for links that are not in the graph yet.
 func (f *follower) awaitsLinks() bool {
@@ -184,13 +181,13 @@ func (f *follower) relieveDictionary() {
 	}
 }
 
-// relabelIfWorn does not wait for another relabelling to end, since edits would go unfolded meanwhile.
-func (f *follower) relabelIfWorn() error {
+// relabelIfWorn does nothing during another relabelling.
+func (f *follower) relabelIfWorn(pacer func() func()) error {
 	if !f.relabelling.TryAcquire(1) {
 		return nil
 	}
 	defer f.relabelling.Release(1)
-	err := f.relabel(crew{1, f.relabellingPacer}, func() bool { return f.graph.isWorn() && f.mayRelabel() })
+	err := f.relabel(crew{1, pacer}, func() bool { return f.graph.isWorn() && f.mayRelabel() })
 	if errors.Is(err, errFull) { // The worn labels are still true.
 		return nil
 	}
@@ -220,6 +217,7 @@ func (f *follower) relabel(c crew, isDue func() bool) error {
 			return errNoRoom
 		}
 		r.install()
+		f.graph.relabelDemand.credit.Store(0)
 		f.graph.Relabellings++
 		f.publish()
 		return nil

@@ -57,7 +57,8 @@ type world struct {
 	// onReserve, unless it is nil, is called by the writer in the midst of its steps.
 	onReserve atomic.Pointer[func()]
 	// reservedBytes is what the keeper last said that it takes.
-	reservedBytes atomic.Int64
+	guaranteesHealing atomic.Bool
+	reservedBytes     atomic.Int64
 	// fills counts the tables of inner objects that have been asked for.
 	fills       atomic.Int32
 	pass        eval.Pass
@@ -110,8 +111,9 @@ func (w *world) startAt(opening *replica.Opening) {
 	c.Opening = opening
 	c.Source, c.SubjectRoom = w, func() (int, int) { return 1, int(w.subjectRoom.Load()) }
 	c.Reserve, c.Pacer, c.Logger = w.reserve, func() func() { return w.pace }, slog.New(slog.DiscardHandler)
+	c.Healer = func() func() { return w.heal }
 	k := skeleton.NewKeeper(c)
-	k.PauseFloodsWith(w.pace)
+	k.PauseFloodsWith(w.heal)
 	if w.linkBytes > 0 {
 		k.Widen(w.linkBytes)
 	}
@@ -163,6 +165,13 @@ func (w *world) pace() {
 	}
 	for w.busy.Load() && w.Context().Err() == nil {
 		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// heal holds up work as pace does, so that tests can interleave it, unless it has its guarantee.
+func (w *world) heal() {
+	if !w.guaranteesHealing.Load() {
+		w.pace()
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 //	at 1      shards are merged, with up to an eighth of a busy node's cores
 //	from 1.1  merges take all the cores that checks leave
 //	from 1.25 the node asks the log for fewer writes: half as many for each further sixteenth
-//	at 1.75   merges no longer give way. It comes to that only on a node that is much slower than the others
+//	at 1.75   merges have half of the cores. It comes to that only on a node that is much slower than the others
 //	at 3      the node stops following the log, until it has merged some. Here slots that wait to be mended count too
 //
 // A small budget is less than one large write, so a node stops no sooner than it has also taken those that were on their way.

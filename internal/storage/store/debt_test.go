@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -84,6 +85,34 @@ func TestWritesAreLimitedButNotStoppedWhileChecksQueue(t *testing.T) {
 	s.governor = pace.New(nil)
 }
 
+func TestAMergeThatBeganAsRoutineHealsOnceTheDebtIsOverdue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	s := groupsStore(t)
+	s.deltaBytes = 64 << 10
+	synctest.Test(t, func(t *testing.T) {
+		s.governor = pace.New(flooded{})
+		go func() { must.Do(s.governor.Run(t.Context())) }()
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		s.merger.stopwatch.Store(pace.StartStopwatch())
+		step := s.merger.pacer(needed, true)
+		stepsInASecond := func() (steps int) {
+			for began := time.Now(); time.Since(began) < time.Second; steps++ {
+				time.Sleep(100 * time.Microsecond)
+				step()
+			}
+			return steps
+		}
+		routine := stepsInASecond()
+		for n := 0; s.debt(s.Layers()) <= overdueDebt; n++ {
+			writeRange(s, fmt.Sprintf("doc:%d#viewer@user:0", n), 0, 10, false)
+		}
+		if overdue := stepsInASecond(); routine > 2000 || overdue < 9000 {
+			t.Errorf("in a flood of checks it took %d steps a second, and then %d", routine, overdue)
+		}
+	})
+	s.governor = pace.New(nil)
+}
+
 func TestANodeHasRoomForTheWritesThatAreOnTheirWayWhenItAsksForFewer(t *testing.T) {
 	s := groupsStore(t)
 	s.deltaBytes, s.mergeRowsAtLeast = 4<<20, DefaultMergeRows
@@ -138,6 +167,15 @@ func TestImportsWaitForMergesOnlyWhileTheNodeIsBusy(t *testing.T) {
 		}
 	})
 }
+
+// watchedProcessors count how often work asks whether it may go on.
+type watchedProcessors struct{ asked atomic.Int32 }
+
+func (p *watchedProcessors) Idle() bool { return p.asked.Add(1) > 0 }
+
+func (*watchedProcessors) AwaitRest(time.Duration) {}
+
+func (*watchedProcessors) Await(time.Duration) bool { return true }
 
 // This needs the real clock, since work gives way only once it has taken some time.
 func TestRowsThatTheLogWaitsForAreWrittenWithoutGivingWay(t *testing.T) {

@@ -78,7 +78,7 @@ func (s *Store) writeRows(through tuple.Revision) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	giveWay, takeTurns, logWaits := s.pacer(needed), s.pacer(overdue), s.mustSpill()
+	giveWay, takeTurns, logWaits := s.Pacer(), s.logPacer(), s.mustSpill()
 	return s.failure.Check(s.files.Write(s.layers.Load().rows, through, func() {
 		if logWaits = logWaits || s.mustSpill(); logWaits {
 			takeTurns()

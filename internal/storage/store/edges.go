@@ -16,36 +16,29 @@ type EdgeVisitor func(filter int, resource, subject ident.ID, payload tuple.Payl
 
 // ScanEdges visits the relationships of some kinds in the slots, whether or not they have expired. Each kind is a
 // plan.Kind's filter, and all have one type of resource. It may stop early by itself, and returns the position to go on
-// after: nil at the end. If it is urgent, checks are waiting for it, and it does not give way to them.
+// after: nil at the end. The context says whether it heals.
 func (s *Store) ScanEdges(
-	ctx context.Context, kinds []tuple.Filter, slots ident.SlotSet, at tuple.Revision, urgent bool, after row.Position, visit EdgeVisitor,
+	ctx context.Context, kinds []tuple.Filter, slots ident.SlotSet, at tuple.Revision, after row.Position, visit EdgeVisitor,
 ) (next row.Position, _ error) {
 	c, err := s.open(selection{at: at, slots: &slots, prefix: edgeTable(kinds), snapshot: true})
 	if err != nil {
 		return nil, err
 	}
-	return s.scanEdges(ctx, &edgeSkimmer{cursor: c, kinds: kinds, last: at, visit: visit}, after, s.edgePacer(urgent), func(e *row.Edge) (found, more bool) {
+	return s.scanEdges(ctx, &edgeSkimmer{cursor: c, kinds: kinds, last: at, visit: visit}, after, s.pacerOf(ctx), func(e *row.Edge) (found, more bool) {
 		more = c.next() && !c.stop(e.Decode(c.position, c.value))
 		return more, more
 	})
 }
 
-func (s *Store) edgePacer(urgent bool) func() {
-	if urgent {
-		return s.pacer(overdue)
-	}
-	return s.pacer(needed)
-}
-
 // ScanImportedEdges is ScanEdges for what the import at a revision wrote. A row that it removed is visited as expired.
 func (s *Store) ScanImportedEdges(
-	ctx context.Context, kinds []tuple.Filter, slots ident.SlotSet, revision tuple.Revision, urgent bool, after row.Position, visit EdgeVisitor,
+	ctx context.Context, kinds []tuple.Filter, slots ident.SlotSet, revision tuple.Revision, after row.Position, visit EdgeVisitor,
 ) (next row.Position, _ error) {
 	c, err := s.openImports(revision, revision, &slots, edgeTable(kinds))
 	if err != nil {
 		return nil, err
 	}
-	return s.scanEdges(ctx, &edgeSkimmer{cursor: c.cursor, kinds: kinds, first: revision, last: revision, visit: visit}, after, s.edgePacer(urgent), func(e *row.Edge) (found, more bool) {
+	return s.scanEdges(ctx, &edgeSkimmer{cursor: c.cursor, kinds: kinds, first: revision, last: revision, visit: visit}, after, s.pacerOf(ctx), func(e *row.Edge) (found, more bool) {
 		if !c.step() {
 			return false, false
 		}

@@ -51,7 +51,7 @@ func (w *world) compareEdges(at tuple.Revision) {
 		addEdge(want, tuple.Tuple{Key: key, Payload: payload})
 	}
 	got := w.edgesInPages(func(after row.Position, visit EdgeVisitor) (row.Position, error) {
-		return w.store.ScanEdges(w.Context(), edgeKinds, allSlots, at, false, after, visit)
+		return w.store.ScanEdges(w.Context(), edgeKinds, allSlots, at, after, visit)
 	})
 	if !maps.Equal(got, want) {
 		w.Fatalf("revision %d has %d edges, and %d others were found", at, len(want), len(got))
@@ -65,7 +65,7 @@ func (w *world) compareEdges(at tuple.Revision) {
 		return true
 	}))
 	got = w.edgesInPages(func(after row.Position, visit EdgeVisitor) (row.Position, error) {
-		return w.store.ScanImportedEdges(w.Context(), edgeKinds, allSlots, at, false, after, visit)
+		return w.store.ScanImportedEdges(w.Context(), edgeKinds, allSlots, at, after, visit)
 	})
 	if !maps.Equal(got, want) {
 		w.Fatalf("the import at %d has %d edges, and %d others were found", at, len(want), len(got))

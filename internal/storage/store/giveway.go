@@ -1,6 +1,11 @@
 package store
 
-import "quillhouse.example/pemba/internal/platform/pace"
+import (
+	"context"
+	"time"
+
+	"quillhouse.example/pemba/internal/platform/pace"
+)
 
 // Governor returns what paces the node's work.
 func (s *Store) Governor() *pace.Governor { return s.governor }
@@ -8,32 +13,49 @@ func (s *Store) Governor() *pace.Governor { return s.governor }
 // pacer returns what a piece of the store's upkeep calls between its steps.
 func (s *Store) pacer(level urgency) func() {
 	if level == overdue {
-		return s.governor.Pacer(pace.Owner{Class: pace.Urgent})
+		return s.Healer()
 	}
-	return s.governor.Pacer(pace.Owner{Class: pace.Upkeep})
+	return s.Pacer()
 }
 
-// stepsPerLook is how often an unhurried merge looks whether it may stay so. That is some tens of milliseconds of its work.
-const stepsPerLook = 2048
+// pacerOf is pacer for upkeep whose context says whether it heals.
+func (s *Store) pacerOf(ctx context.Context) func() { return pace.Pacer(s.governor.Upkeep(ctx)) }
 
-// pacer is pacer for a merge of bases. One that only the delta's size calls for takes its time, until more is waiting.
+// classLifetime is how long a merge keeps its class before it looks at the debt again.
+const classLifetime = 20 * time.Millisecond
+
+// pacer is pacer for the merges that have the turn. One that only the delta's size calls for takes its
+// time, until more is waiting. Any heals once another has become overdue, since that must wait for its end.
 func (m *merger) pacer(level urgency, isRoutine bool) func() {
-	usual, unhurried, steps := m.store.pacer(level), m.store.governor.Pacer(pace.Owner{Class: pace.Unhurried}), 0
-	return func() {
-		if isRoutine && steps%stepsPerLook == 0 {
-			v := m.store.layers.Load()
-			isRoutine = m.store.debt(v) < m.store.crowdingDebt()+hurryingDebt && v.mergeableDepth() <= 1 && !m.store.wasCramped()
+	s, class, chosen := m.store, pace.Healing, time.Time{}
+	choose := func() pace.Class {
+		v := s.layers.Load()
+		debt, depth := s.debt(v), v.mergeableDepth()
+		isRoutine = isRoutine && debt < s.crowdingDebt()+hurryingDebt && depth <= 1 && !s.wasCramped()
+		switch {
+		case debt > overdueDebt || depth > maxDepth:
+			return pace.Healing
+		case isRoutine:
+			return pace.Unhurried
 		}
-		if steps++; isRoutine {
-			unhurried()
-		} else {
-			usual()
-		}
+		return pace.Upkeep
 	}
+	return m.stopwatch.Load().Around(s.governor.ChangingPacer(func() pace.Class {
+		if level < overdue && time.Since(chosen) >= classLifetime {
+			class, chosen = choose(), time.Now()
+		}
+		return class
+	}))
 }
 
 // ImportPacer is pacer for an import, which a client has asked for.
 func (s *Store) ImportPacer() func() { return s.governor.Pacer(pace.Owner{Class: pace.Imports}) }
 
 // Pacer returns what a piece of background work calls between its steps, to give way to checks.
-func (s *Store) Pacer() func() { return s.pacer(needed) }
+func (s *Store) Pacer() func() { return s.governor.Pacer(pace.Owner{Class: pace.Upkeep}) }
+
+// Healer is Pacer for work without which checks are dearer.
+func (s *Store) Healer() func() { return s.governor.Pacer(pace.Owner{Class: pace.Healing}) }
+
+// logPacer is Pacer for work that the log waits for.
+func (s *Store) logPacer() func() { return s.governor.Pacer(pace.Owner{Class: pace.Urgent}) }

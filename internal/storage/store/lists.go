@@ -102,9 +102,6 @@ func (s *Store) Read(v *Layers, ref list.Ref, at tuple.Revision, reader *segment
 	if err := s.Err(); err != nil {
 		return nil, 0, false, err
 	}
-	if !s.hasBeenRead.Load() {
-		s.hasBeenRead.Store(true)
-	}
 	defer reader.Reset()
 	l, from, ok, err := v.assemble(ref, at, v.stacks[ref.ID.Slot()].delta.Newest(ref.Key()), new(Scratch), reader)
 	if err != nil && !errors.Is(err, list.ErrTooLong) {

@@ -83,7 +83,7 @@ func (s *Store) ExportGap(ctx context.Context, gap Gap, send func(frame []byte) 
 	}
 	w := s.newFrameWriter(ctx, send)
 	var key []byte
-	pace := s.pacer(needed)
+	pace := s.pacerOf(ctx)
 	c.seek(rowsStart)
 	for n := 1; w.err == nil && c.step(); n++ {
 		for _, v := range c.versions {

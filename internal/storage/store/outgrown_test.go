@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -16,8 +14,6 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
-	"quillhouse.example/pemba/internal/platform/pace"
-	"quillhouse.example/pemba/internal/storage/segment"
 )
 
 func TestListsStopLoadingOnceTheirRoomHasBeenReserved(t *testing.T) {
@@ -57,29 +53,4 @@ func TestListsStopLoadingOnceTheirRoomHasBeenReserved(t *testing.T) {
 	if left := s.Layers().Memory().ResidentBytes; count == 0 || count > files/4 || left > 0 {
 		t.Errorf("it read %d of %d files, and has %d bytes of lists left in memory", count, files, left)
 	}
-}
-
-// watchedProcessors count how often work asks whether it may go on.
-type watchedProcessors struct{ asked atomic.Int32 }
-
-func (p *watchedProcessors) Idle() bool { return p.asked.Add(1) > 0 }
-
-func (*watchedProcessors) AwaitRest(time.Duration) {}
-
-func (*watchedProcessors) Await(time.Duration) bool { return true }
-
-func TestAStartGivesWayOnlyOnceListsAreReadFromTheDisk(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, processors := groupsStore(t), new(watchedProcessors)
-		s.governor = pace.New(processors)
-		step := s.pacerUntilRead(overdue)
-		for want := range int32(2) {
-			time.Sleep(time.Millisecond)
-			if step(); processors.asked.Load() != want {
-				t.Fatalf("after %d reads it gave way %d times", want, processors.asked.Load())
-			}
-			_, _, _, err := s.Read(s.Layers(), refOf(s, "doc", "plan"), s.Applied(), new(segment.ListReader))
-			must.Do(err)
-		}
-	})
 }

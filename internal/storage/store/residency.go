@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
@@ -34,9 +33,7 @@ type residency struct {
 	// readsDirectly is set while the page cache could hold too few of the lists that checks read from the disk.
 	readsDirectly atomic.Bool
 	// balanced is how the lists in memory were last chosen. It is nil while there may be room for more.
-	balanced atomic.Pointer[balanced]
-	// hasBeenRead is set by the first call of Read.
-	hasBeenRead                         atomic.Bool
+	balanced                            atomic.Pointer[balanced]
 	layersChanged, prefixSought, loaded chan struct{}
 }
 
@@ -188,14 +185,15 @@ func (r *residency) balance(ctx context.Context, level urgency) error {
 	r.readsDirectly.Store(neededFileBytes(unwanted)/directShare > r.slackBytes)
 	sizeBytes := residentBytesOf(wanted)
 	r.residentBytes.Store(int64(sizeBytes))
-	renumbered := r.number(ctx, wanted, spared.Numbers)
+	hasAll := !slices.ContainsFunc(unwanted, candidate.isNeeded)
+	renumbered := r.number(ctx, wanted, spared.Numbers, hasAll)
 	if level == overdue && len(unwanted) == 0 {
 		wanted = unsparableFirst(wanted)
 	}
 	if err := r.loadAll(ctx, wanted, level); err != nil {
 		return err
 	}
-	outcome := &balanced{by: spared.Numbers.Numbering, hasAll: !slices.ContainsFunc(unwanted, candidate.isNeeded)}
+	outcome := &balanced{by: spared.Numbers.Numbering, hasAll: hasAll}
 	if renumbered || residentBytesOf(wanted) != sizeBytes {
 		pause.Wake(r.layersChanged) // Their sizes have changed.
 		if !outcome.hasAll {
@@ -227,7 +225,8 @@ func residentBytesOf(tables []candidate) (sizeBytes int) {
 }
 
 // number gives numbers to the tables that should have them, takes them from others, and reports whether it changed any.
-func (r *residency) number(ctx context.Context, tables []candidate, numbers segment.Numbers) (changed bool) {
+// Unless memory hasAll the lists that checks need, a table's first numbers make room for more.
+func (r *residency) number(ctx context.Context, tables []candidate, numbers segment.Numbers, hasAll bool) (changed bool) {
 	var numbering errgroup.Group
 	numbering.SetLimit(r.loaders(needed))
 	for _, c := range tables {
@@ -242,6 +241,8 @@ func (r *residency) number(ctx context.Context, tables []candidate, numbers segm
 		level := needed
 		if old := resident.Numbering(); old != nil && old != numbers.Numbering {
 			level = overdue // It keeps a skeleton in memory that has been given up.
+		} else if old == nil && !hasAll {
+			level = overdue
 		}
 		numbering.Go(func() error { return r.numberTable(ctx, c, by, r.store.pacer(level)) })
 		changed = true
@@ -274,7 +275,6 @@ func (r *residency) loadAll(ctx context.Context, wanted []candidate, level urgen
 	loading, ctx := errgroup.WithContext(ctx)
 	loading.SetLimit(r.loaders(level))
 	wanted = slices.DeleteFunc(slices.Clone(wanted), func(c candidate) bool { return c.Resident() != nil })
-	hurrying := semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/hurryingShare, 1)))
 	var outgrown error
 	reservedBytes, hasLoaded := int(r.reservedBytes.Load()), false
 	for _, c := range wanted {
@@ -286,13 +286,11 @@ func (r *residency) loadAll(ctx context.Context, wanted []candidate, level urgen
 			continue
 		}
 		hasLoaded = true
-		loading.Go(func() error {
-			if !hurrying.TryAcquire(1) {
-				return r.loadNumbered(ctx, c, r.pacerUntilRead(level))
-			}
-			defer hurrying.Release(1)
-			return r.loadNumbered(ctx, c, r.store.pacer(level))
-		})
+		pacer := r.store.Pacer
+		if level == overdue || c.isNeeded() {
+			pacer = r.store.Healer
+		}
+		loading.Go(func() error { return r.loadNumbered(ctx, c, pacer()) })
 	}
 	if err := loading.Wait(); err != nil {
 		return err
@@ -328,29 +326,13 @@ func (r *residency) isSpared(c candidate) bool {
 	return spared != nil && spared.SchemaRevision == r.store.layers.Load().schemaRevision && c.table < len(spared.Tables) && spared.Tables[c.table]
 }
 
-// Once checks read lists from the disk, as they must if no other node has those, only a part in hurryingShare of the cores
-// load without giving way. Each such read would otherwise wait for several of the scheduler's turns.
-const hurryingShare = 4
-
-// pacerUntilRead is pacer, but gives way at any level once a list has been read from the disk.
-func (r *residency) pacerUntilRead(level urgency) func() {
-	hurry, giveWay := r.store.pacer(level), r.store.pacer(needed)
-	return func() {
-		if r.hasBeenRead.Load() {
-			giveWay()
-		} else {
-			hurry()
-		}
-	}
-}
-
 // loaders returns how many tables are loaded at once.
 func (r *residency) loaders(level urgency) int {
 	switch {
 	case level == overdue:
 		return 2 * runtime.GOMAXPROCS(0)
 	case r.store.governor.Busy():
-		return max(runtime.GOMAXPROCS(0)/hurryingShare, 1)
+		return max(runtime.GOMAXPROCS(0)/2, 1)
 	default:
 		return runtime.GOMAXPROCS(0)
 	}

@@ -15,6 +15,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/delta"
 	"quillhouse.example/pemba/internal/storage/segment"
@@ -55,6 +56,8 @@ type merger struct {
 	turn         *semaphore.Weighted
 	cancel       atomic.Pointer[context.CancelFunc]
 	interrupters atomic.Int32
+	// stopwatch times the merges in progress.
+	stopwatch atomic.Pointer[pace.Stopwatch]
 	// deadShards has a bit for each shard in which a read met many deletions, or many rows of the delta.
 	deadShards atomic.Uint64
 	// deadRead counts the deletions and replaced versions that reads have met in each shard, since it was merged.
@@ -63,10 +66,12 @@ type merger struct {
 }
 
 func newMerger(s *Store) *merger {
-	return &merger{
+	m := &merger{
 		store: s, largeListBytes: largeListBytes, turn: semaphore.NewWeighted(1),
 		mergeWanted: make(chan struct{}, 1), joinWanted: make(chan struct{}, 1),
 	}
+	m.stopwatch.Store(pace.StartStopwatch())
+	return m
 }
 
 // urgency says why a shard should be merged.
@@ -78,7 +83,7 @@ const (
 	worthwhile
 	// needed merges give way to checks, and do not rest otherwise.
 	needed
-	// overdue merges do not give way: checks are slow until they end, or memory is running out.
+	// overdue merges heal: checks are slow until they end, or memory is running out.
 	overdue
 )
 
@@ -107,8 +112,8 @@ func (m *merger) keepMerging(ctx context.Context) error {
 		if err := m.store.removeSpills(func(p *spill) bool { return p.committed }); err != nil {
 			return err
 		}
-		began := time.Now()
-		merged, err := m.mergeOnce(ctx, !began.Before(rested))
+		m.stopwatch.Store(pace.StartStopwatch())
+		merged, err := m.mergeOnce(ctx, !time.Now().Before(rested))
 		if errors.Is(err, disk.ErrNoRoom) {
 			m.store.logger.Warn("merges have stopped; free some of the disk, or give the node a larger one", "cause", err)
 			pause.For(ctx, disk.NoRoomPause)
@@ -118,7 +123,7 @@ func (m *merger) keepMerging(ctx context.Context) error {
 			return err
 		}
 		if merged != unneeded {
-			rested = time.Now().Add(24 * time.Since(began))
+			rested = time.Now().Add(24 * m.stopwatch.Load().Worked())
 		} else {
 			select {
 			case <-m.mergeWanted:
@@ -150,7 +155,7 @@ func (m *merger) mergeOnce(ctx context.Context, rested bool) (urgency, error) {
 	switch {
 	case imports != nil && (most < needed || (most == needed && (!backlogs[0].crowded || v.mergeableDepth() > importDepth/2))):
 		most, err = needed, m.store.rewriting.do(merging, heldListBytes(imports, allSlots, 0), func() error {
-			return m.mergeImports(merging, imports, m.store.pacer(needed))
+			return m.mergeImports(merging, imports, m.pacer(needed, false))
 		})
 	case most == unneeded || (most == worthwhile && !rested):
 		return unneeded, nil

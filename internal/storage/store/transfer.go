@@ -110,7 +110,7 @@ func (s *Store) Ingest(ctx context.Context, slots ident.SlotSet, recv func() ([]
 	if err != nil {
 		return Span{}, errors.Join(err, s.discard(base.files()...))
 	}
-	return span, s.installBase(ctx, base, s.pacer(needed))
+	return span, s.installBase(ctx, base, s.pacerOf(ctx))
 }
 
 // checkCopy does not take damage to a file that has just arrived for damage to the store.

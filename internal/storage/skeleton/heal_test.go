@@ -1,0 +1,42 @@
+package skeleton_test
+
+import (
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/lab/testcluster"
+)
+
+// saturate leaves no time for any work but that which heals, until the test ends.
+func (w *world) saturate() (end func()) {
+	w.guaranteesHealing.Store(true)
+	w.busy.Store(true)
+	return func() { w.busy.Store(false) }
+}
+
+func TestASaturatedNodeReadsItsSkeletonWithItsSubjects(t *testing.T) {
+	inOffice(t, 2<<20, func(w *world) {
+		w.stop()
+		w.write(testcluster.Touch(separateFolders(2000)...))
+		defer w.saturate()()
+		w.start()
+		if time.Sleep(3 * time.Second); !w.State().Subjects || w.State().Reading {
+			t.Errorf("it has got to %+v", w.State())
+		}
+	})
+}
+
+func TestASuccessorThatNoCheckMissesLeavesASaturatedNodeToItsChecks(t *testing.T) {
+	inOffice(t, 2<<20, func(w *world) {
+		settle()
+		first, end := w.Numbering(), w.saturate()
+		w.Retire()
+		if time.Sleep(time.Minute); w.Numbering() != first {
+			t.Error("the successor took the time of checks")
+		}
+		end()
+		if time.Sleep(time.Minute); w.Numbering() == first {
+			t.Error("no successor came")
+		}
+	})
+}
