@@ -1,17 +1,10 @@
 package front
 
-import (
-	"math"
-	"slices"
-	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-)
+import "time"
 
 const (
-	// A connection is flooded if its requests wait floodDelay before they are read, or if three quarters of the
-	// calls that it may have open do. Past that they would queue unseen in the client.
+	// A connection is flooded if its requests go on waiting floodDelay before they are read, or half of their
+	// timeout, or if three quarters of the calls that it may have open do. Past that they would queue unseen in the client.
 	floodDelay = 250 * time.Millisecond
 	// A delay with fewer calls than this behind it is a stall of one end, not a flood.
 	minFloodCalls = 256
@@ -19,14 +12,46 @@ const (
 	lateDelay = 8 * time.Millisecond
 	floodTime = time.Second
 	// A flood that is spread over many connections shows in the loop's queue: a read is overdue once it has
-	// waited there for overdueDelay, and behind overdueCalls.
+	// waited there for overdueDelay, or half of its calls' timeout, and behind overdueCalls.
 	overdueDelay = 100 * time.Millisecond
 	overdueCalls = 3072
 )
 
 var backlogPing = [8]byte{'b', 'a', 'c', 'k', 'l', 'o', 'g'}
 
-// backlog tells which of a connection's requests are better refused than answered.
+// wait is how long something has been in a queue, and how many calls were ahead of it.
+type wait struct {
+	took  time.Duration
+	calls int
+	// stopped is the part for which this process is known not to have run.
+	stopped time.Duration
+}
+
+// trend tells a queue that stands from one that is being worked off. A pause of either end, or a burst, makes requests
+// wait as long as a flood does. But each wait then has fewer calls ahead of it than the one before, and they soon end.
+type trend struct {
+	// long counts the latest waits that were long, since the queue last shrank.
+	long      int
+	lastCalls int
+}
+
+func (t *trend) hasShrunk(w wait) bool { return w.calls < t.lastCalls*3/4 }
+
+// add takes a wait that has ended.
+func (t *trend) add(w wait) {
+	if t.hasShrunk(w) {
+		t.long = 0
+	}
+	if t.long, t.lastCalls = t.long+1, w.calls; w.took <= lateDelay {
+		t.long = 0
+	}
+}
+
+// stands reports whether the next wait, which may be still going on, shows a queue that is not going away.
+// The first long wait may be the pause itself, and the second what has gathered during it.
+func (t *trend) stands(w wait) bool { return t.long >= 2 && !t.hasShrunk(w) }
+
+// backlog measures how long a connection's requests wait to be read, and tells when they are late.
 //
 // Flow control alone does not survive a flood: the excess queues in the client, oldest first, until
 // every request arrives with no time left. Nor does an empty socket show that the queue is gone, since
@@ -38,69 +63,63 @@ type backlog struct {
 	calls  int
 	// roundTrip is the shortest time that a ping has taken.
 	roundTrip time.Duration
+	// pings follows their waits, and reads those of the connection in the loop's queue.
+	pings, reads trend
+	// timeout is that of a recent check, or zero.
+	timeout time.Duration
 	// floodedUntil is in the future while the connection is flooded.
 	floodedUntil time.Time
-	// late is set if the requests that are being read have waited too long.
-	late bool
+	// standing is set if the requests that are being read come from a queue that stands, and late if they have waited too long.
+	standing, late bool
+	// overdue is set if the read has waited too long in the loop's queue, for whatever reason.
+	overdue bool
 }
+
+// patience shortens a delay for callers that would give up soon after it.
+func (b *backlog) patience(delay time.Duration) time.Duration {
+	if b.timeout == 0 {
+		return delay
+	}
+	return min(delay, max(b.timeout/2, lateDelay))
+}
+
+// wasFlooded spares a flood that has just lapsed the proof that it stands.
+func (b *backlog) wasFlooded(now time.Time) bool { return now.Sub(b.floodedUntil) < floodTime }
 
 // read notes a read from the socket, and reports whether to send a ping. Only a busy connection needs one.
 func (b *backlog) read(now time.Time, busy bool, openLimit int) (ping bool) {
 	if b.pinged.IsZero() {
-		ping = busy || b.roundTrip == 0 || now.Before(b.floodedUntil)
+		b.standing, b.late = false, false
+		ping = busy || b.roundTrip == 0 || b.pings.long > 0 || now.Before(b.floodedUntil)
 		if ping {
 			b.pinged, b.calls = now, 0
 		}
 		return ping
 	}
 	// A client that does not answer pings has no round trip, and is never refused.
-	waited := now.Sub(b.pinged) - b.roundTrip
-	nearlyFull := b.calls > openLimit*3/4
-	standing := waited > floodDelay && b.calls > minFloodCalls
-	if busy && b.roundTrip > 0 && (nearlyFull || standing) {
+	w := wait{took: now.Sub(b.pinged) - b.roundTrip, calls: b.calls}
+	b.standing = busy && b.roundTrip > 0 && w.calls > minFloodCalls && (b.pings.stands(w) || b.wasFlooded(now))
+	if b.standing && (w.calls > openLimit*3/4 || w.took > b.patience(floodDelay)) {
 		b.floodedUntil = now.Add(floodTime)
 	}
-	b.late = waited > lateDelay && now.Before(b.floodedUntil)
+	b.late = w.took > lateDelay && now.Before(b.floodedUntil)
 	return false
 }
 
+// queued follows read, with that read's wait in the loop's queue.
+func (b *backlog) queued(w wait) {
+	stands := b.reads.stands(w) && w.calls > minFloodCalls
+	b.reads.add(w)
+	b.overdue = w.calls > overdueCalls && w.took > b.patience(overdueDelay)
+	b.standing = b.standing || stands
+	b.late = b.late || (b.overdue && (stands || w.took-w.stopped > overdueDelay))
+}
+
 func (b *backlog) answered(now time.Time) {
-	if took := max(now.Sub(b.pinged), 1); b.roundTrip == 0 || took < b.roundTrip {
+	took := max(now.Sub(b.pinged), 1)
+	if b.roundTrip == 0 || took < b.roundTrip {
 		b.roundTrip = took
 	}
-	b.pinged, b.late = time.Time{}, false
-}
-
-var floodRefusal = slices.Clip(appendStatus([]byte(okHeaders), status.New(codes.Unavailable, "this node is overloaded; try another")))
-
-// refusals counts the calls of one method that were shed and have not been reported.
-type refusals struct {
-	method *method
-	calls  int
-}
-
-// shed refuses a call on its headers alone, unless it is past the last stream that will be served. Each
-// refusal is time taken from the answers, so there is no Call, no look at the key, and no copy of the message.
-func (c *conn) shed(o *opening, m *method) bool {
-	if m != c.refusals.method {
-		c.reportRefusals()
-		c.refusals.method = m
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.finalStream != math.MaxInt32 {
-		return false
-	}
-	c.lastStream, c.lastReset = o.stream, o.stream // Its data is then ignored.
-	c.headers(o.stream, o.echo(floodRefusal), true)
-	c.refusals.calls++
-	c.inlined.add(arrivals{messages: 1, calls: 1})
-	return true
-}
-
-func (c *conn) reportRefusals() {
-	if c.refusals.calls > 0 {
-		c.server.refused(c.refusals.method, codes.Unavailable, c.refusals.calls)
-		c.refusals.calls = 0
-	}
+	b.pings.add(wait{took: took - b.roundTrip, calls: b.calls})
+	b.pinged = time.Time{}
 }

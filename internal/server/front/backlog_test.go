@@ -10,8 +10,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
-
-	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 // drive plays two seconds of reads, a millisecond and 100 calls each, in which a ping waits behind
@@ -49,16 +47,14 @@ func TestOnlyAFloodIsRefused(t *testing.T) {
 
 // The server has kept up, and then does not run for a while, with a ping's answer a few reads away.
 func TestAServersOwnPauseIsNotTakenForAFlood(t *testing.T) {
-	knownbug.Expect(t, "starved-proxy-refuses", "checks are refused", func(t *testing.T) {
-		var b backlog
-		now := time.Unix(1, 0)
-		drive(&b, &now, 0, wideStreams)
-		b.read(now, true, wideStreams)
-		b.calls += 2 * minFloodCalls
-		if b.read(now.Add(400*time.Millisecond), true, wideStreams); b.late {
-			t.Error("checks are refused")
-		}
-	})
+	var b backlog
+	now := time.Unix(1, 0)
+	drive(&b, &now, 0, wideStreams)
+	b.read(now, true, wideStreams)
+	b.calls += 2 * minFloodCalls
+	if b.read(now.Add(400*time.Millisecond), true, wideStreams); b.late {
+		t.Error("checks are refused")
+	}
 }
 
 func TestOnlyAConnectionBusyWithChecksMayHaveMoreCallsOpen(t *testing.T) {

@@ -29,7 +29,7 @@ func BenchmarkInlineCall(b *testing.B) {
 	b.Run("shed", func(b *testing.B) { benchmarkCalls(b, true) })
 }
 
-func benchmarkCalls(b *testing.B, overdue bool) {
+func benchmarkCalls(b *testing.B, late bool) {
 	var block, sent bytes.Buffer
 	encoder, framer := hpack.NewEncoder(&block), http2.NewFramer(&sent, nil)
 	_ = framer.WriteWindowUpdate(0, 1<<31-1-firstWindow)
@@ -59,7 +59,8 @@ func benchmarkCalls(b *testing.B, overdue bool) {
 	b.ResetTimer()
 	for sent.Len() > 0 {
 		data := sent.Next(5000) // About 32 calls.
-		c.beginRead(w.batch, time.Now(), len(data), overdue)
+		c.beginRead(w.batch, time.Now(), len(data), wait{})
+		c.backlog.late = late
 		if err := c.consume(w, data, nil); err != nil {
 			b.Fatal(err)
 		}

@@ -268,8 +268,10 @@ func (c *conn) receiver(id uint32, sizeBytes int, ended bool) *Call {
 
 // receive takes a frame of data, which counts for length bytes with its padding.
 func (c *conn) receive(id uint32, data []byte, length int, ended bool) {
+	if c.unacked += length; id == c.lastShed && c.unacked < connWindow/4 {
+		return
+	}
 	c.mu.Lock()
-	c.unacked += length
 	if c.unacked >= connWindow/4 {
 		_ = c.framer.WriteWindowUpdate(0, uint32(c.unacked))
 		c.unacked = 0

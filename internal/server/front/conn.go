@@ -58,19 +58,22 @@ type conn struct {
 	decoder decoder
 	opening opening
 	unacked int // Bytes received since the connection's window was last topped up.
-	// client and anonymous are what Identify last said, for the calls of identifiedFor.
+	// client and anonymous are what Identify last said, for the calls of identifiedFor, and overloaded is the verdict on those.
 	client        string
 	anonymous     error
+	overloaded    bool
 	identifiedFor Origin
 	reads         uint64
+	// method is the last registered one that was called, and lastShed the last stream that was shed.
+	method   *method
+	lastShed uint32
 	// cutOffAt is when a call will next ask Config.CutOff.
 	cutOffAt time.Time
-	// These describe the last read: the batch that it joined, its time and size, its inline calls, and whether it waited too long for a worker.
+	// These describe the last read: the batch that it joined, its time and size, and its inline calls.
 	batch         Batch
 	readAt        time.Time
 	lastReadBytes int
 	inlined       arrivals
-	overdue       bool
 	// declinedChecks counts the last read's checks that their inline handlers left to ordinary ones.
 	declinedChecks int
 	// gathers is set once a stream's message has been served inline. Such a client keeps a tick of its own.
@@ -212,11 +215,12 @@ func (c *conn) flushEarly() {
 }
 
 // beginRead prepares for the frames of one read.
-func (c *conn) beginRead(batch Batch, now time.Time, sizeBytes int, overdue bool) {
-	c.batch, c.readAt, c.inlined, c.overdue = batch, now, arrivals{}, overdue
+func (c *conn) beginRead(batch Batch, now time.Time, sizeBytes int, queued wait) {
+	c.batch, c.readAt, c.inlined = batch, now, arrivals{}
 	c.lastReadBytes, c.declinedChecks = sizeBytes, 0
 	c.reads++
-	if ping := c.backlog.read(c.readAt, sizeBytes >= readBytes/2, c.limit.current()); ping {
+	ping := c.backlog.read(c.readAt, sizeBytes >= readBytes/2, c.limit.current())
+	if c.backlog.queued(queued); ping {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		_ = c.framer.WritePing(false, backlogPing)

@@ -82,37 +82,86 @@ func (d *decoder) evict(moreBytes int) bool {
 	return moreBytes <= d.maxBytes
 }
 
+// The first byte of a field, or of a new size for the table, has these bits.
+const indexedBit, addedBit, resizedBit = 0x80, 0x40, 0x20
+
 // decode gives an opening the fields of a whole block.
 func (d *decoder) decode(block []byte, o *opening) error {
-	const indexed, added, resized = 0x80, 0x40, 0x20
-	for r := (blockReader{rest: block}); len(r.rest) > 0; {
-		switch first := r.rest[0]; {
-		case first&indexed != 0:
-			f := d.at(r.integer(7))
+	for len(block) > 0 {
+		// All but one of a usual call's fields are a single byte.
+		if first := block[0]; first >= indexedBit && first != 0xff {
+			f := d.at(uint64(first &^ indexedBit))
 			if f == nil {
 				return errCompression
 			}
 			o.add(f)
-		case first&added == 0 && first&resized != 0:
-			size := r.integer(5)
-			if r.failed || size > headerTableSize || o.bytes > 0 {
-				return errCompression
-			}
-			d.maxBytes = int(size)
-			d.evict(0)
-		default:
-			f, ok := d.literal(&r, 4+2*int(first&added/added))
-			if !ok {
-				return errCompression
-			}
-			o.add(&f)
-			if first&added != 0 && d.evict(f.size()) {
-				d.newest, d.count, d.usedBytes = d.newest+1, d.count+1, d.usedBytes+f.size()
-				d.ring[d.newest%uint(len(d.ring))] = f
-			}
+			block = block[1:]
+		} else if rest, ok := d.decodeTimeout(block, o); ok {
+			block = rest
+		} else if block, ok = d.decodeAny(block, o); !ok {
+			return errCompression
 		}
 	}
 	return nil
+}
+
+// decodeTimeout is decodeAny for that one, which has a new value in each call. It declines anything else.
+func (d *decoder) decodeTimeout(block []byte, o *opening) (rest []byte, ok bool) {
+	r := blockReader{rest: block}
+	if block[0]&(indexedBit|addedBit) != addedBit || d.count == uint(len(d.ring)) {
+		return nil, false
+	}
+	named := d.at(r.integer(6))
+	if named == nil || named.role != timeoutHeader || len(r.rest) == 0 {
+		return nil, false
+	}
+	end := 1 + int(r.rest[0]^huffmanBit)
+	f := &d.ring[(d.newest+1)%uint(len(d.ring))] // It is free.
+	if end > len(r.rest) || !f.short.decode(r.rest[1:end]) {
+		return nil, false
+	}
+	f.name, f.value, f.role, f.allowed = named.name, "", timeoutHeader, true // Short codes are all printable.
+	o.add(f)
+	if d.evict(f.size()) {
+		d.grow(f)
+	}
+	return r.rest[end:], true
+}
+
+// grow counts a field that has been put in the place after the newest.
+func (d *decoder) grow(f *field) {
+	d.newest, d.count, d.usedBytes = d.newest+1, d.count+1, d.usedBytes+f.size()
+}
+
+// decodeAny takes the first field of a block, or a new size for the table.
+func (d *decoder) decodeAny(block []byte, o *opening) (rest []byte, ok bool) {
+	r := blockReader{rest: block}
+	switch first := block[0]; {
+	case first&indexedBit != 0:
+		f := d.at(r.integer(7))
+		if f == nil {
+			return nil, false
+		}
+		o.add(f)
+	case first&addedBit == 0 && first&resizedBit != 0:
+		size := r.integer(5)
+		if r.failed || size > headerTableSize || o.bytes > 0 {
+			return nil, false
+		}
+		d.maxBytes = int(size)
+		d.evict(0)
+	default:
+		f, ok := d.literal(&r, 4+2*int(first&addedBit/addedBit))
+		if !ok {
+			return nil, false
+		}
+		o.add(&f)
+		if first&addedBit != 0 && d.evict(f.size()) {
+			d.ring[(d.newest+1)%uint(len(d.ring))] = f
+			d.grow(&f)
+		}
+	}
+	return r.rest, true
 }
 
 func (d *decoder) literal(r *blockReader, indexBits int) (f field, ok bool) {
@@ -152,7 +201,7 @@ func (r *blockReader) integer(bits int) uint64 {
 }
 
 func (r *blockReader) text() headerText {
-	huffman := len(r.rest) > 0 && r.rest[0]&0x80 != 0
+	huffman := len(r.rest) > 0 && r.rest[0]&huffmanBit != 0
 	length := r.integer(7)
 	if length > uint64(len(r.rest)) {
 		*r = blockReader{failed: true}

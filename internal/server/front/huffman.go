@@ -22,30 +22,40 @@ var shortCodes = func() (table [256]shortCode) {
 	return table
 }()
 
+// huffmanBit marks the length of a text that is in Huffman's code.
+const huffmanBit = 0x80
+
 // decodeHuffman reads a few common characters itself, as each call's timeout has, and leaves any other text to the library.
-func decodeHuffman(encoded []byte) (headerText, error) {
-	if short, ok := decodeShort(encoded); ok {
-		return headerText{short: short}, nil
+func decodeHuffman(encoded []byte) (t headerText, err error) {
+	if !t.short.decode(encoded) {
+		t.short = shortText{}
+		t.long, err = hpack.HuffmanDecodeToString(encoded)
 	}
-	long, err := hpack.HuffmanDecodeToString(encoded)
-	return headerText{long: long}, err
+	return t, err
 }
 
-func decodeShort(encoded []byte) (t shortText, ok bool) {
+// decode reports false, and leaves the text undefined, unless it is short and all its codes are.
+func (t *shortText) decode(encoded []byte) bool {
 	const wordBits = 64
 	if len(encoded) > wordBits/8 {
-		return t, false
+		return false
 	}
 	var word uint64
-	for i, b := range encoded {
-		word |= uint64(b) << (wordBits - 8 - 8*i)
+	for _, b := range encoded {
+		word = word<<8 | uint64(b)
 	}
-	left := uint8(8 * len(encoded))
-	for code := shortCodes[word>>(wordBits-8)]; code.bits != 0 && code.bits <= left; code = shortCodes[word>>(wordBits-8)] {
-		t.chars[t.length] = code.char
-		t.length++
-		word <<= code.bits
-		left -= code.bits
+	left, length := uint(8*len(encoded)), 0
+	word <<= wordBits - left
+	*t = shortText{}
+	for ; length < shortChars; length++ {
+		code := shortCodes[word>>(wordBits-8)]
+		if uint(code.bits)-1 >= left { // It has no short code, or one that is longer than the rest.
+			break
+		}
+		t.chars[length] = code.char
+		word <<= code.bits % wordBits
+		left -= uint(code.bits)
 	}
-	return t, left < 8 && word>>(wordBits-left) == 1<<left-1 // Only padding is left.
+	t.length = uint8(length)
+	return left < 8 && word>>(wordBits-left) == 1<<left-1 // Only padding is left.
 }

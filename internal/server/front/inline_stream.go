@@ -33,7 +33,7 @@ func (s *Stream) Offer(handle MessageHandler) {
 }
 
 // Overdue tells a MessageHandler whether its message has waited so long behind others that an ordinary check would be refused.
-func (s *Stream) Overdue() bool { return s.stream.call.conn.overdue }
+func (s *Stream) Overdue() bool { return s.stream.call.conn.backlog.overdue }
 
 // TrySend sends an encoded message, which it does not keep, unless that would mean waiting. Any goroutine may call it.
 func (s *Stream) TrySend(message []byte) bool {

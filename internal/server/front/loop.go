@@ -54,6 +54,8 @@ type loop struct {
 	usage  usage
 	// polledAt is when the poller was last looked at, and tickAt when it is next due to be. A look in between does not put that off.
 	polledAt, tickAt time.Time
+	// stopped is stoppedBy(polledAt).
+	stopped time.Duration
 	// arrived counts all that has been read.
 	arrived arrivals
 	// watched is set while a worker is in the poller, and interrupted once that one has been told to return.
@@ -77,8 +79,9 @@ type loopState struct {
 	quietAt time.Time
 	// claimed is set while the connection is in the queue, or a worker has it.
 	claimed bool
-	// readyAt and messagesBefore are the loop's polledAt and count of messages when it joined the queue.
+	// These are the loop's polledAt, stopped and count of messages when it joined the queue.
 	readyAt        time.Time
+	stoppedBefore  time.Duration
 	messagesBefore int
 	// owner is the client in whose queue it waits, before next.
 	owner string
@@ -108,7 +111,7 @@ func (l *loop) enqueue(c *conn, e events) {
 	state := &c.loopState
 	state.events |= e
 	if state.events != 0 && !state.claimed {
-		state.claimed, state.readyAt, state.messagesBefore = true, l.polledAt, l.arrived.messages
+		state.claimed, state.readyAt, state.stoppedBefore, state.messagesBefore = true, l.polledAt, l.stopped, l.arrived.messages
 		l.ready.push(c)
 	}
 }
@@ -201,7 +204,7 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 	l.mu.Lock()
 	l.watched, l.interrupted = false, false
 	l.ticker.update(l.polledAt, l.arrived)
-	l.polledAt = now
+	l.stopped, l.polledAt = l.stoppedBy(now), now
 	if delay == untilReady || !now.Before(l.tickAt) {
 		l.tickAt = now.Add(l.ticker.period())
 	}
@@ -217,6 +220,14 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 		}
 		l.enqueue(r.conn, r.events)
 	}
+}
+
+// stoppedBy adds up how late the looks at the poller have been. While connections wait, only a pause of the process makes them so.
+func (l *loop) stoppedBy(now time.Time) time.Duration {
+	if l.polledAt.IsZero() {
+		return 0
+	}
+	return l.stopped + max(now.Sub(l.polledAt)-lookEvery, 0)
 }
 
 // sleepLimit returns when a busy loop on the only processor must wake, whether or not Go has reported its sockets or its tick.
@@ -327,9 +338,10 @@ func (l *loop) read(w *worker, c *conn) {
 	}
 	e, quietAt := state.events, state.quietAt
 	state.events, state.quietAt = 0, time.Time{}
-	overdue := l.arrived.messages-state.messagesBefore > overdueCalls && time.Since(state.readyAt) > overdueDelay
+	now := time.Now()
+	queued := wait{now.Sub(state.readyAt), l.arrived.messages - state.messagesBefore, l.stoppedBy(now) - state.stoppedBefore}
 	l.mu.Unlock()
-	left, arrived := w.read(c, e, quietAt, overdue)
+	left, arrived := w.read(c, e, quietAt, now, queued)
 	l.mu.Lock()
 	state.events |= left
 	l.arrived.add(arrived)

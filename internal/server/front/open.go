@@ -56,20 +56,21 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 		c.receive(o.stream, nil, 0, true)
 		return nil
 	}
-	m, authorization := c.server.methods[o.path], o.authorization
-	if !o.isGRPC() {
-		m, authorization = c.server.webMethod(o.path), Bearer(authorization)
-	} else if m == nil {
-		m = c.server.otherMethod(o.path)
+	m, authorization := c.methodOf(o), o.authorization
+	if m.web {
+		authorization = Bearer(authorization)
 	}
 	c.backlog.calls++
-	late, isCheck := c.backlog.late || c.overdue, m.inline != nil && m.kind == budget.Checks
-	if late && isCheck && c.keyed && c.shed(o, m) {
-		return nil
-	}
+	isCheck := m.inline != nil && m.kind == budget.Checks
 	if origin := c.originOf(authorization); origin != c.identifiedFor {
 		c.client, c.anonymous = c.server.config.Identify(authorization)
-		c.identifiedFor = origin
+		c.identifiedFor, c.overloaded = origin, c.server.isOverloaded(c.client, c.backlog.late)
+		if isCheck {
+			c.backlog.timeout, _ = parseTimeout(o.timeout.String()) // A handler refuses a malformed one.
+		}
+	}
+	if c.overloaded && isCheck && c.keyed && c.shed(o, m) {
+		return nil
 	}
 	client, identified := c.client, c.anonymous == nil
 	c.setHasCalls(true) // From here on another connection may ask.
@@ -115,6 +116,19 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 		o.extra = nil
 	}
 	return nil
+}
+
+// methodOf finds what a request calls. That is nearly always what the one before called.
+func (c *conn) methodOf(o *opening) *method {
+	if !o.isGRPC() {
+		return c.server.webMethod(o.path)
+	}
+	if c.method == nil || c.method.name != o.path {
+		if c.method = c.server.methods[o.path]; c.method == nil {
+			return c.server.otherMethod(o.path)
+		}
+	}
+	return c.method
 }
 
 // setHasCalls spares nearly every call an atomic write.

@@ -41,7 +41,7 @@ func TestCallsShareAnIdentityOnlyWithinOneReadAndOneKey(t *testing.T) {
 			must.Do(framer.WriteData(stream, true, appendPrefix(nil, 0)))
 			stream += 2
 		}
-		c.beginRead(w.batch, time.Now(), sent.Len(), false)
+		c.beginRead(w.batch, time.Now(), sent.Len(), wait{})
 		must.Do(c.consume(w, sent.Next(sent.Len()), nil))
 	}
 	read("ana", "ana", "bob", "ana")

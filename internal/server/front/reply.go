@@ -121,10 +121,21 @@ func (call *Call) sendData() bool {
 
 // Fail ends the call with an error. It does not block.
 func (call *Call) Fail(s *status.Status) {
-	block := statusBlock(s)
-	call.conn.mu.Lock()
-	defer call.conn.mu.Unlock()
-	call.refuseWith(block)
+	c := call.conn
+	failure := c.server.lastFailure.Load()
+	if failure == nil || failure.status != s {
+		failure = &encodedStatus{s, statusBlock(s)}
+		c.server.lastFailure.Store(failure)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	call.refuseWith(failure.block)
+}
+
+// encodedStatus spares a flood's refusals their encoding, which costs more than an answer.
+type encodedStatus struct {
+	status *status.Status
+	block  []byte
 }
 
 // statusBlock returns the headers of a response that has only a status.

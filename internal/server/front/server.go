@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -49,6 +50,9 @@ type Config struct {
 	MethodOf func(path string) string
 	// Refused, if set, hears of the calls to a registered method that the port itself ends before any handler has them.
 	Refused func(method string, code codes.Code, calls int)
+	// Overloaded says whether to refuse a client's checks, which the port then does on their headers. It is asked once
+	// for each read, and told whether that comes late from a queue that stands. If it is nil, that alone decides.
+	Overloaded func(client string, late bool) bool
 	// Budget pays for the calls of clients with keys.
 	Budget *budget.Budget
 	// MaxFiles bounds the descriptors that connections take. Zero means half of the process's.
@@ -124,6 +128,8 @@ type Server struct {
 	files   chan struct{}
 	running sync.WaitGroup
 	closing sync.Once
+	// lastFailure is the last that an inline handler has given.
+	lastFailure atomic.Pointer[encodedStatus]
 
 	mu       sync.Mutex // Guards the rest.
 	listener net.Listener

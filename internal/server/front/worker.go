@@ -57,8 +57,7 @@ func (w *worker) rested(now time.Time) { w.restedAt, w.yieldedAt = now, now }
 func (w *worker) full() bool { return w.work >= sliceTime }
 
 // read adds a connection to the slice. It returns the events that one read did not settle, and what it brought for inline handlers.
-func (w *worker) read(c *conn, e events, quietAt time.Time, overdue bool) (left events, _ arrivals) {
-	began := time.Now()
+func (w *worker) read(c *conn, e events, quietAt, began time.Time, queued wait) (left events, _ arrivals) {
 	mayRead, batchCost := c.beginSlice(e&dismissed != 0)
 	if !mayRead || e == writable {
 		w.add(portion{conn: c}, writeTime)
@@ -72,7 +71,7 @@ func (w *worker) read(c *conn, e events, quietAt time.Time, overdue bool) (left 
 	}
 	data, fed, err := c.socket.take(w.raw, peek)
 	c.arrival.note(c.socket, began, quietAt, len(data), fed)
-	c.beginRead(w.batch, began, len(data), overdue)
+	c.beginRead(w.batch, began, len(data), queued)
 	err = c.consume(w, data, err)
 	if err == nil {
 		c.caughtUp(c.socket.taken)
