@@ -56,7 +56,7 @@ func (c *Client) Check(ctx context.Context, check Check) (Result, error) {
 }
 
 // Start is Check for callers with too many checks to give each a goroutine. It calls done exactly once,
-// perhaps before it returns, and done must not block. Ending ctx stops further tries, but not the current one.
+// perhaps before it returns, and done must not block. Ending ctx stops further tries, and its deadline the current one too.
 func (c *Client) Start(ctx context.Context, check Check, done func(Result, error)) {
 	c.start(ctx, &check, callback(done))
 }

@@ -33,17 +33,27 @@ var (
 
 // Check is a check in flight. It is handed on by copying, and at any moment one link, timer or goroutine has it.
 type Check struct {
-	// Query's ID and WantsSlot are the router's to set.
+	// Query's ID, WantsSlot and Timeout are the router's to set.
 	Query checkstream.Query
 	// Expires is when to give up.
 	Expires time.Time
-	// Context may be nil. Its end stops further tries, but not the current one.
+	// Context may be nil. Its end stops further tries, and its deadline the current one too.
 	Context  context.Context
 	Receiver Receiver
 
 	target target
 	// hedged marks both copies of a late check. No caller depends on an extra one, so it gets only one try.
 	hedged, extra bool
+}
+
+// deadline is when nobody will want the answer any more.
+func (k *Check) deadline() time.Time {
+	if k.Context != nil {
+		if deadline, ok := k.Context.Deadline(); ok && deadline.Before(k.Expires) {
+			return deadline
+		}
+	}
+	return k.Expires
 }
 
 // isCounted is false for the copies that the router has made, which are not among its checks in flight.
@@ -101,7 +111,7 @@ func (r *Router) send(k *Check, b *Batch) {
 	routes := r.routes.Load()
 	k.Query.WantsSlot = routes.sharded && !k.target.located
 	for l := routes.choose(&k.target); l != nil; l = routes.choose(&k.target) {
-		if l.progress() == overloaded {
+		if l.refuses(k) {
 			r.finish(k, nil, errOverloaded)
 			return
 		}
@@ -122,20 +132,40 @@ func (r *Router) resend(k *Check, from *node) {
 		r.finish(k, nil, fault.Unavailable("no answer in time; the last node tried was %s", from.addr))
 		return
 	}
-	r.group.Counts.Resent.Add(1)
+	if time.Now().Before(k.deadline()) {
+		r.group.Counts.Resent.Add(1)
+	}
 	r.send(k, nil)
 }
 
 // refused tries a check elsewhere, or ends it with a node's failure.
 func (r *Router) refused(k *Check, from *node, reply *checkstream.Reply) {
-	if reply.Code == codes.Unavailable && k.target.refusals+1 < maxRefusals {
-		if reply.Reason == fault.Unreachable && time.Until(k.Expires) > lastChance {
-			k.Expires = time.Now().Add(lastChance)
-		}
-		k.target.refusals++
-		k.target.refuser = from
-		r.resend(k, from)
-		return
+	again := reply.Code == codes.Unavailable && k.target.refusals+1 < maxRefusals
+	k.target.refusals++
+	k.target.refuser = from
+	switch {
+	case reply.Code == codes.DeadlineExceeded && time.Now().After(k.Expires):
+		again = true // It ends as if the link had noticed first.
+	case reply.Reason == fault.Overloaded:
+		from.overloadedAt.Store(int64(time.Since(r.group.started)))
+		again = k.target.refusals == 1 && r.hasRoomAtHome(&k.target)
+	case reply.Reason == fault.Unreachable && time.Until(k.Expires) > lastChance:
+		k.Expires = time.Now().Add(lastChance)
 	}
-	r.finish(k, nil, &fault.Error{Code: reply.Code, Reason: reply.Reason, Message: reply.Message, Metadata: reply.Metadata})
+	if again {
+		r.resend(k, from)
+	} else {
+		r.finish(k, nil, &fault.Error{Code: reply.Code, Reason: reply.Reason, Message: reply.Message, Metadata: reply.Metadata})
+	}
+}
+
+// hasRoomAtHome reports whether a check that an overloaded node has refused would go to one that is not. So one node's
+// trouble costs no check, and a flood that has overloaded them all is neither sent twice nor passed on to other regions.
+func (r *Router) hasRoomAtHome(t *target) bool {
+	l := r.routes.Load().atHome(t)
+	if l == nil || l.progress() != keepingUp {
+		return false
+	}
+	at := time.Duration(l.node.overloadedAt.Load())
+	return at == 0 || time.Since(r.group.started)-at > episodeGap
 }

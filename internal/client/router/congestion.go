@@ -13,6 +13,9 @@ import (
 const (
 	// maxQueueTime, beyond the node's distance, is how long a message may wait to be read.
 	maxQueueTime = 50 * time.Millisecond
+	// While the waits show overload, a link takes no check that it expects to wait over maxExpectedWait. That is a little
+	// longer, so that they go on showing it for as long as the flood lasts.
+	maxExpectedWait = maxQueueTime * 5 / 4
 	// An episode of long waits is judged by their growth after its first settleTime. It ends with a break of episodeGap,
 	// and is judged afresh after maxEpisode.
 	settleTime = 250 * time.Millisecond

@@ -49,6 +49,8 @@ const WindowBytes = 1 << 20
 type greeting struct {
 	cluster, history, secret string
 	stopping, level2         bool
+	// takesTimeouts is as checkstream.TimeoutsHeader says.
+	takesTimeouts bool
 	// These are empty from a node of version 6. idSince and head are tokens, and relation is the verdict on the client's position.
 	identity      succession.Identity
 	idSince, head string
@@ -177,8 +179,8 @@ func greetingOf(header metadata.MD, cluster string) greeting {
 		stopping: valueOf(header, checkstream.StoppingHeader) != "", level2: valueOf(header, checkstream.LevelHeader) == "2",
 		clock:   checkstream.ParseClock(valueOf(header, checkstream.ClockHeader)),
 		logTime: tuple.Time(logTime), greeted: time.Now(), identity: succession.Identity{ID: succession.ID(valueOf(header, checkstream.IDHeader))},
-		idSince: valueOf(header, checkstream.IDSinceHeader),
-		head:    valueOf(header, checkstream.NewestHeader), relation: succession.Relation(valueOf(header, checkstream.RelationHeader)),
+		idSince: valueOf(header, checkstream.IDSinceHeader), takesTimeouts: valueOf(header, checkstream.TimeoutsHeader) != "",
+		head: valueOf(header, checkstream.NewestHeader), relation: succession.Relation(valueOf(header, checkstream.RelationHeader)),
 	}
 	awaits, err := strconv.ParseBool(valueOf(header, checkstream.AwaitsPromotionHeader))
 	g.awaitsPromotion, g.tellsOfPromotion = awaits, err == nil

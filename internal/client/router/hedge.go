@@ -23,7 +23,13 @@ const (
 
 func (l *link) progress() progress {
 	p := progress(l.lastProgress.Load())
-	if p == overloaded && l.held.Load() < leastBacklog && !l.busy.Load() {
+	if l.flooded.Load() && l.timeForEach.Load() > 0 {
+		// To wait until the oldest message was young would be to wait until the node had nothing left to do.
+		if p = min(p, behind); l.expectedWait() > maxExpectedWait {
+			p = overloaded
+		}
+	}
+	if p == overloaded && max(l.held.Load(), l.unread.Load()) < leastBacklog && !l.busy.Load() {
 		return behind
 	}
 	return p
@@ -31,8 +37,8 @@ func (l *link) progress() progress {
 
 // noteRead takes the node's count of the messages that it has read. The caller holds l.mu.
 func (l *link) noteRead(read uint16, now time.Time) {
-	counts := &l.node.router.group.Counts
-	for _, sent := range l.queue.unread[:l.queue.newlyRead(read)] {
+	counts, messages := &l.node.router.group.Counts, l.queue.newlyRead(read)
+	for _, sent := range l.queue.unread[:messages] {
 		counts.Trips.Add(1)
 		counts.TripNanos.Add(uint64(max(now.Sub(sent), 0)))
 	}
@@ -43,6 +49,10 @@ func (l *link) noteRead(read uint16, now time.Time) {
 	}
 	l.lastProgress.Store(int32(p))
 	l.busy.Store(l.queue.isBusy(now))
+	flooded, unread := l.queue.grew && l.queue.isLong(now), l.unread.Add(-int32(l.intake.read(messages)))
+	l.flooded.Store(flooded)
+	queues := unread >= leastBacklog && (flooded || l.queue.lastWait > lateTime)
+	l.timeForEach.Store(int64(l.intake.update(now, queues)))
 	l.setAlarm(now)
 }
 

@@ -56,11 +56,14 @@ type link struct {
 	received atomic.Int64
 	// held counts the pending checks, and lastProgress is a progress. Routing reads both without the lock.
 	held, lastProgress atomic.Int32
+	// unread counts the checks that the node has yet to read, sent or not, and even if they have expired.
+	unread atomic.Int32
 	// streams has an element for each standard stream that is open. It is made as the link is admitted.
 	streams chan struct{}
-	// busy repeats queue.isBusy for routing.
-	busy     atomic.Bool
-	position position
+	// For routing, these repeat queue.isBusy, whether the queue is in an episode in which it has grown, and intake.update.
+	busy, flooded atomic.Bool
+	timeForEach   atomic.Int64
+	position      position
 	// answers belongs to the goroutine that receives, and message to the one that sends.
 	answers []answer
 	message []byte
@@ -80,6 +83,7 @@ type link struct {
 	// answered, unless it is nil, is closed by the node's next message.
 	answered chan struct{}
 	queue    queue
+	intake   intake
 	// alarm rings when a message is late, and again, with confirming set, a little later.
 	alarm      *time.Timer
 	confirming bool
@@ -166,6 +170,9 @@ func (l *link) end() {
 func (l *link) resend(leaves func(*Check) bool) {
 	l.mu.Lock()
 	leaving := l.pending.take(leaves)
+	if len(leaving) > 0 {
+		l.unread.Add(-int32(l.unsent.drop(l.pending.withdraw)))
+	}
 	l.pending.trim()
 	l.mu.Unlock()
 	l.held.Add(-int32(len(leaving)))
@@ -211,7 +218,7 @@ func (l *link) ping(ctx context.Context) bool {
 // watch runs while the node owes anything. A ping tells a node that is gone from one with slow checks.
 func (l *link) watch() {
 	now := time.Now()
-	l.resend(func(k *Check) bool { return now.After(k.Expires) })
+	l.resend(func(k *Check) bool { return now.After(k.deadline()) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	owed := int(l.held.Load()) + l.standard + len(l.queue.unread)

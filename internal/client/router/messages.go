@@ -10,17 +10,6 @@ import (
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
-// outbox holds the queries that a link has yet to send.
-type outbox struct {
-	// batches are the queries of one message each. The last may still grow.
-	batches [][]byte
-	checks  int
-	// begun is when the last batch was, from the group's start.
-	begun time.Duration
-	// spare is the room of a batch that has been sent.
-	spare []byte
-}
-
 // enqueue reports whether the link has taken the check.
 func (l *link) enqueue(k *Check, b *Batch) bool {
 	l.mu.Lock()
@@ -28,9 +17,9 @@ func (l *link) enqueue(k *Check, b *Batch) bool {
 	if l.ended {
 		return false
 	}
-	out := &l.unsent
-	if len(out.batches) == 0 || len(out.batches[len(out.batches)-1]) >= checkstream.BatchBytes {
-		out.batches, out.spare, out.begun = append(out.batches, out.spare[:0]), nil, time.Since(l.node.router.group.started)
+	out, started := &l.unsent, l.node.router.group.started
+	if !out.hasRoom() {
+		out.begin(time.Since(started))
 		l.startWatching()
 		if b != nil {
 			b.links = append(b.links, l)
@@ -39,16 +28,19 @@ func (l *link) enqueue(k *Check, b *Batch) bool {
 		}
 	}
 	l.held.Add(1)
-	last := &out.batches[len(out.batches)-1]
-	*last = checkstream.AppendQuery(*last, &l.pending.add(k, out.begun).Query)
-	out.checks++
+	l.unread.Add(1)
+	q := &l.pending.add(k, out.begun).Query
+	if q.Timeout = 0; l.takesTimeouts { // It is too long if anything, so the node never gives up before the caller.
+		q.Timeout = checkstream.TimeoutOf(k.deadline().Sub(started) - out.begun)
+	}
+	out.add(q)
 	return true
 }
 
 func (l *link) keepSending(stream grpc.ClientStream) {
 	r, timer, pace := l.node.router, time.NewTimer(idlePing), pacer{due: time.Now()}
 	defer timer.Stop()
-	var batches [][]byte
+	var batches []queries
 	// holdBack waits until the next message is due, unless there is no need.
 	holdBack := func() (held bool) {
 		wait := pace.wait(time.Now())
@@ -66,8 +58,8 @@ func (l *link) keepSending(stream grpc.ClientStream) {
 		var now time.Time
 		batches, now = l.takeUnsent(batches)
 		pace.sent(now)
-		for _, queries := range batches {
-			if stream.SendMsg(l.messageOf(queries, now)) != nil {
+		for _, batch := range batches {
+			if stream.SendMsg(l.messageOf(batch.encoded, now)) != nil {
 				return // RecvMsg has the cause.
 			}
 		}
@@ -76,7 +68,7 @@ func (l *link) keepSending(stream grpc.ClientStream) {
 
 // messageOf reuses the last message's memory, which is most of a client's garbage otherwise. gRPC has copied that by the time that
 // SendMsg returns. Only its tracing, or the interceptors and statistics that a caller's options may add, would look at it later.
-func (l *link) messageOf(queries []byte, now time.Time) *wrapperspb.BytesValue {
+func (l *link) messageOf(encoded []byte, now time.Time) *wrapperspb.BytesValue {
 	l.message = l.message[:0]
 	if mayBeKept := grpc.EnableTracing || len(l.node.router.group.config.DialOptions) > 0; mayBeKept {
 		l.message = nil
@@ -84,36 +76,34 @@ func (l *link) messageOf(queries []byte, now time.Time) *wrapperspb.BytesValue {
 	if l.level2 {
 		l.message = checkstream.AppendClock(l.message, l.clockAt(now))
 	}
-	l.message = append(l.message, queries...)
+	l.message = append(l.message, encoded...)
 	return wrapperspb.Bytes(l.message)
 }
 
 // takeUnsent returns the batches to send, in exchange for the last ones, and a time after all their checks began.
 // If there are none, it returns an empty one, which is a ping.
-func (l *link) takeUnsent(sent [][]byte) (batches [][]byte, now time.Time) {
+func (l *link) takeUnsent(sent []queries) (batches []queries, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	select {
 	case <-l.queued: // It was for these.
 	default:
 	}
-	batches, now = l.unsent.batches, time.Now()
+	batches, now = l.unsent.exchange(sent), time.Now()
 	counts := &l.node.router.group.Counts
-	counts.Checks.Add(uint64(l.unsent.checks))
 	counts.Messages.Add(uint64(len(batches)))
-	l.hedgeCredit = min(l.hedgeCredit+l.unsent.checks, maxHedges*hedgeCost)
-	l.unsent = outbox{batches: sent[:0]}
-	if len(sent) > 0 {
-		l.unsent.spare = sent[0]
-	}
-	clear(sent)
 	if len(batches) == 0 {
-		batches = append(batches, nil)
+		batches = append(batches, queries{})
 	}
-	for _, queries := range batches {
-		counts.Bytes.Add(uint64(len(queries)))
+	for _, batch := range batches {
+		counts.Checks.Add(uint64(batch.count))
+		counts.Bytes.Add(uint64(len(batch.encoded)))
+		l.hedgeCredit = min(l.hedgeCredit+batch.count, maxHedges*hedgeCost)
 		if l.level2 {
 			l.queue.sent(now)
+			l.intake.sent(batch.count)
+		} else {
+			l.unread.Add(-int32(batch.count))
 		}
 	}
 	if len(l.queue.unread) == len(batches) {

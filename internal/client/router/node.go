@@ -34,6 +34,8 @@ type node struct {
 	link atomic.Pointer[link] // the newest, which may have ended
 	// distance is the shortest time.Duration that a round trip has taken, or zero before the first.
 	distance atomic.Int64
+	// overloadedAt is when it last refused a check for that reason, from the group's start, or zero.
+	overloadedAt atomic.Int64
 
 	speedMu sync.Mutex // guards speed
 	speed   speed

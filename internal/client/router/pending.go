@@ -77,6 +77,15 @@ func (p *pending) answered(id uint64) (w waiter) {
 	return w
 }
 
+// withdraw frees the ID of a query that the node has not been sent, if its check has left the link, and reports whether it has.
+func (p *pending) withdraw(id uint64) bool {
+	hasLeft := p.waiters[id].receiver == nil
+	if hasLeft {
+		p.answered(id)
+	}
+	return hasLeft
+}
+
 // all yields the checks that the link still holds.
 func (p *pending) all() iter.Seq2[int, *Check] {
 	return func(yield func(int, *Check) bool) {

@@ -43,6 +43,14 @@ func Unavailable(format string, args ...any) *Error {
 	return New(codes.Unavailable, "", format, args...)
 }
 
+// Overloaded is the reason of a refusal for want of time or memory. Trying every other node would only multiply a flood.
+const Overloaded = "OVERLOADED"
+
+// Overload returns such a refusal.
+func Overload(format string, args ...any) *Error {
+	return New(codes.Unavailable, Overloaded, format, args...)
+}
+
 // With adds one item of metadata and returns the error.
 func (e *Error) With(key, value string) *Error {
 	if e.Metadata == nil {

@@ -57,6 +57,8 @@ type Query struct {
 	Context string
 	// WantsSlot asks where the resource is kept, so that its later checks can go straight to its owner.
 	WantsSlot bool
+	// Timeout must be zero unless the node has set TimeoutsHeader.
+	Timeout Timeout
 }
 
 // Clone returns a query that shares no memory with this one.
@@ -71,8 +73,10 @@ func (q *Query) Clone() *Query {
 const (
 	fullyConsistent = 1 << iota
 	wantsSlot
-	hasMetadata = 0x40
-	hasSlot     = 0x80
+	// timeoutShift is where a query's Timeout begins, in the same byte.
+	timeoutShift = 2
+	hasMetadata  = 0x40
+	hasSlot      = 0x80
 )
 
 func flag(set bool, value byte) byte {
@@ -84,7 +88,7 @@ func flag(set bool, value byte) byte {
 
 // AppendQuery appends a query to a client's message.
 func AppendQuery(b []byte, q *Query) []byte {
-	flags := flag(q.FullyConsistent, fullyConsistent) | flag(q.WantsSlot, wantsSlot)
+	flags := flag(q.FullyConsistent, fullyConsistent) | flag(q.WantsSlot, wantsSlot) | byte(q.Timeout)<<timeoutShift
 	b = tuple.AppendKey(append(binary.AppendUvarint(b, q.ID), flags), q.Key)
 	return tuple.AppendString(tuple.AppendString(b, q.Token), q.Context)
 }
@@ -106,9 +110,10 @@ func (q *Query) read(d *tuple.Decoder) bool {
 	q.ID = d.Uvarint()
 	flags := d.Byte()
 	q.FullyConsistent, q.WantsSlot = flags&fullyConsistent != 0, flags&wantsSlot != 0
+	q.Timeout = Timeout(flags >> timeoutShift)
 	d.KeyInto(&q.Key)
 	q.Token, q.Context = d.Text(), d.Text()
-	return d.Err() == nil && flags&^(fullyConsistent|wantsSlot) == 0
+	return d.Err() == nil
 }
 
 // Outcome says which fields of a Reply are set.

@@ -42,6 +42,8 @@ const (
 	StoppingHeader = "pemba-stopping"
 	// LevelHeader is "2" from a client that speaks that level of the stream, and from a node that agrees to.
 	LevelHeader = "pemba-stream-level"
+	// TimeoutsHeader is set by a node that takes a query's timeout. Any other would end the stream at one.
+	TimeoutsHeader = "pemba-stream-timeouts"
 	// ClockHeader is the node's Clock at the greeting. On a standard call, it is what the client expects that to show.
 	ClockHeader = "pemba-clock"
 	// CatchUpHeader asks a node to greet only once it holds every write that has been acknowledged.

@@ -82,6 +82,6 @@ type Outcome struct {
 type Receiver interface {
 	// Checked is called once for each Batch.Start, perhaps before it returns. It must not block.
 	Checked(tag int, o Outcome)
-	// Context ends when the outcome is no longer wanted. It is called only for a check that takes long, before Checked.
-	Context() context.Context
+	// Context ends when an outcome is no longer wanted. It is called only for a check that takes long, before Checked.
+	Context(tag int) context.Context
 }

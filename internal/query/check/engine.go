@@ -252,7 +252,7 @@ type collector struct {
 	done     chan int
 }
 
-func (c *collector) Context() context.Context { return c.ctx }
+func (c *collector) Context(int) context.Context { return c.ctx }
 
 func (c *collector) Checked(tag int, o Outcome) {
 	c.outcomes[tag] = o

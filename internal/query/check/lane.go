@@ -71,7 +71,7 @@ func (l *lane) enter(now time.Duration, paced bool) error {
 	return nil
 }
 
-var errOverloaded error = fault.Unavailable("this node is overloaded: too many checks from this client are waiting; try another")
+var errOverloaded error = fault.Overload("this node is overloaded: too many checks from this client are waiting; try another")
 
 func (l *lane) leave(entered, now time.Duration, answered bool) {
 	if l.waiting.Add(-1) > crowd/2 && answered && now-entered < patience {

@@ -23,7 +23,7 @@ import (
 
 type outcomeChannel chan check.Outcome
 
-func (outcomeChannel) Context() context.Context { return context.Background() }
+func (outcomeChannel) Context(int) context.Context { return context.Background() }
 
 func (c outcomeChannel) Checked(_ int, o check.Outcome) { c <- o }
 

@@ -258,7 +258,7 @@ func (t *task) overdue(now time.Duration) error {
 
 func (t *task) context() context.Context {
 	if t.ctx == nil {
-		t.ctx = t.receiver.Context()
+		t.ctx = t.receiver.Context(t.tag)
 	}
 	return t.ctx
 }

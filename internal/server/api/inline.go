@@ -133,7 +133,7 @@ func (c *inlineCall) checkAtNewSnapshot(ctx context.Context) (err error) {
 	return err
 }
 
-func (c *inlineCall) Context() context.Context { return c.port.Context() }
+func (c *inlineCall) Context(int) context.Context { return c.port.Context() }
 
 func (c *inlineCall) Checked(i int, o check.Outcome) {
 	c.outcomes[i] = o

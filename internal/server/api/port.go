@@ -40,8 +40,9 @@ func (s *Server) Port(web http.Handler, secure *tls.Config, reserve front.Reserv
 		Warming: func() bool {
 			return s.shunsClients() || (s.HasPeers && time.Since(opened) < warmingTime && s.Checker.Starting())
 		},
-		SentAgo: s.gate.node.sentAgo,
-		Reserve: reserve,
+		Overloaded: s.gate.overloaded,
+		SentAgo:    s.gate.node.sentAgo,
+		Reserve:    reserve,
 	})
 	s.Register(port)
 	for _, name := range []string{v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName} {

@@ -162,9 +162,9 @@ func (c *checkStream) serveInline(encoded string, batch front.Batch) (checks int
 // its disk or its peers would only lengthen their queue. Its client sees what is unread, and refuses more at no cost to it.
 func (c *checkStream) isFull() bool {
 	open := c.replies.unsent() - int(c.waiting.Load())
-	if open >= leastStreamChecks && c.Replica.Store().Governor().Saturated() {
+	if open >= leastStreamChecks && c.overloaded(c.client, false) {
 		// Long passes give way to other checks, so those must not wait for them to end.
-		if crowds, longPasses := c.Checker.Backlog(c.client); crowds && open-longPasses >= leastStreamChecks {
+		if _, longPasses := c.Checker.Backlog(c.client); open-longPasses >= leastStreamChecks {
 			c.replies.busy.Store(true)
 			return true
 		}

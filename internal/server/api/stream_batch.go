@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,9 @@ type streamBatch struct {
 	prompt []promptAnswer
 	// users counts the queries that have no reply yet, and whoever read the batch until it has started them all.
 	users atomic.Int32
+
+	mu    sync.Mutex // Guards stops, which end the contexts of the queries that have taken long.
+	stops []context.CancelFunc
 }
 
 type promptAnswer struct {
@@ -46,8 +50,11 @@ var idleBatches sized.Pool[streamBatch]
 // release recycles the batch once its last user is done. No check keeps a name beyond its outcome.
 func (b *streamBatch) release() {
 	if b.users.Add(-1) == 0 {
+		for _, stop := range b.stops {
+			stop()
+		}
 		b.message.Release()
-		b.checkStream, b.key, b.queries, b.prompt = nil, nil, b.queries[:0], b.prompt[:0]
+		b.checkStream, b.key, b.stops, b.queries, b.prompt = nil, nil, nil, b.queries[:0], b.prompt[:0]
 		idleBatches.Put(b, b.message.Len())
 	}
 }
@@ -154,8 +161,21 @@ func (b *streamBatch) refuse(q *checkstream.Query, err error) {
 	b.release()
 }
 
-// Context is the stream's: a query has no deadline of its own.
-func (b *streamBatch) Context() context.Context { return b.ctx }
+// Context ends with the stream, or at a query's deadline.
+func (b *streamBatch) Context(i int) context.Context {
+	ctx, stop := b.contextOf(&b.queries[i])
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.stops = append(b.stops, stop)
+	return ctx
+}
+
+func (b *streamBatch) contextOf(q *checkstream.Query) (context.Context, context.CancelFunc) {
+	if q.Timeout == 0 {
+		return b.ctx, func() {}
+	}
+	return context.WithDeadline(b.ctx, b.arrived.Add(q.Timeout.Duration()))
+}
 
 // Checked takes the outcome of a query.
 func (b *streamBatch) Checked(i int, o check.Outcome) {
@@ -200,13 +220,15 @@ func (b *streamBatch) checkSlowly(q *checkstream.Query, spared bool) {
 		b.answer(q, response.GetPermissionship(), missing, response.GetCheckedAt().GetToken(), err)
 	}()
 	defer fault.Contain(&err)
+	ctx, stop := b.contextOf(q)
+	defer stop()
 	request := &v1.CheckPermissionRequest{Resource: wire.Object(q.Resource), Permission: q.Relation, Subject: wire.Subject(q.Subject)}
 	if q.Token != "" {
 		request.Consistency = wire.AtLeast(&v1.ZedToken{Token: q.Token})
 	}
 	if q.FullyConsistent {
 		if q.Token != "" {
-			if _, err = b.snapshot(b.ctx, request.GetConsistency()); err != nil { // The newest snapshot lacks a write that was lost.
+			if _, err = b.snapshot(ctx, request.GetConsistency()); err != nil { // The newest snapshot lacks a write that was lost.
 				return
 			}
 		}
@@ -214,7 +236,7 @@ func (b *streamBatch) checkSlowly(q *checkstream.Query, spared bool) {
 	}
 	request.Context, err = tuple.DecodeContext(q.Context)
 	if err = invalid(err); err == nil {
-		response, err = b.CheckPermission(b.ctx, request)
+		response, err = b.CheckPermission(ctx, request)
 	}
 }
 

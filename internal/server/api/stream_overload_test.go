@@ -2,18 +2,26 @@ package api_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/listing"
+	"quillhouse.example/pemba/internal/protocol/wire"
+	"quillhouse.example/pemba/internal/server/auth"
+	"quillhouse.example/pemba/internal/server/node"
 )
 
 // checksOwnedBy returns checks of so many documents that a node holds.
@@ -35,13 +43,19 @@ func TestASlowPeerAloneLeavesNoStreamUnread(t *testing.T) { queueForASlowPeer(t,
 func queueForASlowPeer(t *testing.T, isSaturated bool) {
 	testcluster.SkipOnRealClock(t)
 	processors := new(testcluster.Processors)
-	options := testcluster.Options{Nodes: 2, Cells: 1, Configure: processors.Configure}
+	keys := filepath.Join(t.TempDir(), "keys")
+	must.Do(os.WriteFile(keys, []byte("other read-only the-secret-of-another\n"), 0o600))
+	options := testcluster.Options{Nodes: 2, Cells: 1, Configure: func(c *node.Config) {
+		processors.Configure(c)
+		c.Keys = must.Get(auth.NewKeyring(testcluster.Key, keys))
+	}}
 	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 		asker, peer := cluster.Nodes[0], cluster.Nodes[1]
+		otherKey := testcluster.Connect(t, asker.API, "the-secret-of-another", grpc.WithContextDialer(asker.Dial))
 		near := checksOwnedBy(asker, 1)
 		keepChecking := func(lasting time.Duration) {
 			for range lasting / (5 * time.Millisecond) {
-				c.MustAllow(nil, near[0].String())
+				otherKey.MustAllow(nil, near[0].String())
 				time.Sleep(5 * time.Millisecond)
 			}
 		}
@@ -64,10 +78,26 @@ func queueForASlowPeer(t *testing.T, isSaturated bool) {
 		if keepChecking(200 * time.Millisecond); isAnswered.Load() == isSaturated {
 			t.Errorf("saturated: %v, and the last message was read: %v", isSaturated, isAnswered.Load())
 		}
+		wantVerdict(t, c, near[0], isSaturated)
 		processors.UsedUp.Store(false)
 		if keepChecking(500 * time.Millisecond); !isAnswered.Load() {
 			t.Error("the stream still waits for the slow peer, although the node has time")
 		}
+		wantVerdict(t, c, near[0], false)
 		cluster.Network.Delay(peer.Name, asker.Name, 0)
 	})
+}
+
+// wantVerdict makes a check as a call that the port would answer itself, and as one that has a handler.
+func wantVerdict(t *testing.T, c *testcluster.Client, k tuple.Key, overloaded bool) {
+	t.Helper()
+	_, inlineErr := c.CheckPermission(t.Context(), checkRequest(nil, k.String()))
+	_, handlerErr := listing.NewListServiceClient(c.Conn).Filter(t.Context(), &listing.FilterRequest{
+		ResourceObjectType: k.Resource.Type, Permission: k.Relation, Subject: wire.Subject(k.Subject), Ids: []string{k.Resource.ID},
+	})
+	for _, err := range []error{inlineErr, handlerErr} {
+		if isRefused := status.Code(err) == codes.Unavailable; isRefused != overloaded || (err != nil && !isRefused) {
+			t.Errorf("overloaded: %v, and a call under the stream's key gave %v", overloaded, err)
+		}
+	}
 }
