@@ -46,7 +46,7 @@ const numberingTime = 3 * time.Second
 // tally is a check.Receiver.
 type tally struct{ allowed, failed atomic.Int64 }
 
-func (*tally) Context() context.Context { return context.Background() }
+func (*tally) Context(int) context.Context { return context.Background() }
 
 func (t *tally) Checked(_ int, o check.Outcome) {
 	if o.Err != nil {

@@ -1,6 +1,7 @@
 package simulated
 
 import (
+	"context"
 	"sync"
 	"testing"
 
@@ -21,6 +22,8 @@ func (o *batchOutcomes) Checked(tag int, outcome check.Outcome) {
 	o.byTag[tag] = outcome
 	o.pending.Done()
 }
+
+func (o *batchOutcomes) Context(int) context.Context { return o.T.Context() }
 
 // compareInOneBatch gives each of many checks one of the snapshots, and returns the most rounds that one took.
 func (m *meshed) compareInOneBatch(snapshots ...*replica.Snapshot) (rounds int) {
