@@ -112,8 +112,6 @@ type Evaluator struct {
 	fanLinks int
 	// allNumbered is set if no subject is read from its list.
 	allNumbered bool
-	// overlays is loaded before the subjects' entries, so those have the links of any overlay that has gone.
-	overlays *skeleton.Overlays
 
 	refs []list.Ref
 	// subjects holds the numbered ones, and named the other objects that the checks and their lists name.
@@ -267,7 +265,6 @@ func (e *Evaluator) findNames() {
 	e.live = slices.DeleteFunc(e.live, func(c *checking) bool { return c.done })
 	e.burst = g.AppendCells(e.burst, e.named).Start()
 	g.Confirm(e.subjects)
-	e.overlays = g.Overlays()
 	for _, c := range e.live {
 		if s := &c.subject; s.Numbered {
 			s.Words, s.At = e.Entry(e.subjects[c.subjectName].Vertex, skeleton.Member)
@@ -292,7 +289,7 @@ func (e *Evaluator) readSubjects() {
 	e.filters, e.subjectEdits = e.filters[:0], e.subjectEdits[:0]
 	for _, c := range e.live {
 		s := &c.subject
-		if s.Numbered && !e.readSubjectLinks(s, e.subjects[c.subjectName].Vertex) {
+		if s.Numbered && !e.readSubjectLinks(s) {
 			e.readSubjectList(c)
 		}
 		s.FillFilter(e.Graph, &e.filters)
@@ -304,11 +301,7 @@ func (e *Evaluator) readSubjects() {
 }
 
 // readSubjectLinks reports false if they would take too long to put together.
-func (e *Evaluator) readSubjectLinks(s *skeleton.Subject, v skeleton.Vertex) (ok bool) {
-	if e.overlays != nil && e.overlays.Count(v) > 0 {
-		s.Links, ok = e.MemberLinks(&e.kept, v)
-		return ok
-	}
+func (e *Evaluator) readSubjectLinks(s *skeleton.Subject) bool {
 	if s.At.IsShort() && !s.At.IsInline() {
 		s.Links.Plain = s.At.StoredEdges(s.Words)
 		return true
@@ -379,6 +372,6 @@ func (e *Evaluator) end() {
 	clear(e.payloads)
 	clear(e.subjectEdits)
 	e.kept.Reset()
-	e.inputs, e.solver, e.overlays, e.payloads = nil, nil, nil, e.payloads[:0]
+	e.inputs, e.solver, e.payloads = nil, nil, e.payloads[:0]
 	e.narrowed = nil
 }

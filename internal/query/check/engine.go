@@ -167,7 +167,7 @@ func (e *Engine) Snapshot(head *replica.Snapshot, token tuple.Revision) *replica
 	if mayServe(s) && e.Replica.Store().Governor().Busy() {
 		chosen = s
 	}
-	if i := e.trailing.spreading.Load(); i != nil && i.revision <= chosen.Revision && mayServe(i.before) {
+	if i := e.trailing.spreading.Load(); i != nil && i.revision <= chosen.Revision && mayServe(i.before) && !e.skeleton.HasForgotten(i.before) {
 		chosen = i.before
 	}
 	return chosen

@@ -93,8 +93,6 @@ func (t *task) goOn(c *batch.Check, u *turn) {
 	switch {
 	case c.Verdict != batch.Undecided:
 		t.finish(Outcome{Result: Result{Answer: answerOfBatch(c.Verdict), Rounds: t.rounds}})
-	case t.engine.skeleton.IsCommitting() && t.isAheadOfSkeleton():
-		t.goLong() // It waits for the skeleton, which needs only the processor. A walk would put that off, and so bring more walks.
 	case c.LacksResource && c.Permission.Type.Starts(): // A pass could learn nothing but that.
 		wants := append(make([]eval.Want, 0, 2), eval.Want{Name: list.Name{Side: list.Resource, Type: c.Permission.Type, ID: c.Resource}})
 		if c.LacksSubject {

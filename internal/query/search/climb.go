@@ -89,7 +89,6 @@ func (r *Reader) goOn(c *climb, links int) bool {
 	if c.credit += links; !c.begun {
 		r.beginClimb(c)
 	}
-	overlays := r.Graph.Overlays() // It is loaded before the entries, so those have the links of any overlay that has gone.
 	for c.left < len(c.sets) {
 		some := c.sets[c.left:min(c.left+skeleton.Overlap, len(c.sets))]
 		var nesting, members loadedSets
@@ -98,8 +97,7 @@ func (r *Reader) goOn(c *climb, links int) bool {
 		}
 		for i, s := range some {
 			weight := r.climbWeight(c, s, skeleton.Up, nesting[i]) + r.climbWeight(c, s, skeleton.Member, members[i])
-			isOverlaid := c.scope != groupScope && overlays.Count(s.Vertex) > 0 // That lasts for seconds after a large import.
-			if isOverlaid || weight > c.credit || !r.spend(weight) {
+			if weight > c.credit || !r.spend(weight) {
 				return false
 			}
 			r.climbFrom(c, s, skeleton.Up, nesting[i])

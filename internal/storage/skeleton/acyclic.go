@@ -94,7 +94,7 @@ func (a *acyclicClimb) level(v Vertex, depth int) (level uint16, ok bool) {
 		}
 	}
 	a.eachEverPinned(v, Up, addParent)
-	a.eachComing(v, Up, addParent)
+	a.coming.eachTarget(a.Graph, v, Up, addParent)
 	for _, parent := range a.parents[start:] {
 		above, ok := a.level(parent, depth+1)
 		if !ok {

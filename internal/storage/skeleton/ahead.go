@@ -8,18 +8,14 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/branchless"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/store"
 )
 
-const (
-	// editBytes is what an edit takes, with its chain and without the text of a condition.
-	editBytes = (editHeader+linkHeader)*wordBytes + chainBytes
-	// A commit yields after each turnLinks edits, which take some 4 ms. On a node that has one thread and no time to spare,
-	// each yield can cost it 10 ms, while checks with fresh tokens do without the skeleton.
-	turnLinks = 1 << 15
-)
+// editBytes is what an edit takes, with its chain and without the text of a condition.
+const editBytes = (editHeader+linkHeader)*wordBytes + chainBytes
 
 // ahead is the links of an import that has yet to be committed. Its objects have numbers, and no reader can see the rest.
 //
@@ -29,20 +25,20 @@ type ahead struct {
 	parts []store.ImportID
 	// read has the tracks that the links are for.
 	read *read
-	// ready is closed once the links are whole and sorted, or err is set.
+	// ready is closed once the links are whole, sorted and labelled, or err is set.
 	ready chan struct{}
 	err   error
 
-	mu    sync.Mutex // Guards links until it is ready.
-	links stagedLinks
+	mu       sync.Mutex // Guards links, until they have moved to the overlays.
+	links    stagedLinks
+	overlays [parts]*overlay
+	// guardedNestings holds those that have payloads, until they are too many. Each may replace a plain one that a hub relies on.
+	guardedNestings []nesting
 
-	// The follower's lock guards these. sizeBytes is its part of the graph's.
-	sizeBytes int
-	// counts has its links, and recordBytes about what they will add to records.
-	counts, recordBytes [directions]int
+	// The follower's lock guards these. counts has its links, and recordBytes about what they will add to records.
+	counts, recordBytes [parts]int
+	relationships       int
 	expires             time.Time
-	// isLabelled is set once the labels allow for its nesting. Later relabellings then do too.
-	isLabelled bool
 }
 
 // ReadAhead reads the links of an import that is staged in some parts, so that its commit costs checks next to nothing.
@@ -84,12 +80,15 @@ func (f *follower) findAhead(parts []store.ImportID) *ahead {
 	return nil
 }
 
-func (f *follower) beginAhead(parts []store.ImportID) *ahead {
+func (f *follower) beginAhead(ids []store.ImportID) *ahead {
 	var wanted []wantedLinks
 	for _, k := range f.through.Plan.Kinds {
 		wanted = append(wanted, wantedLinks{k, allDirections})
 	}
-	a := &ahead{parts: parts, read: f.newRead(f.ticket(&f.premises.part[innerPart]), f.through.Revision, wanted), ready: make(chan struct{})}
+	a := &ahead{parts: ids, read: f.newRead(f.ticket(&f.premises.part[innerPart]), f.through.Revision, wanted), ready: make(chan struct{})}
+	for p := range parts {
+		a.overlays[p] = &overlay{follower: f, part: p}
+	}
 	f.aheads = append(f.aheads, a)
 	return a
 }
@@ -101,7 +100,13 @@ func (f *follower) loadAhead(a *ahead) error {
 			return err
 		}
 	}
-	a.links.sort(f.keeper.config.Pacer())
+	pace := f.keeper.config.Pacer()
+	a.links.sort(pace)
+	for p, o := range a.overlays {
+		o.links = a.links.takePart(part(p))
+		o.index(pace)
+	}
+	a.links = nil
 	return f.labelAhead(a)
 }
 
@@ -112,7 +117,7 @@ func (f *follower) addAhead(a *ahead, edges []list.Edge) error {
 		return err
 	}
 	err = f.install(a.read.ticket, func() error {
-		if f.resizeAhead(a, a.sizeBytes+a.count(edges)); !f.hasRoomAhead() {
+		if a.count(edges); !f.hasRoomAhead() {
 			return errFull
 		}
 		return nil
@@ -126,19 +131,23 @@ func (f *follower) addAhead(a *ahead, edges []list.Edge) error {
 	return nil
 }
 
-// count notes the links of some more relationships, and returns about what they take.
-func (a *ahead) count(edges []list.Edge) (sizeBytes int) {
+// count is the writer's. It notes the links of some more relationships, and about what they take.
+func (a *ahead) count(edges []list.Edge) {
+	var addedBytes [parts]int
 	for i := range edges {
 		kept := a.read.lanes[edges[i].Kind].kept
 		for d := range directions {
-			if kept.Has(d) {
-				a.counts[d]++
-				a.recordBytes[d] += recordBytes(edges[i].Payload)
-				sizeBytes += stagedBytes(edges[i].Payload)
+			if p := partOf(d); kept.Has(d) {
+				a.counts[p]++
+				a.relationships += int(branchless.Bit(d != Up))
+				a.recordBytes[p] += recordBytes(edges[i].Payload)
+				addedBytes[p] += stagedBytes(edges[i].Payload)
 			}
 		}
 	}
-	return sizeBytes
+	for p, o := range a.overlays {
+		o.resize(o.sizeBytes + addedBytes[p])
+	}
 }
 
 // recordBytes returns about what a link adds to a record.
@@ -150,7 +159,7 @@ func recordBytes(p tuple.Payload) int {
 }
 
 // editsBytes allows for the records too, since a slab of edits is freed only when all of them have been folded.
-func (a *ahead) editsBytes(d Direction) int { return a.counts[d]*editBytes + 2*a.recordBytes[d] }
+func (a *ahead) editsBytes(p part) int { return a.counts[p]*editBytes + 2*a.recordBytes[p] }
 
 // stagedBytes allows for the slack of slices that double, and for the map of the links that have payloads.
 func stagedBytes(p tuple.Payload) int {
@@ -172,7 +181,11 @@ func (f *follower) endAhead(a *ahead, keptFor time.Duration) {
 	close(a.ready)
 }
 
-func (a *ahead) hasLinks() bool { return a.sizeBytes > 0 }
+func (a *ahead) sizeBytes() int {
+	return a.overlays[innerPart].sizeBytes + a.overlays[subjectPart].sizeBytes
+}
+
+func (a *ahead) hasLinks() bool { return a.sizeBytes() > 0 }
 
 func (a *ahead) isReady() bool {
 	select {
@@ -193,24 +206,24 @@ func (f *follower) hasRoomAhead() bool {
 	return int(f.keeper.sizeBytes.Load()) <= maxBytes
 }
 
-func (f *follower) resizeAhead(a *ahead, sizeBytes int) {
-	f.graph.Bytes += sizeBytes - a.sizeBytes
-	a.sizeBytes = sizeBytes
-	f.reserve(f.graph.Bytes)
-}
-
 // dropAhead gives up its links. The numbers that only those needed stay, and count as garbage.
 func (f *follower) dropAhead(a *ahead) {
+	f.forgetAhead(a)
+	for _, o := range a.overlays {
+		o.drop()
+	}
+}
+
+func (f *follower) forgetAhead(a *ahead) {
 	a.read.cancel()
 	f.aheads = slices.DeleteFunc(f.aheads, func(other *ahead) bool { return other == a })
-	f.resizeAhead(a, 0)
 }
 
 // weighAheads drops those whose imports have been abandoned, and all of them if the graph needs their room.
 func (f *follower) weighAheads() {
 	for _, a := range slices.Clone(f.aheads) {
 		if isAbandoned := a.isReady() && time.Now().After(a.expires); isAbandoned || !f.hasRoomAhead() {
-			f.graph.Lost += 2 * (a.counts[Down] + a.counts[Member])
+			f.graph.Lost += 2 * a.relationships
 			f.dropAhead(a)
 		}
 	}
@@ -222,76 +235,59 @@ func (f *follower) takeAhead(parts []store.ImportID) *ahead {
 	if a == nil {
 		return nil
 	}
-	sizeBytes := a.sizeBytes
-	if f.dropAhead(a); !a.isReady() || !f.tracks.hasAll(a.read.tracks) {
+	if !a.isReady() || !f.tracks.hasAll(a.read.tracks) {
+		f.dropAhead(a)
 		return nil
 	}
-	f.resizeAhead(a, sizeBytes)
+	f.forgetAhead(a)
 	return a
 }
 
-// applyAhead is applyImport for links that are at hand. Tracks that have begun since they were read lack theirs.
-func (f *follower) applyAhead(a *ahead, rows *imported, revision tuple.Revision) (unread []wantedLinks, _ error) {
-	var edited DirectionSet
-	err := f.write(func() {
-		spareBytes := f.keeper.config.MaxBytes - int(f.keeper.sizeBytes.Load())
-		if inner := a.editsBytes(Down) + a.editsBytes(Up); inner == 0 || (inner <= spareBytes && len(f.reads[innerPart]) == 0) {
-			edited, spareBytes = edited.with(Down).with(Up), spareBytes-inner
+// commitAhead is applyImport for links that are at hand, and is the writer's. Its time does not
+// depend on their number. Tracks that have begun since they were read lack theirs.
+func (f *follower) commitAhead(a *ahead, rows *imported, revision tuple.Revision) (unread []wantedLinks) {
+	var listed DirectionSet
+	maxBytes := f.keeper.config.MaxBytes
+	spareBytes, grownBytes := maxBytes-int(f.keeper.sizeBytes.Load()), f.graph.Bytes
+	for p := range parts {
+		o := a.overlays[p]
+		hasRoom := grownBytes+a.recordBytes[p] <= withSlack(maxBytes) // An overlay stays until all of it has been applied.
+		switch {
+		case a.counts[p] == 0:
+			listed |= p.directions()
+		case hasRoom && (p == innerPart || f.keepsSubjects):
+			if o.asEdits = !rows.large && o.longestRun <= sliceLinks && a.editsBytes(p) <= spareBytes; o.asEdits {
+				spareBytes -= a.editsBytes(p)
+			}
+			o.list(revision)
+			listed, grownBytes = listed|p.directions(), grownBytes+a.recordBytes[p]
+		default:
+			grownBytes -= o.sizeBytes
+			o.drop()
 		}
-		if a.counts[Member] == 0 || (a.editsBytes(Member) <= spareBytes && !rows.large) {
-			edited = edited.with(Member)
-		}
-		f.graph.importing, f.lastImport = true, revision
-	})
-	if err == nil {
-		err = f.editAhead(a, edited, revision)
 	}
-	if err == nil {
-		err = f.labelImport()
+	if listed.Has(Up) {
+		f.cutAll(a.guardedNestings, revision)
 	}
-	if err != nil {
-		return nil, err
-	}
-	err = f.locked(func() error {
-		// An overlay stays until all of it has been written.
-		hasRoom := f.graph.Bytes+a.recordBytes[Member] <= withSlack(f.keeper.config.MaxBytes)
-		if !edited.Has(Member) && f.keepsSubjects && hasRoom {
-			f.overlay(a, revision)
-			edited = edited.with(Member)
-		} else {
-			f.resizeAhead(a, 0)
-		}
-		unread = f.tracks.lacking(rows.kinds, a.read.tracks, edited)
-		f.keeper.readAhead.Add(1)
-		return f.checkSize()
-	})
+	f.lastImport = revision
+	f.keeper.readAhead.Add(1)
 	if rows.large {
-		f.keeper.config.Logger.Info("the skeleton has applied an import that it read ahead", "ahead", rows.at.Sub(a.read.since), "took", time.Since(rows.at))
+		f.keeper.config.Logger.Info("the skeleton has committed an import that it read ahead", "ahead", rows.at.Sub(a.read.since), "took", time.Since(rows.at))
 	}
-	return unread, err
+	return f.tracks.lacking(rows.kinds, a.read.tracks, listed)
 }
 
-// editAhead makes edits of the links in some directions, and lets other writers in between.
-func (f *follower) editAhead(a *ahead, in DirectionSet, revision tuple.Revision) error {
-	links := 0
-	for i, block := range a.links {
-		for d := range directions {
-			if block == nil || !in.Has(d) || block[d].isEmpty() {
-				continue
-			}
-			err := f.write(func() {
-				if d != Member || f.keepsSubjects { // They may have been shed, but cannot be taken in again yet.
-					block[d].each(Vertex(i*BlockSize), func(from Vertex, link Link) { f.graph.change(from, d, Edit{Link: link}, revision) })
-				}
-			})
-			if err != nil {
-				return err
-			}
-			if links += len(block[d].plain) + len(block[d].guarded); links > turnLinks {
-				links = 0
-				f.keeper.yield()
-			}
+// cutAll tells the hubs of an import's nestings that have payloads. If those are many, it ends the hubs.
+func (f *follower) cutAll(nestings []nesting, revision tuple.Revision) {
+	g := f.graph
+	if len(nestings)*(1+len(g.hubs.all)) > sliceLinks {
+		f.premises.layout.void()
+		for _, h := range g.hubs.all {
+			h.live.Store(0)
 		}
+		return
 	}
-	return nil
+	for _, n := range nestings {
+		g.cutNesting(n, revision, false)
+	}
 }

@@ -215,6 +215,9 @@ func TestReadersAreRightWhileSubjectsThatHaveOverlaysAreShed(t *testing.T) {
 		if view := w.View(imported.Snapshot); !view.IsOverlaid(view.Find(w.cluster.Of(query(bobViews).Subject.Object))) {
 			t.Fatal("the import is no overlay")
 		}
+		// The first reader of an imported link needs the lock, which is held here. Bob's own stay unapplied.
+		w.expect(imported, "doc:plan#view@user:1", "yes", true)
+		w.expect(imported, "doc:plan#view@user:nobody", "no", true)
 		var answers []string
 		w.onReserve.Store(new(func() {
 			answers = append(answers, w.evaluate(&w.pass, source{imported, new(int)}, query(bobViews), 1<<20))
@@ -311,8 +314,8 @@ func TestSubjectsListsStaySparedWhileAnImportIsReadAfterItsCommit(t *testing.T) 
 	})
 }
 
-// The first import joins two hierarchies that the labels tell apart. Its read ends while the second is being made.
-func TestAnImportThatIsReadLateIsLabelledWhileTheNextIsMade(t *testing.T) {
+// The first import joins two hierarchies that the labels tell apart. Its read ends while the second is an overlay.
+func TestAnImportThatIsReadLateIsLabelledWhileTheNextWaits(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
 		rows := []string{"group:low40#member@user:eve"}
 		for i := range 40 {
@@ -327,46 +330,10 @@ func TestAnImportThatIsReadLateIsLabelledWhileTheNextIsMade(t *testing.T) {
 		for i := range 40_000 {
 			rows = append(rows, fmt.Sprintf("group:%d#member@user:%d", i%200, i/200))
 		}
-		var paused atomic.Bool
-		synctest.Wait()
-		w.PauseFloodsWith(func() {
-			if w.IsImporting() && !paused.Swap(true) {
-				w.stallImports.Store(false)
-				time.Sleep(time.Second)
-			}
-		})
-		w.commitStaged(w.announce(testcluster.Touch(rows...)), asSmall)
-		if time.Sleep(time.Second / 4); !w.IsImporting() {
-			t.Fatal("the second import is not being made")
-		}
-		w.expect(joined, "group:high0#member@user:eve", "yes", true)
-	})
-}
-
-// Checks that are ahead of the skeleton then wait for it, which they must not do for an import that it has yet to read.
-func TestASkeletonIsCommittingOnlyWhileItHasAnImportsLinksAtHand(t *testing.T) {
-	inOffice(t, roomy, func(w *world) {
-		settle()
-		synctest.Wait()
-		var paused atomic.Bool
-		w.PauseFloodsWith(func() {
-			if w.IsImporting() && !paused.Swap(true) {
-				time.Sleep(time.Second)
-			}
-		})
-		read, unread := w.announce(newcomers(40_000)), w.stage(testcluster.Touch("group:staff#member@group:late#member"))
-		w.stallImports.Store(true)
-		w.commitStaged(read, asSmall)
-		last := w.commitStaged(unread, asSmall)
-		for _, want := range []bool{true, false} {
-			if time.Sleep(3 * time.Second / 4); w.IsCommitting() != want || w.Newest().Revision >= last.Revision {
-				t.Errorf("at revision %d of %d, the skeleton is committing: %v", w.Newest().Revision, last.Revision, !want)
-			}
-		}
+		w.commitStaged(w.announce(testcluster.Touch(append(rows, "group:low0#member@group:0#member")...)), asSmall)
 		w.stallImports.Store(false)
-		w.commitStaged(w.announce(newcomers(10)), asSmall)
-		if settle(); w.IsCommitting() {
-			t.Error("the skeleton has caught up, and is still committing")
-		}
+		time.Sleep(time.Second / 4)
+		w.expect(w.head, "group:high0#member@user:199", "yes", true)
+		w.expect(joined, "group:high0#member@user:eve", "yes", true)
 	})
 }

@@ -55,7 +55,6 @@ func (f *follower) nextBatch(appliedBytes int) (b batch, ok bool) {
 	_ = f.backlogCharge.resize(max(f.backlogCharge.sizeBytes-appliedBytes, 0)) // All has been released if the graph was dropped.
 	if f.behind = len(f.backlog) > 0; !f.behind {
 		f.backlog = nil
-		f.committing.Store(false)
 		return b, false
 	}
 	b, f.backlog[0], f.backlog = f.backlog[0], batch{}, f.backlog[1:]

@@ -130,7 +130,9 @@ func (v *View) MayHold(above, below Vertex) bool {
 }
 
 // IsOverlaid reports whether an overlay has links for a subject.
-func (v *View) IsOverlaid(subject Vertex) bool { return v.Graph.overlays.Load().Count(subject) > 0 }
+func (v *View) IsOverlaid(subject Vertex) bool {
+	return v.Graph.overlaysAt(ever).count(subject, Member) > 0
+}
 
 // ShedSubjects drops them for a few seconds.
 func (k *Keeper) ShedSubjects() {
@@ -192,14 +194,6 @@ func (v *View) Interleave(step *func()) {
 	if v.Graph != nil {
 		v.Graph.between.Store(step)
 	}
-}
-
-// IsImporting reports whether an import's links are being made as edits.
-func (k *Keeper) IsImporting() bool {
-	f := k.serving.Load()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.graph.importing
 }
 
 // FreeUnderReaders has every graph free and poison a vertex's record, and all edits, as soon as a reader has loaded its
@@ -304,4 +298,13 @@ func (k *Keeper) CopyFile(to saved.File, during func()) error {
 	during()
 	_, err := newUnsaved(&Config{File: to, Logger: k.config.Logger}).ReadCopy(begun, to)
 	return err
+}
+
+// Overlays counts those of the graph that serves.
+func (k *Keeper) Overlays() int { return len(k.published().graph.overlaysAt(ever)) }
+
+// HasEdits reports whether a subject has any.
+func (v *View) HasEdits(subject Vertex) bool {
+	_, at := v.Graph.entry(subject, Member)
+	return at.edited()
 }

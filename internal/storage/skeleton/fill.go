@@ -225,7 +225,7 @@ func (l *loader) writeBlock(first Vertex, d Direction, links *stagedBlock, pace 
 // checkSize allows an overlay the budget's slack, since it takes more room than the records that replace it.
 func (l *loader) checkSize() error {
 	maxBytes := l.follower.keeper.config.MaxBytes
-	if l.read.overlaid != nil {
+	if l.read.overlay != nil {
 		maxBytes = withSlack(maxBytes)
 	}
 	return l.follower.checkRoom(maxBytes)

@@ -37,7 +37,7 @@ func (f *follower) fold(oldest *replica.Snapshot) error {
 		all.left = f.graph.chains.count
 		for p, reads := range f.reads {
 			if all.through[p] = oldest.Revision; len(reads) > 0 {
-				all.through[p] = min(all.through[p], reads[0].revision)
+				all.through[p] = min(all.through[p], reads[0].foldable())
 			}
 		}
 	})

@@ -50,9 +50,7 @@ type follower struct {
 	// blurred is set while floods have raised so many labels that searches are costly.
 	blurred atomic.Bool
 	arrears [parts]arrears
-	// committing is set from when it begins to apply an import that it has read ahead, until it has caught up or meets another.
-	committing atomic.Bool
-	wake       chan struct{}
+	wake    chan struct{}
 	// cluttered is sent the snapshot of an import that has left so many edits that they had better be folded at once.
 	cluttered  chan *replica.Snapshot
 	wakeReader [parts]chan struct{}
@@ -176,16 +174,31 @@ func (f *follower) write(step func()) error {
 
 // follow takes the log's next batch, and does not keep its changes. The caller holds the keeper's lock.
 func (f *follower) follow(b batch) error {
-	if f.behind || b.imported != nil || len(b.changes) > sliceLinks {
+	if f.behind || len(b.changes) > sliceLinks {
 		return f.postpone(b)
 	}
-	return f.locked(func() error {
+	mustRead := false
+	err := f.locked(func() error {
+		var a *ahead
+		if b.imported != nil {
+			if a = f.takeAhead(b.imported.parts); a == nil {
+				mustRead = true
+				return nil
+			}
+		}
 		if err := f.apply(b.changes, allDirections); err != nil {
 			return err
+		}
+		if a != nil {
+			f.deferImport(f.commitAhead(a, b.imported, b.head.Revision), b.head.Revision)
 		}
 		f.advance(b.head)
 		return nil
 	})
+	if mustRead {
+		return f.postpone(b)
+	}
+	return err
 }
 
 // apply makes changes whose kinds are of the layout's plan, in some directions.
@@ -310,7 +323,7 @@ func (f *follower) shortage(maxBytes int) error {
 	}
 	lastingBytes := g.Bytes - g.editsBytes()
 	for _, a := range f.aheads {
-		lastingBytes -= a.sizeBytes
+		lastingBytes -= a.sizeBytes()
 	}
 	switch budget := f.keeper.config.MaxBytes; {
 	case len(g.slabs) > fullSlabs, lastingBytes > maxBytes:
@@ -375,15 +388,17 @@ func (f *follower) applyAll(changes []stamped, in DirectionSet) error {
 // applyImport makes edits of what an import wrote, as far as that is quick, and returns the links that it has not made.
 // It leaves those of a part that waits for reads, whose order must be kept, and the many subjects of a large import.
 func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread []wantedLinks, _ error) {
+	var a *ahead
+	err := f.write(func() {
+		if a = f.takeAhead(rows.parts); a != nil {
+			unread = f.commitAhead(a, rows, revision)
+		}
+	})
+	if err != nil || a != nil {
+		return unread, err
+	}
 	if err := f.flood(); err != nil {
 		return nil, err
-	}
-	var a *ahead
-	if err := f.write(func() { a = f.takeAhead(rows.parts) }); err != nil {
-		return nil, err
-	}
-	if f.committing.Store(a != nil); a != nil {
-		return f.applyAhead(a, rows, revision)
 	}
 	if err := f.weighImport(rows, revision); err != nil {
 		return nil, err
@@ -393,7 +408,7 @@ func (f *follower) applyImport(rows *imported, revision tuple.Revision) (unread 
 	f.mu.Lock()
 	for d := range directions {
 		areFew := d != Member || (f.keepsSubjects && !rows.large)
-		if areFew && !slices.ContainsFunc(f.reads[partOf(d)], (*read).isAwaited) {
+		if areFew && !f.awaitsRead(partOf(d)) {
 			quick = quick.with(d)
 		}
 	}

@@ -7,7 +7,7 @@
 //
 // Objects have numbers that never leave the node. Each has a packed record of its links and a chain of recent edits,
 // none of which holds a pointer. One writer at a time replaces them, and readers take no lock: a Reading keeps the
-// writer from reusing the memory that it may see.
+// writer from reusing the memory that it may see. Only the first to meet an imported link is the writer for a moment (overlay.go).
 //
 // Invariant: what is read from a view is what the lists hold at its revision, if the view is still Exact afterwards.
 package skeleton
@@ -118,7 +118,7 @@ type Graph struct {
 	subjectEpoch atomic.Uint64
 	// labelEpoch is odd while the labels may be wrong, and changes whenever one that a reader may rely on does.
 	labelEpoch    atomic.Uint64
-	overlays      atomic.Pointer[Overlays]
+	overlays      atomic.Pointer[overlays]
 	hubs          hubs
 	relabelDemand relabelDemand
 	// costlySets holds some of those that checks have asked to climb.
@@ -150,6 +150,8 @@ type Graph struct {
 	// chains lists the vertices that have edits.
 	chains chainQueue
 	labelling
+	// coming holds the overlays whose nesting keeps the labels' rule, whether or not they have been committed. It is immutable.
+	coming overlays
 	// While importing is set, the nesting edges of new edits are only gathered. No reader can see those, unlike a read's.
 	importing bool
 	imported  []nesting
@@ -352,7 +354,7 @@ func (g *Graph) change(from Vertex, d Direction, e Edit, revision tuple.Revision
 		return
 	}
 	if isPlain := !e.remove && e.Payload == (tuple.Payload{}); !isPlain {
-		g.cutNesting(nesting{g.Target(e.Edge), from}, revision)
+		g.cutNesting(nesting{g.Target(e.Edge), from}, revision, !g.importing)
 	}
 	switch {
 	case e.remove:

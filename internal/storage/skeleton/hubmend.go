@@ -10,13 +10,14 @@ import (
 const mendingLinks = 2048
 
 // cutNesting is the writer's, and precedes the publishing of an edit after which a nesting link is not plainly there.
-// An import's edits come in no order, so the links that a hub would be mended by may be about to change.
-func (g *Graph) cutNesting(link nesting, revision tuple.Revision) {
+// An import's edits come in no order, so the links that a hub would be mended by may be about to change:
+// it may not read those.
+func (g *Graph) cutNesting(link nesting, revision tuple.Revision, mayRead bool) {
 	if g.hubs.cuts != nil {
 		g.hubs.cuts = append(g.hubs.cuts, link)
 	}
 	for _, h := range g.hubs.all {
-		g.mend(h, link, revision, !g.importing)
+		g.mend(h, link, revision, mayRead)
 	}
 }
 
@@ -89,6 +90,9 @@ func (m *mender) settle(first doubt) (unsettled uint64) {
 
 // eachCell visits the cells of the groups next to one, unless that is more than the mender has time for.
 func (m *mender) eachCell(from *hubCell, d Direction, visit func(*hubCell)) {
+	if m.overlaysAt(ever).lack(from.group, d) {
+		m.links = -1
+	}
 	words, at := m.entry(from.group, d)
 	if m.links -= 1 + at.Weight(words); m.links >= 0 {
 		m.hub.eachNext(m.Graph, m.hubs.scratch.readUnguarded(words, at, m.revision), d, func(next Vertex) { visit(m.hub.sides[m.side].cell(next)) })

@@ -118,7 +118,8 @@ func (r *restless) amid(view skeleton.View, check func() string) string {
 	var left atomic.Int64
 	left.Store(1 + r.random.Int64N(1<<r.random.IntN(7)))
 	view.Interleave(new(func() {
-		if left.Add(-1) <= 0 && bytes.Contains(debug.Stack(), []byte(".amid(")) { // The keeper's own goroutines come here too.
+		// The keeper's own goroutines come here too. A check that applies an overlay is the writer meanwhile.
+		if left.Add(-1) <= 0 && bytes.Contains(debug.Stack(), []byte(".amid(")) && !bytes.Contains(debug.Stack(), []byte(".insertEdits(")) {
 			left.Store(math.MaxInt64)
 			r.disturb()
 		}

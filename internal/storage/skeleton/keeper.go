@@ -194,11 +194,10 @@ func (k *Keeper) Newest() *replica.Snapshot {
 	return nil
 }
 
-// IsCommitting reports whether the skeleton is behind only by an import that it has read ahead. It then needs nothing but
-// the processor, for about 20 ms for each million rows.
-func (k *Keeper) IsCommitting() bool {
-	f := k.serving.Load()
-	return f != nil && f.committing.Load()
+// HasForgotten reports whether some of the skeleton is exact only for later snapshots.
+func (k *Keeper) HasForgotten(s *replica.Snapshot) bool {
+	p := k.published()
+	return p != nil && max(p.graph.oldest[innerPart].Load(), p.graph.oldest[subjectPart].Load()) > uint64(s.Revision)
 }
 
 // State is how a keeper is doing.
@@ -237,12 +236,12 @@ func (k *Keeper) State() (s State) {
 	defer f.mu.Unlock()
 	s.Usage, s.Subjects, s.Behind = f.graph.Usage, f.hasSubjects(), f.behind
 	s.Omitted = len(f.omitted.types) + len(f.cut)
-	s.Reading = len(f.reads[innerPart]) > 0 || f.spent.Load() || f.replaying
+	s.Reading = f.awaitsRead(innerPart) || f.spent.Load() || f.replaying
 	s.Restored = f.restored && !f.replaying
 	s.Filling = s.Reading && hopeful
 	s.AwaitsSubjects = hopeful && f.awaitsSubjects()
 	for _, r := range f.reads[innerPart] {
-		s.Behind = s.Behind || r.imported
+		s.Behind = s.Behind || (r.imported && r.isAwaited())
 	}
 	return s
 }

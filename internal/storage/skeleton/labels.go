@@ -130,16 +130,18 @@ func (g *Graph) flood(links int, mayOverrun bool) bool {
 			continue
 		}
 		v, d := g.changed[0].vertex, g.changed[0].toward
-		if words, at := g.entry(v, d); at.Weight(words) > links && !mayOverrun {
+		if words, at := g.entry(v, d); at.Weight(words)+g.coming.count(v, d) > links && !mayOverrun {
 			break
 		}
 		g.changed = g.changed[1:]
 		// Links that are no nesting lead to vertices with no label, or raise one needlessly, which is safe.
-		g.eachEver(v, d, func(next Vertex) {
+		note := func(next Vertex) {
 			if parent, child := d.orient(v, next); g.Label(next) != 0 {
 				g.unflooded = append(g.unflooded, nesting{parent, child})
 			}
-		})
+		}
+		g.eachEver(v, d, note)
+		g.coming.eachTarget(g, v, d, note)
 		links--
 	}
 	done := len(g.unflooded)+len(g.changed) == 0

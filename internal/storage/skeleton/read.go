@@ -62,8 +62,8 @@ type read struct {
 	lanes  map[*plan.Kind]*Lanes
 	tracks []*track
 	since  time.Time
-	// overlaid, unless it is nil, has the links already. Readers see them as an overlay, so no track waits for them.
-	overlaid *ahead
+	// overlay, unless it is nil, has the links already. Readers see them, so no track waits for them.
+	overlay *overlay
 	// heals is set while checks are dearer for want of it, or soon will be.
 	heals atomic.Bool
 	// Its ticket ends once the links are no longer wanted.
@@ -169,14 +169,23 @@ func (f *follower) enqueue(p part, r *read) {
 
 // release ends a read, which is its part's first.
 func (f *follower) release(r *read) {
-	if r.cancel(); r.overlaid != nil {
-		f.graph.removeFirstOverlay()
-		f.resizeAhead(r.overlaid, 0)
+	if r.cancel(); r.overlay != nil {
+		r.overlay.drop()
 	}
 }
 
 // isAwaited reports whether some track lacks the links.
-func (r *read) isAwaited() bool { return r.overlaid == nil }
+func (r *read) isAwaited() bool { return r.overlay == nil }
+
+func (f *follower) awaitsRead(p part) bool { return slices.ContainsFunc(f.reads[p], (*read).isAwaited) }
+
+// foldable returns the last revision whose edits may be folded before it has ended.
+func (r *read) foldable() tuple.Revision {
+	if r.overlay != nil { // A reader may yet make some of its own.
+		return r.revision - 1
+	}
+	return r.revision
+}
 
 // keepReading makes a part's reads, until the graph is given up.
 func (f *follower) keepReading(p part) error {
@@ -268,7 +277,7 @@ func (f *follower) load(p part, r *read) error {
 		return err
 	}
 	l := newLoader(f, p, r)
-	if r.overlaid != nil {
+	if r.overlay != nil {
 		return l.writeOverlay()
 	}
 	tables := byResourceType(slices.Collect(maps.Keys(r.lanes)))
@@ -307,6 +316,10 @@ func (f *follower) endRead(p part, r *read, failure error) error {
 		return failure
 	case p == subjectPart:
 		f.shedSubjects(failure)
+	case !r.isAwaited() && f.keepsSubjects:
+		f.shedSubjects(failure) // An overlay fails only for want of room. The read is made again.
+	case !r.isAwaited():
+		return failure
 	default:
 		return f.giveUpReads(failure)
 	}
@@ -343,7 +356,13 @@ func (f *follower) giveUpReads(failure error) error {
 		}
 	}
 	f.premises.part[innerPart].void()
+	reads := f.reads[innerPart]
 	f.reads[innerPart] = nil
+	for _, r := range reads {
+		if r.overlay != nil { // Its tracks may be whole.
+			r.overlay.enqueue()
+		}
+	}
 	f.reveal()
 	return nil
 }

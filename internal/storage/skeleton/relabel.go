@@ -2,7 +2,6 @@ package skeleton
 
 import (
 	"math"
-	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -34,7 +33,7 @@ type relabeller struct {
 	// isAwaited is set if checks wait for it.
 	isAwaited bool
 	// coming holds the links of imports that have been read ahead. It labels the graph as if they were in it.
-	coming []stagedLinks
+	coming overlays
 }
 
 // scope is the vertices that a relabeller labels.
@@ -61,20 +60,14 @@ const settled = math.MaxUint32
 // beginRelabel is the writer's.
 func (f *follower) beginRelabel(pace func()) *relabeller {
 	f.graph.sinceRelabel = []nesting{}
-	r := f.newRelabeller(pace)
-	for _, a := range f.aheads {
-		if a.isLabelled {
-			r.coming = append(r.coming, a.links)
-		}
-	}
-	return r
+	return f.newRelabeller(pace)
 }
 
 // newRelabeller is the writer's. Its charge must be released.
 func (f *follower) newRelabeller(pace func()) *relabeller {
 	g := f.graph
 	return &relabeller{
-		Graph: g, ticket: f.ticket(&f.premises.labels), charge: charge{keeper: f.keeper}, pace: pace, crew: crew{1, func() func() { return pace }},
+		Graph: g, coming: g.coming, ticket: f.ticket(&f.premises.labels), charge: charge{keeper: f.keeper}, pace: pace, crew: crew{1, func() func() { return pace }},
 		scope: wholeGraph, firstPart: g.parts + 1, limit: math.MaxUint32, nodes: make([]*[BlockSize]relabelled, g.blocks), labels: make([]*labelPage, g.blocks),
 	}
 }
@@ -105,26 +98,13 @@ func (r *relabeller) hasParents(v Vertex) bool {
 		return false
 	}
 	_, at := r.entry(v, Up)
-	return !at.IsEmpty() || slices.ContainsFunc(r.coming, func(s stagedLinks) bool { return s.count(v, Up) > 0 })
+	return !at.IsEmpty() || r.coming.count(v, Up) > 0
 }
 
 // eachEver is the graph's, with the links that are coming.
 func (r *relabeller) eachEver(v Vertex, d Direction, visit func(Vertex)) {
 	r.Graph.eachEver(v, d, visit)
-	r.eachComing(v, d, visit)
-}
-
-func (r *relabeller) eachComing(v Vertex, d Direction, visit func(Vertex)) {
-	for _, links := range r.coming {
-		run := links.of(v, d)
-		for _, pair := range run.pairs {
-			_, edge := splitPair(pair)
-			visit(r.Target(edge))
-		}
-		for _, link := range run.guarded {
-			visit(r.Target(link.Edge))
-		}
-	}
+	r.coming.eachTarget(r.Graph, v, d, visit)
 }
 
 // compute only reads the graph.
@@ -132,7 +112,7 @@ func (r *relabeller) compute() {
 	var c climb
 	for block := range r.nodes {
 		first := Vertex(block * BlockSize)
-		if r.entryPage(first, Up).Load() == nil && r.coming == nil {
+		if r.entryPage(first, Up).Load() == nil && len(r.coming) == 0 {
 			continue
 		}
 		for v := first; v < first+BlockSize && !r.isFull; v++ {

@@ -92,7 +92,8 @@ func (f *follower) weighSubjects() {
 }
 
 func (g *Graph) lacksSubjects() bool {
-	return g.Memberships == 0 && g.records[subjectPart].used+g.edits[subjectPart].used == 0 && g.overlays.Load() == nil
+	return g.Memberships == 0 && g.records[subjectPart].used+g.edits[subjectPart].used == 0 &&
+		!slices.ContainsFunc(g.overlaysAt(ever), func(o *overlay) bool { return o.part == subjectPart })
 }
 
 // subjectNumberBytes returns what the IDs and the cells take, of the objects that are only subjects.

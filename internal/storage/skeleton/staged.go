@@ -98,18 +98,37 @@ func (r *stagedRun) recordBytes(w width) int {
 	return sizeBytes
 }
 
-// divide gives their links to the places that have any.
-func (s *stagedBlock) divide(into *[BlockSize]stagedRun) {
+// each visits the links.
+func (r *stagedRun) each(visit func(Link)) {
+	for _, pair := range r.pairs {
+		_, edge := splitPair(pair)
+		visit(Link{Edge: edge})
+	}
+	for _, link := range r.guarded {
+		visit(link)
+	}
+}
+
+// eachRun visits the places that have links, in no order.
+func (s *stagedBlock) eachRun(visit func(place Vertex, _ stagedRun)) {
 	for rest := s.plain; len(rest) > 0; {
 		place, count := rest[0]>>edgeBits, 1
 		for count < len(rest) && rest[count]>>edgeBits == place {
 			count++
 		}
-		into[place].pairs, rest = rest[:count], rest[count:]
+		visit(Vertex(place), stagedRun{rest[:count], s.guarded[Vertex(place)]})
+		rest = rest[count:]
 	}
-	for place, guarded := range s.guarded {
-		into[place].guarded = guarded
+	for place := range s.guarded {
+		if run := s.of(place); len(run.pairs) == 0 {
+			visit(place, run)
+		}
 	}
+}
+
+// divide gives their links to the places that have any.
+func (s *stagedBlock) divide(into *[BlockSize]stagedRun) {
+	s.eachRun(func(place Vertex, run stagedRun) { into[place] = run })
 }
 
 // of returns the links of one vertex.
@@ -117,11 +136,32 @@ func (s stagedLinks) of(v Vertex, d Direction) stagedRun {
 	if int(v/BlockSize) >= len(s) || s[v/BlockSize] == nil {
 		return stagedRun{}
 	}
-	block, place := &s[v/BlockSize][d], v%BlockSize
+	return s[v/BlockSize][d].of(v % BlockSize)
+}
+
+func (s *stagedBlock) of(place Vertex) stagedRun {
 	byPlace := func(pair uint64, place Vertex) int { return cmp.Compare(Vertex(pair>>edgeBits), place) }
-	start, _ := slices.BinarySearchFunc(block.plain, place, byPlace)
-	count, _ := slices.BinarySearchFunc(block.plain[start:], place+1, byPlace)
-	return stagedRun{block.plain[start : start+count], block.guarded[place]}
+	start, _ := slices.BinarySearchFunc(s.plain, place, byPlace)
+	count, _ := slices.BinarySearchFunc(s.plain[start:], place+1, byPlace)
+	return stagedRun{s.plain[start : start+count], s.guarded[place]}
+}
+
+// takePart moves out the links of one part.
+func (s stagedLinks) takePart(p part) stagedLinks {
+	var taken stagedLinks
+	for i, block := range s {
+		for d := range directions {
+			if block == nil || partOf(d) != p || block[d].isEmpty() {
+				continue
+			}
+			if len(taken) <= i {
+				taken = slices.Grow(taken, i+1-len(taken))[:i+1]
+				taken[i] = new([directions]stagedBlock)
+			}
+			taken[i][d], block[d] = block[d], stagedBlock{}
+		}
+	}
+	return taken
 }
 
 func (s stagedLinks) count(v Vertex, d Direction) int {

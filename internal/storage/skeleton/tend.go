@@ -194,7 +194,7 @@ func (f *follower) relabelIfWorn(pacer func() func()) error {
 	return unlessOvertaken(err)
 }
 
-func (f *follower) mayRelabel() bool { return len(f.reads[innerPart]) == 0 && !f.applying }
+func (f *follower) mayRelabel() bool { return !f.awaitsRead(innerPart) && !f.applying }
 
 // relabel computes new labels if they are due, which it asks as the writer. The caller holds f.relabelling.
 func (f *follower) relabel(c crew, isDue func() bool) error {
