@@ -27,6 +27,29 @@ func (w *world) earnHubs(queries []reference.Query, searches int) {
 
 // Each chain is the only way down, so a hub that is believed when one of its links does not hold gives a wrong answer.
 func TestAHubIsBelievedOnlyWhileItsLinksHold(t *testing.T) {
+	testCutChains(t, (*world).importRows)
+}
+
+func TestAHubIsNotBelievedAcrossALinkThatAnOverlayHasReplaced(t *testing.T) {
+	many := testcluster.Touch(separateGuardedNestings(3000)...)
+	for _, more := range [][]tuple.Update{nil, many} {
+		testCutChains(t, func(w *world, rows []tuple.Update) *snapshot {
+			if rows[0].Delete { // No import does that.
+				return w.write(rows)
+			}
+			return w.commitStaged(w.announce(slices.Concat(rows, more)), asLarge)
+		})
+	}
+}
+
+func separateGuardedNestings(count int) (rows []string) {
+	for i := range count {
+		rows = append(rows, fmt.Sprintf("group:high%d#member@group:low%[1]d#member[is_set]", i))
+	}
+	return rows
+}
+
+func testCutChains(t *testing.T, importRows func(*world, []tuple.Update) *snapshot) {
 	const chains, depth = 2, 40
 	synctest.Test(t, func(t *testing.T) {
 		w, random, paths := newWorld(t, roomy), rand.New(rand.NewPCG(1, 2)), map[string]int{}
@@ -71,11 +94,11 @@ definition group {
 			whole := w.head
 			w.earnHubs(queries, chains)
 			w.compareBatch(whole, queries, paths)
-			commit := w.write
+			commit := (*world).write
 			if round%3 == 0 {
-				commit = w.importRows
+				commit = importRows
 			}
-			broken := commit(cut)
+			broken := commit(w, cut)
 			synctest.Wait()
 			w.compareBatch(whole, queries, paths)
 			w.compareBatch(broken, queries, paths)
