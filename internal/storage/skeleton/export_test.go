@@ -31,11 +31,13 @@ func (k *Keeper) BrokenNestings() (broken int) {
 	defer f.mu.Unlock()
 	g := f.graph
 	for child := range Vertex(g.blocks * BlockSize) {
-		g.eachEver(child, Up, func(parent Vertex) {
+		count := func(parent Vertex) {
 			if g.Label(parent) == 0 || !g.Label(parent).MayHold(g.Label(child)) {
 				broken++
 			}
-		})
+		}
+		g.eachEver(child, Up, count)
+		g.overlaysAt(ever).eachTarget(g, child, Up, count)
 	}
 	return broken
 }

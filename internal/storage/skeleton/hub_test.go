@@ -31,7 +31,7 @@ func TestAHubIsBelievedOnlyWhileItsLinksHold(t *testing.T) {
 }
 
 func TestAHubIsNotBelievedAcrossALinkThatAnOverlayHasReplaced(t *testing.T) {
-	many := testcluster.Touch(separateGuardedNestings(3000)...)
+	many := testcluster.Touch(separateGuardedNestings(1500)...) // Too many to mend for, and too few to relabel.
 	for _, more := range [][]tuple.Update{nil, many} {
 		testCutChains(t, func(w *world, rows []tuple.Update) *snapshot {
 			if rows[0].Delete { // No import does that.

@@ -73,10 +73,14 @@ func TestTheFirstReaderOfAnObjectThatGainsManyLinksRewritesItsRecord(t *testing.
 
 // The log edits and folds the same links while the overlays wait, and a second import overwrites the first.
 func TestLinksThatAreAppliedLateTakeTheirPlaceAmongTheEdits(t *testing.T) {
-	const nested, joined = "group:staff#member@group:t0#member", "group:t0#member@user:0"
-	expired := "[expiration:1999-01-01T00:00:00Z]"
+	const expired = "[expiration:1999-01-01T00:00:00Z]"
+	checks := map[string]string{
+		"group:staff#member@group:t0#member": "doc:plan#view@user:0",
+		"group:t0#member@user:0":             "doc:plan#view@user:0",
+		"group:t0#member@user:bob":           "group:t0#member@user:bob",
+	}
 	for _, count := range []int{3, 300} {
-		for _, row := range []string{nested, joined} {
+		for row, check := range checks {
 			for order := range 8 {
 				inOffice(t, roomy, func(w *world) {
 					w.setSchema(expiringOffice)
@@ -86,21 +90,71 @@ func TestLinksThatAreAppliedLateTakeTheirPlaceAmongTheEdits(t *testing.T) {
 					w.busy.Store(true)
 					all := []*snapshot{w.write(testcluster.Delete(row)), w.commitStaged(first, order&1 == 0), w.write(testcluster.Delete(row))}
 					all = append(all, w.write(testcluster.Touch(row)), w.commitStaged(second, order&2 == 0))
-					for round := range 12 {
+					for round := range 24 {
 						for i := range all {
 							if order&4 == 0 {
 								i = len(all) - 1 - i
 							}
-							w.compare(all[i], query("doc:plan#view@user:0"))
+							w.compare(all[i], query(check))
 						}
 						w.busy.Store(round < 6)
+						w.slow.Store(round < 18) // The overlays are written a block at a time.
 						time.Sleep(time.Second)
 					}
-					w.expectWithSubjects(w.head, "doc:plan#view@user:0", "no")
+					w.expectWithSubjects(w.head, check, "no")
 				})
 			}
 		}
 	}
+}
+
+func TestFloodsFollowTheNestingOfAnImportThatHasBeenAnnounced(t *testing.T) {
+	for _, count := range []int{3, 3000} {
+		inOffice(t, roomy, func(w *world) {
+			w.write(testcluster.Touch("group:a#member@group:b#member", "group:b#member@group:c#member"))
+			settle()
+			s := w.announce(teams(count))
+			w.write(testcluster.Touch("group:c#member@group:staff#member"))
+			w.commitStaged(s, asLarge)
+			if synctest.Wait(); w.BrokenNestings() > 0 {
+				t.Errorf("the labels rule out %d edges", w.BrokenNestings())
+			}
+			w.expectWithSubjects(w.head, "group:a#member@user:2", "yes")
+		})
+	}
+}
+
+// The fold has drafted the record without the import's links when a reader makes edits of them.
+func TestAFoldKeepsTheLinksThatAReaderAppliesMeanwhile(t *testing.T) {
+	if !invariants.Enabled {
+		t.Skip("only a build that checks invariants lets a test between the writer's steps")
+	}
+	inOffice(t, roomy, func(w *world) {
+		time.Sleep(10500 * time.Millisecond)
+		s := w.announce(teams(3))
+		w.write(testcluster.Touch("group:staff#member@group:other#member", "group:other#member@user:1"))
+		imported, resumed := w.commitStaged(s, asLarge), make(chan struct{})
+		var folds atomic.Int32
+		view := w.View(imported.Snapshot)
+		view.Interleave(new(func() {
+			switch at := findCallers(); {
+			case at.holdsLock():
+			case at.has(".writeOverlay"):
+				<-resumed
+			case at.has("(*follower).fold") && at.has(".install") && at.wantsLock() && folds.Add(1) == 1:
+				w.walk(&w.pass, view, source{imported, new(int)}, query("doc:plan#view@user:nobody"), 1<<20)
+				w.walk(&w.pass, view, source{imported, new(int)}, query("doc:plan#view@user:1"), 1<<20)
+			}
+		}))
+		time.Sleep(7 * time.Second)
+		view.Interleave(nil)
+		if synctest.Wait(); folds.Load() == 0 || w.Overlays() != 2 {
+			t.Errorf("there were %d folds beside %d overlays", folds.Load(), w.Overlays())
+		}
+		w.expectWithSubjects(imported, "doc:plan#view@user:1", "yes")
+		w.expectWithSubjects(imported, "doc:plan#view@user:2", "yes")
+		close(resumed)
+	})
 }
 
 const expiringOffice = `use expiration
