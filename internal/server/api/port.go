@@ -6,9 +6,11 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
+	"quillhouse.example/pemba/internal/platform/mesh"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/gateway"
 	"quillhouse.example/pemba/internal/server/methods"
@@ -30,7 +32,7 @@ func (s *Server) shunsClients() bool {
 
 // Port returns a client port that serves the API over gRPC, and web over HTTP/1.1. Nil TLS means plaintext.
 func (s *Server) Port(web http.Handler, secure *tls.Config, reserve front.Reserve) *front.Server {
-	opened := time.Now()
+	opened, relief := time.Now(), &relief{Server: s, logged: rate.Sometimes{Interval: time.Minute}}
 	port := front.New(front.Config{
 		Identify: s.Identify, Describe: methods.Describe, MethodOf: gateway.MethodOf, Budget: s.Budget,
 		NewBatch: func() front.Batch { return s.gate.newPortBatch() }, MaxMessageBytes: MaxMessageBytes, HTTP: web, TLS: secure,
@@ -41,9 +43,12 @@ func (s *Server) Port(web http.Handler, secure *tls.Config, reserve front.Reserv
 			return s.shunsClients() || (s.HasPeers && time.Since(opened) < warmingTime && s.Checker.Starting())
 		},
 		Overloaded: s.gate.overloaded,
+		Behind:     relief.noteBehind,
 		SentAgo:    s.gate.node.sentAgo,
 		Reserve:    reserve,
 	})
+	relief.port = port
+	mesh.HandleRead(s.Endpoint, trafficMethod, relief.report)
 	s.Register(port)
 	for _, name := range []string{v1.PermissionsService_CheckPermission_FullMethodName, v1.PermissionsService_CheckBulkPermissions_FullMethodName} {
 		port.RegisterInline(name, (&inlineChecks{method: s.gate.methodNamed(name)}).start)

@@ -45,6 +45,8 @@ type conn struct {
 	handlers sync.WaitGroup
 	// hasCalls says whether calls has any, to those who cannot take the lock.
 	hasCalls atomic.Bool
+	// checkedAt is when it last brought a check as an ordinary call, in nanoseconds of Unix time.
+	checkedAt atomic.Int64
 	// ended gets the error after which the connection is no longer read.
 	ended     chan error
 	loopState loopState

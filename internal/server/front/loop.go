@@ -208,7 +208,7 @@ func (l *loop) poll(w *worker, delay time.Duration) {
 	if delay == untilReady || !now.Before(l.tickAt) {
 		l.tickAt = now.Add(l.ticker.period())
 	}
-	if l.usage.update(now) {
+	if l.usage.update(now, l.arrived.calls) {
 		l.ticker.noteLoad(l.usage.cores / float64(l.maxWorkers))
 	}
 	if slept {
@@ -346,24 +346,6 @@ func (l *loop) read(w *worker, c *conn) {
 	state.events |= left
 	l.arrived.add(arrived)
 	l.ready.charge(c)
-}
-
-// usage measures how many cores the workers keep busy.
-type usage struct {
-	cores float64
-	// busy adds up the slices that have ended since.
-	busy  time.Duration
-	since time.Time
-}
-
-// update reports whether it has taken a new sample.
-func (u *usage) update(now time.Time) bool {
-	elapsed := now.Sub(u.since)
-	if elapsed < sampleTime {
-		return false
-	}
-	*u = usage{cores: float64(u.busy) / float64(elapsed), since: now}
-	return true
 }
 
 // adopt moves a connection's socket from Go's poller to the loop's own, and reports whether it could.

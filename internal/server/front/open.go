@@ -66,7 +66,7 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 		c.client, c.anonymous = c.server.config.Identify(authorization)
 		c.identifiedFor, c.overloaded = origin, c.server.isOverloaded(c.client, c.backlog.late)
 		if isCheck {
-			c.backlog.timeout, _ = parseTimeout(o.timeout.String()) // A handler refuses a malformed one.
+			c.noteChecks(o)
 		}
 	}
 	if c.overloaded && isCheck && c.keyed && c.shed(o, m) {

@@ -53,6 +53,9 @@ type Config struct {
 	// Overloaded says whether to refuse a client's checks, which the port then does on their headers. It is asked once
 	// for each read, and told whether that comes late from a queue that stands. If it is nil, that alone decides.
 	Overloaded func(client string, late bool) bool
+	// Behind, if set, hears of each read of ordinary checks from a queue that stands, which is well before they are late.
+	// It must not block.
+	Behind func()
 	// Budget pays for the calls of clients with keys.
 	Budget *budget.Budget
 	// MaxFiles bounds the descriptors that connections take. Zero means half of the process's.
@@ -128,6 +131,8 @@ type Server struct {
 	files   chan struct{}
 	running sync.WaitGroup
 	closing sync.Once
+	// shunned holds the sources that SendAway has been given, until that ends.
+	shunned atomic.Pointer[map[Source]bool]
 	// lastFailure is the last that an inline handler has given.
 	lastFailure atomic.Pointer[encodedStatus]
 

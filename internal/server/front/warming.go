@@ -10,19 +10,19 @@ import (
 // connections. So a server that withholds those is passed over even by clients that make no health checks.
 // HTTP's clients, and so probes, send their request without waiting, which ends the withholding.
 
-// warmingPoll is how often such a connection asks Config.Warming.
+// warmingPoll is how often such a connection asks whether it is still unwanted.
 const warmingPoll = 20 * time.Millisecond
 
 // withholdWhileWarming must come before the connection is served.
 func (c *conn) withholdWhileWarming() {
-	if !holds(c.server.config.Warming) {
+	if !c.server.shuns(c) {
 		return
 	}
 	c.mu.Lock() // The socket's loop may flush it already.
 	c.withheld = true
 	c.mu.Unlock()
 	c.handlers.Go(func() {
-		for holds(c.server.config.Warming) {
+		for c.server.shuns(c) {
 			if !pause.For(c.ctx, warmingPoll) {
 				return
 			}
