@@ -34,7 +34,16 @@ func (w *wire) send(sizeBytes int) time.Duration {
 // fill sends through a link for five seconds. Each echo is also delayed by what extra returns for the time since the start.
 // It returns the share of the wire that was used, and how long the frames queued at the 98th percentile.
 func fill(t *testing.T, bytesPerSecond int, extra func(elapsed time.Duration) time.Duration) (used float64, wait time.Duration) {
-	const frameBytes, echoBytes, seconds = 16 << 10, 64, 5
+	return fillWatched(t, bytesPerSecond, 5, extra, func(time.Duration) {})
+}
+
+const frameBytes = 16 << 10
+
+// fillWatched is fill for some seconds, and calls sent with the time since the start at each frame.
+func fillWatched(
+	t *testing.T, bytesPerSecond, seconds int, extra func(time.Duration) time.Duration, sent func(time.Duration),
+) (used float64, wait time.Duration) {
+	const echoBytes = 64
 	synctest.Test(t, func(t *testing.T) {
 		w, began := &wire{bytesPerSecond: bytesPerSecond, roundTrip: 300 * time.Microsecond}, time.Now()
 		link := NewLink(func(context.Context) error {
@@ -42,13 +51,14 @@ func fill(t *testing.T, bytesPerSecond int, extra func(elapsed time.Duration) ti
 			return nil
 		})
 		var waits []time.Duration
-		for time.Since(began) < seconds*time.Second {
+		for time.Since(began) < time.Duration(seconds)*time.Second {
 			waits = append(waits, w.send(frameBytes))
+			sent(time.Since(began))
 			must.Do(link.Sent(t.Context(), frameBytes))
 			time.Sleep(time.Nanosecond) // An echo and a frame never race, so every run is the same.
 		}
 		slices.Sort(waits)
-		used, wait = float64(len(waits)*frameBytes)/seconds/float64(bytesPerSecond), waits[len(waits)*98/100]
+		used, wait = float64(len(waits)*frameBytes)/float64(seconds*bytesPerSecond), waits[len(waits)*98/100]
 		time.Sleep(time.Second)
 	})
 	return used, wait
@@ -78,9 +88,52 @@ func TestALinkFillsAWireOfAnySpeedWithoutALongQueue(t *testing.T) {
 	}
 }
 
-func TestALinkYieldsToLongStalls(t *testing.T) {
-	if used, _ := fill(t, 100<<20, stalls(30*time.Millisecond, 100*time.Millisecond)); used > 0.1 {
-		t.Errorf("it used %.2f of the wire", used)
+// Past 4 MB a second, the machines stall for 30 ms in every 100, and go on so until a whole period has carried less.
+func TestALinkYieldsToLongStallsThatItCauses(t *testing.T) {
+	const period, harmlessBytes = 100 * time.Millisecond, 400_000
+	var mu sync.Mutex
+	sentIn := map[time.Duration]int{}
+	used, _ := fillWatched(t, 100<<20, 20, func(elapsed time.Duration) time.Duration {
+		mu.Lock()
+		defer mu.Unlock()
+		if sentIn[elapsed/period-1] <= harmlessBytes {
+			return 0
+		}
+		return stalls(30*time.Millisecond, period)(elapsed)
+	}, func(elapsed time.Duration) {
+		mu.Lock()
+		defer mu.Unlock()
+		sentIn[elapsed/period] += frameBytes
+	})
+	harmful := 0
+	for _, sizeBytes := range sentIn {
+		if sizeBytes > harmlessBytes {
+			harmful++
+		}
+	}
+	if used > 0.1 || harmful > len(sentIn)/2 {
+		t.Errorf("it used %.2f of the wire, and caused a stall in %d of %d periods", used, harmful, len(sentIn))
+	}
+}
+
+func TestStallsThatALinkDoesNotCauseCostLittleMoreThanTheirLength(t *testing.T) {
+	for _, length := range []time.Duration{15 * time.Millisecond, 30 * time.Millisecond} {
+		if used, wait := fill(t, 100<<20, stalls(length, 100*time.Millisecond)); used < 0.4 || wait > 8*time.Millisecond {
+			t.Errorf("with stalls of %v it used %.2f of the wire, and queued for %v", length, used, wait)
+		}
+	}
+}
+
+// Half a second in, one end's processors become saturated, and from then on it takes 4 to 8 ms to notice an echo.
+func TestALinkDoesNotTakeABusyPeerForAQueue(t *testing.T) {
+	used, wait := fill(t, 100<<20, func(elapsed time.Duration) time.Duration {
+		if elapsed < time.Second/2 {
+			return 0
+		}
+		return 4*time.Millisecond + time.Duration(rand.New(rand.NewPCG(1, uint64(elapsed))).Int64N(int64(4*time.Millisecond)))
+	})
+	if used < 0.5 || wait > 8*time.Millisecond {
+		t.Errorf("it used %.2f of the wire, and queued for %v", used, wait)
 	}
 }
 
