@@ -23,10 +23,6 @@ import (
 const (
 	// lingering is how long a node goes on serving slots that have moved, for nodes that have not yet heard.
 	lingering = 15 * time.Second
-	// A transfer is of no use until it is whole, and a fill is planned again only between transfers. So each
-	// carries as many slots as should take transferTime, judging by the one before.
-	transferTime             = 15 * time.Second
-	firstBatch, largestBatch = 4, 256
 	// maintenancePause is the longest that a node with nothing to do goes without looking again.
 	maintenancePause = 5 * time.Second
 )
@@ -157,7 +153,7 @@ func (r *Replica) fill(ctx context.Context, routes *Routes, missing ident.SlotSe
 	}
 	// A member that is to own a slot, or did, may have its only copy.
 	for _, peer := range routes.others() {
-		f.copyPartition(ctx, peer, slices.Collect(f.missing.Minus(f.tried[peer]).All()))
+		f.copyFromPeer(ctx, peer, f.missing.Minus(f.tried[peer]), 1)
 	}
 	if f.missing.Empty() || f.mustYield(ctx) {
 		return nil
@@ -199,11 +195,7 @@ func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 	for _, onMachine := range sources {
 		machines.Go(func() error {
 			for _, s := range onMachine {
-				var copying sync.WaitGroup
-				for slots := range slices.Chunk(slices.Collect(s.slots.All()), (s.slots.Len()+lanes-1)/lanes) {
-					copying.Go(func() { f.copyPartition(ctx, s.peer, slots) })
-				}
-				copying.Wait()
+				f.copyFromPeer(ctx, s.peer, s.slots, lanes)
 			}
 			return nil
 		})
@@ -211,31 +203,46 @@ func (f *filling) copyFrom(ctx context.Context, sources map[string][]donor) {
 	_ = machines.Wait() // Failures are in firstErr.
 }
 
-func (f *filling) copyPartition(ctx context.Context, peer *placement.Member, slots []ident.Slot) {
-	for size := firstBatch; len(slots) > 0 && !f.mustYield(ctx); {
-		batch, started := slots[:min(size, len(slots))], time.Now()
-		var request exportRequest
-		for _, slot := range batch {
-			request.Slots.Add(slot)
-		}
-		copied, err := f.fillFrom(f.store.Governor().Upkeep(pace.HealWhile(ctx, f.lacksOwnSlots)), peer, request)
-		f.mu.Lock()
-		if err == nil {
-			f.missing, f.tried[peer] = f.missing.Minus(copied), f.tried[peer].Union(request.Slots)
-		} else {
-			f.firstErr, f.tried[peer] = cmp.Or(f.firstErr, fmt.Errorf("%s: %w", peer.Name, err)), ident.AllSlots()
-		}
-		f.mu.Unlock()
-		if err != nil {
-			return
-		}
-		slots = slots[len(batch):]
-		size = int(min(1+time.Duration(len(batch))*transferTime/(1+time.Since(started)), largestBatch))
+// copyFromPeer has so many transfers on the wire at once. As many more may have arrived, and are being synced, verified and
+// read into memory, which takes about as long.
+func (f *filling) copyFromPeer(ctx context.Context, peer *placement.Member, slots ident.SlotSet, lanes int) {
+	queue := &batchQueue{left: slices.Collect(slots.All()), workers: 2 * lanes, timely: firstBatch}
+	wire := make(chan struct{}, lanes)
+	var workers sync.WaitGroup
+	for range queue.workers {
+		workers.Go(func() {
+			for mayGoOn := true; mayGoOn; {
+				wire <- struct{}{}
+				arrived := sync.OnceFunc(func() { <-wire })
+				mayGoOn = !f.mustYield(ctx) && f.copyBatch(ctx, peer, queue, arrived)
+				arrived()
+			}
+		})
 	}
+	workers.Wait()
 }
 
-// fillFrom copies as many of the slots as the peer serves, and returns those.
-func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, request exportRequest) (offered ident.SlotSet, _ error) {
+// copyBatch reports false once the peer has failed, or has nothing more to be asked for.
+func (f *filling) copyBatch(ctx context.Context, peer *placement.Member, queue *batchQueue, arrived func()) bool {
+	request, started := exportRequest{Slots: queue.take()}, time.Now()
+	if request.Slots.Empty() {
+		return false
+	}
+	copied, err := f.fillFrom(f.store.Governor().Upkeep(pace.HealWhile(ctx, f.lacksOwnSlots)), peer, request, arrived)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err != nil {
+		queue.abandon()
+		f.firstErr, f.tried[peer] = cmp.Or(f.firstErr, fmt.Errorf("%s: %w", peer.Name, err)), ident.AllSlots()
+		return false
+	}
+	queue.noteTime(request.Slots.Len(), time.Since(started))
+	f.missing, f.tried[peer] = f.missing.Minus(copied), f.tried[peer].Union(request.Slots)
+	return true
+}
+
+// fillFrom copies as many of the slots as the peer serves, and returns those. It calls arrived after their last frame.
+func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, request exportRequest, arrived func()) (offered ident.SlotSet, _ error) {
 	err := r.fetch(ctx, peer, request, func(offer exportOffer, start startTransfer) error {
 		if offered = offer.Slots.Intersect(request.Slots); offered.Empty() {
 			return nil
@@ -244,7 +251,13 @@ func (r *Replica) fillFrom(ctx context.Context, peer *placement.Member, request 
 			return err
 		}
 		ingest := func(recv receiver, reach store.Reach) (store.Span, error) {
-			return r.store.Ingest(ctx, offered, recv, reach)
+			return r.store.Ingest(ctx, offered, func() ([]byte, error) {
+				frame, err := recv()
+				if store.IsLastFrame(frame) {
+					arrived()
+				}
+				return frame, err
+			}, reach)
 		}
 		if err := start(ingest); err != nil {
 			return errors.Join(err, r.disk.remove(ctx, offered))
