@@ -92,7 +92,7 @@ bench() {
 loaded() { grep -qs '"loaded":\[""' "$WORK/state/bench.json"; }
 
 # metric PORT NAME prints one of a node's metrics.
-metric() { curl -sf -m 10 -H "Authorization: Bearer $PEMBA_KEY" "http://127.0.0.1:$1/metrics" | awk -v name="$2" '$1 == name { printf "%.0f", $2 }'; }
+metric() { curl -sf -m 10 -H "Authorization: Bearer $PEMBA_KEY" "http://${METRICS_HOST:-127.0.0.1}:$1/metrics" | awk -v name="$2" '$1 == name { printf "%.0f", $2 }'; }
 
 # is_warm PORT succeeds once a node serves, with its lists and a whole skeleton in memory.
 is_warm() { [[ $(metric "$1" pemba_serving) == 1 && $(metric "$1" pemba_warming) == 0 && $(metric "$1" pemba_skeleton_subjects) == 1 ]]; }

@@ -6,7 +6,8 @@
 #
 # AGE is the seconds of load before the kill, and AFTER those after the start. The voter starts ELECTION seconds after the
 # nodes, since one voter has no election to wait for. With COLD=1 the page cache is emptied first.
-# With PEMBA_PROFILES set to a directory, the nodes leave a profile of their start there. The other variables are those of peak.sh.
+# With PEMBA_PROFILES set to a directory, the nodes leave a profile of their start there.
+# PROXY_CORES and the other variables are those of cluster.sh.
 here=$(dirname "$0")
 : "${AGE:=20}" "${AFTER:=25}" "${ELECTION:=0}" "${SAMPLE:=20000}"
 export REGIONS=1
@@ -18,7 +19,7 @@ mapfile -t apis < <(jq -r '.nodes[] | select(.role == "node").api' "$manifest")
 for flags in "${restarts[@]}"; do
 	for api in "${apis[@]}"; do await is_warm "${api##*:}"; done
 	origin=$(($(date +%s) + 4))
-	bench --cluster "$WORK/cluster" $traffic $flags --start $origin --warmup 1s --duration $((AGE + 5 + AFTER))s --json "$WORK/restart.json" --brief &
+	bench --cluster "$WORK/cluster" "${regions[@]}" $traffic $flags --start $origin --warmup 1s --duration $((AGE + 5 + AFTER))s --json "$WORK/restart.json" --brief &
 	generator=$!
 	sleep "$(jq -n "$origin + 1 + $AGE - now")"
 	kill -KILL $(jq '.nodes[].pid' "$manifest")
@@ -41,6 +42,8 @@ for flags in "${restarts[@]}"; do
 	sleep "$ELECTION"
 	relaunch us-east-log
 	wait "${waiters[@]}"
-	grep -oP '((read|restored) the skeleton|in memory|warm).*' "$WORK/cluster/us-east-1.log" | sed 's/" name=[^ ]*//'
+	grep -oP '((read|restored) the skeleton|vouched|is warm).*' "$WORK/cluster/us-east-1.log" | sed 's/" name=[^ ]*//'
 	wait "$generator" || true
+	jq -r --argjson start $((1 + AGE + 5)) '[.checks, .writes | .series[$start:] | ([to_entries[] | select(.value.failed > 0).key + 1] | max // 0)]
+		| "checks failed for \(.[0]) s after the start, and writes for \(.[1])"' "$WORK/restart.json"
 done
