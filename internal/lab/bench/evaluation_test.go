@@ -1,12 +1,16 @@
+//go:build linux
+
 package bench_test
 
 import (
 	"context"
-	"crypto/rand"
+	cryptorand "crypto/rand"
 	"flag"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +19,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"quillhouse.example/pemba/internal/lab/bench/workload"
 	"quillhouse.example/pemba/internal/lab/must"
@@ -37,8 +42,11 @@ var (
 	writeRate    = flag.Float64("writes", 0, "ordinary writes a second beside the checks, which leave new documents in the data")
 )
 
-// peakRate is the rate of checks at which the scenarios take their shares.
-const peakRate = 2e6
+// regionRate is the rate of checks at which the scenarios take their shares.
+const regionRate = 8e5
+
+// While there are writes, one check in freshShare asks about one of the last second's.
+const freshShare = 10
 
 // numberingTime is ample for a node that has its skeleton to number its lists.
 const numberingTime = 3 * time.Second
@@ -56,12 +64,13 @@ func (t *tally) Checked(_ int, o check.Outcome) {
 	}
 }
 
-// BenchmarkEvaluation times checks from their names to their answers, on one core and with no network. The second
-// command has them come as they do to a node of a busy cluster:
+// BenchmarkEvaluation times checks from their names to their answers, with no network. It counts the
+// CPU time of one thread, on the first core that it may use, so two builds can take turns there.
+// The second command has the checks come as they do to a node of a busy cluster:
 //
 //	go test ./internal/lab/bench -run '^$' -bench Evaluation -benchtime 30000x -data DIR -workload mesh
 //	go test ./internal/lab/bench -run '^$' -bench Evaluation -benchtime 10000x -data DIR \
-//		-scenarios huge-group,hot-folder,deep -batch 24 -evict 4000000 -writes 10000
+//		-scenarios huge-group,hot-folder,deep -batch 150 -evict 500000 -writes 15000
 func BenchmarkEvaluation(b *testing.B) {
 	if *dataDir == "" {
 		b.Skip("it needs -data")
@@ -79,21 +88,71 @@ func BenchmarkEvaluation(b *testing.B) {
 	time.Sleep(numberingTime)
 	for mix := range strings.FieldsSeq(*mixes) {
 		scenarios := slices.DeleteFunc(strings.Split(mix, ","), func(s string) bool { return s == "plain" })
-		traffic := must.Get(w.Traffic(scenarios, peakRate))
+		traffic := must.Get(w.Traffic(scenarios, regionRate))
 		b.Run(mix, func(b *testing.B) {
+			written := &probes{queries: make([]workload.Query, int(*writeRate)+1)}
 			if *writeRate > 0 {
 				var writing sync.WaitGroup
-				writing.Go(func() { keepWriting(b, n, traffic) })
+				writing.Go(func() { keepWriting(b, n, traffic, written) })
 				b.Cleanup(writing.Wait)
 			}
-			timeChecks(b, n, traffic)
+			timeChecks(b, n, traffic, written)
 		})
 	}
 }
 
+// probes holds a check for each of the last few writes.
+type probes struct {
+	mu      sync.Mutex
+	queries []workload.Query
+	count   uint64
+}
+
+func (p *probes) add(queries []workload.Query) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, q := range queries {
+		p.queries[p.count%uint64(len(p.queries))] = q
+		p.count++
+	}
+}
+
+// draw returns one of them, or else one of the traffic's.
+func (p *probes) draw(traffic *workload.Traffic, draw uint64) workload.Query {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if draw%freshShare != 0 || p.count == 0 {
+		return traffic.Query(draw)
+	}
+	return p.queries[rand.Uint64N(min(p.count, uint64(len(p.queries))))]
+}
+
+// pinThread keeps the goroutine on a thread of its own, and that on one core, until it ends.
+func pinThread(b *testing.B) {
+	runtime.LockOSThread()
+	var allowed, first unix.CPUSet
+	err := unix.SchedGetaffinity(0, &allowed)
+	for core := 0; err == nil && first.Count() == 0; core++ {
+		if allowed.IsSet(core) {
+			first.Set(core)
+			err = unix.SchedSetaffinity(0, &first)
+		}
+	}
+	if err != nil {
+		b.Fatal(err)
+	}
+}
+
+func threadTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now) // Linux has that clock.
+	return time.Duration(now.Nano())
+}
+
 // timeChecks runs one batch in each iteration, and reports the time for each check.
-func timeChecks(b *testing.B, n *node.Node, traffic *workload.Traffic) {
+func timeChecks(b *testing.B, n *node.Node, traffic *workload.Traffic, written *probes) {
 	const batchesPerSample = 64
+	pinThread(b)
 	var answers tally
 	var samples []time.Duration
 	var spent time.Duration
@@ -105,14 +164,14 @@ func timeChecks(b *testing.B, n *node.Node, traffic *workload.Traffic) {
 		}
 		for i := range requests {
 			draw++
-			requests[i] = requestOf(traffic.World, traffic.Query(draw))
+			requests[i] = requestOf(traffic.World, written.draw(traffic, draw))
 		}
-		head, began := n.Engine.Snapshot(n.Replica.Head(), 0), time.Now()
+		head, began := n.Engine.Snapshot(n.Replica.Head(), 0), threadTime()
 		for i := range requests {
 			batch.Start(head, &requests[i], &answers, 0)
 		}
 		batch.Flush()
-		spent += time.Since(began)
+		spent += threadTime() - began
 		if batches%batchesPerSample == 0 {
 			samples, spent = append(samples, spent), 0
 		}
@@ -138,7 +197,7 @@ func requestOf(w *workload.World, q workload.Query) check.Request {
 }
 
 // keepWriting commits the traffic's writes until the benchmark ends, all that are due in one record. It undoes each a second later.
-func keepWriting(b *testing.B, n *node.Node, traffic *workload.Traffic) {
+func keepWriting(b *testing.B, n *node.Node, traffic *workload.Traffic, written *probes) {
 	streams, began, draw := traffic.Streams(*writeRate), time.Now(), uint64(n.Replica.Head().Revision)<<32
 	made := make([]float64, len(streams))
 	var undoings []workload.Edit
@@ -156,19 +215,22 @@ func keepWriting(b *testing.B, n *node.Node, traffic *workload.Traffic) {
 				}
 			}
 		}
-		commit(b, n, traffic.World, edits)
+		commit(b, n, traffic.World, edits, written)
 		time.Sleep(2 * time.Millisecond)
 	}
-	commit(b, n, traffic.World, undoings)
+	commit(b, n, traffic.World, undoings, written)
 }
 
-func commit(b *testing.B, n *node.Node, w *workload.World, edits []workload.Edit) {
+func commit(b *testing.B, n *node.Node, w *workload.World, edits []workload.Edit, written *probes) {
 	for some := range slices.Chunk(edits, 100) {
 		p := change.Proposal{ReadAt: n.Replica.Head().Revision, Body: change.Body{Kind: change.Write}}
-		rand.Read(p.ID[:])
+		cryptorand.Read(p.ID[:])
+		var asked []workload.Query
 		last := map[tuple.Key]tuple.Update{}
 		for _, e := range some {
-			for _, u := range w.Write(e).Updates {
+			write := w.Write(e)
+			asked = append(asked, write.Probe)
+			for _, u := range write.Updates {
 				t := w.Spell(u.Tuple)
 				last[t.Key] = tuple.Update{Tuple: t, Delete: u.Delete}
 			}
@@ -177,5 +239,6 @@ func commit(b *testing.B, n *node.Node, w *workload.World, edits []workload.Edit
 		if _, err := n.Feed.Propose(context.Background(), p); err != nil {
 			b.Error(err)
 		}
+		written.add(asked)
 	}
 }
