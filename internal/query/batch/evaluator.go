@@ -107,9 +107,11 @@ type Evaluator struct {
 	// next holds the visits of the next round, and doubtful is a stack of those that need a closer look first.
 	next, doubtful []visit
 	frontier       frontier
-	// fans holds the edges that are yet to be sifted in this round, which number fanLinks.
-	fans     []fan
-	fanLinks int
+	split          skeleton.Splitter
+	// room is how many more links siftShort has room for.
+	room int
+	// single is room for an edge that lies in its entry.
+	single [8]byte
 	// allNumbered is set if no subject is read from its list.
 	allNumbered bool
 
@@ -124,7 +126,7 @@ type Evaluator struct {
 	payloads     []tuple.Payload
 	roots        []skeleton.Userset
 	seeds        []search.Membership
-	// kept holds the links that last until the batch ends, and brief those that last until followFans.
+	// kept holds the links that last until the batch ends, and brief those that last while one visit is made.
 	kept, brief skeleton.Scratch
 	// narrower climbs from a subject, for a check that has come to a long record or run. The last of those is narrowed.
 	narrower search.Reader
@@ -196,6 +198,7 @@ func (e *Evaluator) Run(v skeleton.View, checks []Check, inputs Inputs, searchLi
 	e.inputs, e.searchLinks, e.spareLinks, e.counts = inputs, searchLinks, spareLinks*len(checks), Counts{}
 	e.solver, _ = inputs.(Solver)
 	e.table.use(v.Layout)
+	e.split = v.Graph.Splitter()
 	e.begin(checks)
 	e.findNames()
 	e.readSubjects()

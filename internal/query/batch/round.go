@@ -10,16 +10,23 @@ import (
 // A round makes room for usualLinks of each visit. Those that find none are followed one by one.
 const usualLinks = 8
 
-// frontier is the visits of one round. They pass through short loops that have no calls, and no branches which depend on
-// the data. Go gives such a loop the registers only if it is a function by itself. journal/instructions.md has the counts.
+// frontier is the visits of one round. They pass through short loops that have no calls, and no
+// branches which depend on the data. Go gives such a loop the registers only if it is a function by
+// itself. journal/instructions.md has the counts.
 type frontier struct {
-	// These are in step.
-	visits   []visit
+	visits []visit
+	// These are in step, for the visits whose goals are still sought.
+	sought   []int32
 	vertices []skeleton.Vertex
 	entries  []skeleton.Entry
-	// inline has the indexes of the visits that need only their entries, and stored those of the others, whose entries are in records.
-	inline, stored []int32
-	records        []skeleton.Entry
+	// inline has the visits that need only their entries, and stored those that need records.
+	inline, stored []found
+}
+
+// found is the index of one of a frontier's visits, with its object's entry.
+type found struct {
+	at    skeleton.Entry
+	index int32
 }
 
 // advance takes every check one link further. It waits for memory twice: for entries, and for records.
@@ -29,52 +36,60 @@ func (e *Evaluator) advance() {
 	}
 	f, burst := &e.frontier, e.burst.Start()
 	e.next = f.take(e.next, e.goals)
-	words := e.LoadEntries(f.entries, f.vertices[:len(f.visits)])
+	words := e.LoadEntries(f.entries, f.vertices[:len(f.sought)])
 	if !e.allNumbered {
 		e.testByEntries()
 	}
+	f.dropEmpty()
 	f.divide()
-	burst = words.AppendRecords(burst, f.records[:len(f.stored)]).Start()
+	for i := range f.stored {
+		burst = words.AppendRecord(burst, f.stored[i].at)
+	}
+	burst = burst.Start()
 	for _, c := range e.bidirectional {
 		c.bidirectional.Choose(&e.Reading)
 		burst = c.bidirectional.AppendChosen(burst)
 	}
 	e.burst = burst.Start()
-	e.makeRoom(usualLinks * len(f.visits))
+	e.makeRoom(usualLinks * (len(f.inline) + len(f.stored)))
 	inline := e.siftShort(f.inline, words) // The records are on their way meanwhile.
 	stored := e.siftShort(f.stored, words)
 	e.followEach(inline, words)
 	e.followEach(stored, words)
-	e.followFans()
+	e.enterDoubtful(0)
 	if len(e.bidirectional) > 0 {
 		e.bidirectional = slices.DeleteFunc(e.bidirectional, e.stepSearch)
 	}
 }
 
-// take makes the frontier of the queued visits whose goals are still sought, and returns an empty queue.
-//
-//go:noinline
+// take makes the frontier of the queued visits, and returns an empty queue.
 func (f *frontier) take(queued []visit, goals []goal) []visit {
 	if size := cap(queued); len(f.vertices) < size {
-		f.vertices, f.entries, f.records = make([]skeleton.Vertex, size), make([]skeleton.Entry, size), make([]skeleton.Entry, size)
-		f.inline, f.stored = make([]int32, size), make([]int32, size)
+		f.sought, f.vertices, f.entries = make([]int32, size), make([]skeleton.Vertex, size), make([]skeleton.Entry, size)
+		f.inline, f.stored = make([]found, size), make([]found, size)
 	}
-	vertices, kept := f.vertices, uint64(0)
-	for i := range queued {
-		v := &queued[i]
-		g := branchless.At(goals, v.goal)
-		*branchless.At(vertices, kept) = v.vertex
-		*branchless.At(queued, kept) = *v
-		kept += branchless.Bit(g.open) &^ branchless.Bit(g.check.done)
-	}
-	f.visits, queued = queued[:kept], f.visits[:0]
+	f.visits, queued = queued, f.visits[:0]
+	f.sought = f.sought[:f.findSought(goals)]
 	return queued
+}
+
+//go:noinline
+func (f *frontier) findSought(goals []goal) (count uint64) {
+	visits, sought, vertices := f.visits, f.sought[:cap(f.sought)], f.vertices
+	for i := range visits {
+		g := branchless.At(goals, visits[i].goal)
+		*branchless.At(sought, count), *branchless.At(vertices, count) = int32(i), visits[i].vertex
+		count += branchless.Bit(g.open) &^ branchless.Bit(g.check.done)
+	}
+	return count
 }
 
 // testByEntries tests the subjects that are not numbered. It empties the entries of the visits that were only for that.
 func (e *Evaluator) testByEntries() {
-	for i, v := range e.frontier.visits {
-		c, at := e.goals[v.goal].check, &e.frontier.entries[i]
+	f := &e.frontier
+	for i, index := range f.sought {
+		v := f.visits[index]
+		c, at := e.goals[v.goal].check, &f.entries[i]
 		if !c.subject.Numbered && c.subject.MayBeAt(v.vertex, *at) && v.action&tests != 0 && !c.done {
 			e.test(c, v)
 		}
@@ -82,27 +97,37 @@ func (e *Evaluator) testByEntries() {
 	}
 }
 
-// divide follows the loading of the entries. Most groups have no links, and it drops their visits.
+// dropEmpty follows the loading of the entries. Most groups have no links, and it leaves in stored
+// only the other visits.
 //
 //go:noinline
-func (f *frontier) divide() {
-	visits, inline, stored, records := f.visits, f.inline[:cap(f.inline)], f.stored[:cap(f.stored)], f.records
-	var inlines, others uint64
-	for i, at := range f.entries[:len(visits)] {
-		*branchless.At(inline, inlines), *branchless.At(stored, others), *branchless.At(records, others) = int32(i), int32(i), at
-		isStored := branchless.Bit(!at.IsInline())
-		inlines += branchless.Bit(!at.IsEmpty()) | uint64(visits[i].action/gated&1) - isStored
-		others += isStored
+func (f *frontier) dropEmpty() {
+	visits, entries, stored, kept := f.visits, f.entries, f.stored[:cap(f.stored)], uint64(0)
+	for i, index := range f.sought {
+		at := *branchless.At(entries, i)
+		*branchless.At(stored, kept) = found{at, index}
+		kept += branchless.Bit(at.WithoutID()|skeleton.Entry(branchless.At(visits, index).action&gated) != 0)
 	}
-	f.inline, f.stored = f.inline[:inlines], f.stored[:others]
+	f.stored = f.stored[:kept]
+}
+
+//go:noinline
+func (f *frontier) divide() {
+	all, inline, inlines := f.stored, f.inline[:cap(f.inline)], 0
+	for i, v := range all {
+		*branchless.At(inline, inlines), *branchless.At(all, i-inlines) = v, v
+		inlines += int(branchless.Bit(v.at.IsInline()))
+	}
+	f.inline, f.stored = inline[:inlines], all[:len(all)-inlines]
 }
 
 // followEach makes some of the frontier's visits.
-func (e *Evaluator) followEach(indexes []int32, words *skeleton.SlabTable) {
-	for _, i := range indexes {
-		v, at := branchless.At(e.frontier.visits, i), *branchless.At(e.frontier.entries, i)
-		if c := e.sought(v.goal); c != nil && e.follow(c, *v, words, at) {
-			e.followFans()
+func (e *Evaluator) followEach(some []found, words *skeleton.SlabTable) {
+	for _, f := range some {
+		v := branchless.At(e.frontier.visits, f.index)
+		if c := e.sought(v.goal); c != nil {
+			e.follow(c, *v, words, f.at)
+			e.brief.Reset()
 		}
 	}
 }

@@ -11,45 +11,18 @@ import (
 // branch. They put aside the few links that are doubtful, on a stack.
 
 // A link is doubtful if its action has one of these, or if the subject may be directly in its target.
-const unusual = lacks | proves | undecidable
-
-// fan is the plain edges of a visit, which wait to be sifted with the others of their round.
-type fan struct {
-	edges       skeleton.Edges
-	check, goal int32
-	union       uint32
-	// single is room for an edge that lies in its entry.
-	single [8]byte
-}
-
-// addFan returns a fan for the caller to give so many edges.
-func (e *Evaluator) addFan(c *checking, v visit, links int) *fan {
-	if len(e.fans) == cap(e.fans) {
-		e.fans = slices.Grow(e.fans, 1)
-	}
-	f := extend(&e.fans)
-	f.check, f.goal, f.union, e.fanLinks = int32(c.index), v.goal, v.action.index(), e.fanLinks+links
-	return f
-}
-
-// followFans enters what the fans lead to. Only then may the memory of their edges be reused.
-func (e *Evaluator) followFans() {
-	e.makeRoom(e.fanLinks)
-	e.sift()
-	clear(e.fans)
-	e.fans, e.fanLinks = e.fans[:0], 0
-	e.brief.Reset()
-	e.enterDoubtful(0)
-}
+const unusual = lacks | proves | undecidable | bars
 
 // makeRoom lets a sifting of so many links go without growing a slice.
 func (e *Evaluator) makeRoom(links int) {
-	if links > e.room() {
+	if links > e.freeRoom() {
 		e.next, e.doubtful = slices.Grow(e.next, links), slices.Grow(e.doubtful, links)
 	}
 }
 
-func (e *Evaluator) room() int { return min(cap(e.next)-len(e.next), cap(e.doubtful)-len(e.doubtful)) }
+func (e *Evaluator) freeRoom() int {
+	return min(cap(e.next)-len(e.next), cap(e.doubtful)-len(e.doubtful))
+}
 
 // extend adds an element to a slice that has room for it. Unlike append it has no call, which would cost its loop the registers.
 func extend[T any](s *[]T) *T {
@@ -65,71 +38,85 @@ func (e *Evaluator) enterDoubtful(height int) {
 	e.doubtful = e.doubtful[:height]
 }
 
+// followEdges queues what some edges lead to, but leaves the doubtful visits on their stack.
+func (e *Evaluator) followEdges(c *checking, goal int32, u *union, edges skeleton.Edges) {
+	e.makeRoom(edges.Len())
+	e.queue(c, e.sift(c, goal, u.byLane, edges))
+}
+
+// sift puts the visits that some edges lead to beyond the end of the queue, or on the doubtful stack.
+// It returns the length that the queue has with them.
+//
 //go:noinline
-func (e *Evaluator) sift() {
-	split, next, queued := e.Graph.Splitter(), e.next[:cap(e.next)], len(e.next)
-	for i := range e.fans {
-		f := &e.fans[i]
-		c, byLane := branchless.At(e.checks, f.check), branchless.At(e.table.unions, f.union).byLane
-		c.queued -= queued
-		for lane, target := range split.All(f.edges) {
-			v := branchless.At(next, queued)
-			*v = visit{vertex: target, goal: f.goal, action: byLane.get(lane)}
-			if v.action&unusual != 0 || c.sets.MayHold(uint32(target)) {
-				*extend(&e.doubtful) = *v
-				continue
-			}
-			queued += int(branchless.Bit(v.action&c.queues != 0))
+func (e *Evaluator) sift(c *checking, goal int32, byLane *laneActions, edges skeleton.Edges) (queued int) {
+	queued = len(e.next)
+	for lane, target := range e.split.All(edges) {
+		v, a := branchless.At(e.next[:cap(e.next)], queued), byLane.get(lane)
+		*v = visit{vertex: target, goal: goal, action: a}
+		if a&unusual != 0 || c.sets.MayHold(uint32(target)) {
+			*extend(&e.doubtful) = *v
+			continue
 		}
-		c.queued += queued
+		queued += int(branchless.Bit(a&c.queues != 0))
 	}
+	return queued
+}
+
+// queue follows sift.
+func (e *Evaluator) queue(c *checking, queued int) {
+	c.queued += queued - len(e.next)
 	e.next = e.next[:queued]
 }
 
+// isBarred reports whether a visit above a height of the doubtful stack bars.
+func (e *Evaluator) isBarred(height int) bool {
+	return slices.ContainsFunc(e.doubtful[height:], func(v visit) bool { return v.action&bars != 0 })
+}
+
 // siftShort makes those of the frontier's visits that need no more than a sifting, as nearly all do. It returns the others.
-//
-//go:noinline
-func (e *Evaluator) siftShort(indexes []int32, words *skeleton.SlabTable) (others []int32) {
-	others = indexes[:0]
-	split, room := e.Graph.Splitter(), e.room()
-	var single [8]byte
-	for _, i := range indexes {
-		from, at := branchless.At(e.frontier.visits, i), *branchless.At(e.frontier.entries, i)
-		c, u := branchless.At(e.goals, from.goal).check, branchless.At(e.table.unions, from.action.index())
-		weight, nested := at.ShortLen(), at.ShortLen()&from.action.groupMask()
-		isOrdinary := at.IsShort() && weight <= min(longRecord, room, c.budget) && nested <= c.effort && !c.hasProofs
-		if !isOrdinary || (from.action&gated != 0 && (!u.isPlainExclusion || c.subject.MayBeAt(from.vertex, at))) {
-			*extend(&others) = i
-			continue
-		}
-		var edges skeleton.Edges
-		if at.IsInline() {
-			edges = at.InlineEdges(words, &single)
-		} else {
-			edges = at.StoredEdges(words)
-		}
-		queued, height, all := len(e.next), len(e.doubtful), action(0)
-		for lane, target := range split.All(edges) {
-			v := branchless.At(e.next[:cap(e.next)], queued)
-			*v = visit{vertex: target, goal: from.goal, action: u.byLane.get(lane)}
-			if all |= v.action; v.action&unusual != 0 || c.sets.MayHold(uint32(target)) {
-				*extend(&e.doubtful) = *v
-				continue
-			}
-			queued += int(branchless.Bit(v.action&c.queues != 0))
-		}
-		switch {
-		case all&bars != 0:
-			*extend(&others), e.doubtful = i, e.doubtful[:height]
-		case c.remembers(u) && e.visited.add(e.visited.key(len(e.checks)+int(from.goal), *from)):
-			e.doubtful = e.doubtful[:height]
-		default:
-			c.visits += 1 + from.action.groupMask()
-			c.queued, c.budget, c.effort, room = c.queued+queued-len(e.next), c.budget-weight, c.effort-nested, room-weight
-			e.next = e.next[:queued]
+func (e *Evaluator) siftShort(all []found, words *skeleton.SlabTable) (others []found) {
+	others, e.room = all[:0], e.freeRoom()
+	for i := range all {
+		if !e.siftOne(&all[i], words) {
+			*extend(&others) = all[i]
 		}
 	}
 	return others
+}
+
+//go:noinline
+func (e *Evaluator) siftOne(f *found, words *skeleton.SlabTable) bool {
+	from := branchless.At(e.frontier.visits, f.index)
+	c, u := branchless.At(e.goals, from.goal).check, branchless.At(e.table.unions, from.action.index())
+	weight := f.at.PlainLen()
+	if (longRecord-weight)|(e.room-weight)|(c.budget-weight)|(c.effort-weight&u.groupMask) < 0 || c.hasProofs {
+		return false
+	}
+	if from.action&gated != 0 && (!u.isPlainExclusion || c.subject.MayBeAt(from.vertex, f.at)) {
+		return false
+	}
+	var edges skeleton.Edges
+	if f.at.IsInline() {
+		edges = f.at.InlineEdges(words, &e.single)
+	} else {
+		edges = f.at.StoredEdges(words)
+	}
+	height := len(e.doubtful)
+	queued := e.sift(c, from.goal, u.byLane, edges)
+	if from.action&gated != 0 && e.isBarred(height) {
+		e.doubtful = e.doubtful[:height]
+		return false
+	}
+	if c.remembers(u) && e.visited.add(e.visited.key(len(e.checks)+int(from.goal), *from)) {
+		e.doubtful = e.doubtful[:height]
+		return true
+	}
+	e.room -= weight
+	c.budget -= weight
+	c.effort -= weight & u.groupMask
+	c.visits += 1 + u.groupMask
+	e.queue(c, queued)
+	return true
 }
 
 // siftNumbered goes through the links of a numbered list. Those that have any of some actions are doubtful.

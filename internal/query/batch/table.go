@@ -50,9 +50,6 @@ const (
 func (a action) isGated() bool { return a&gated != 0 }
 func (a action) isPlain() bool { return a&(gated|lacks|undecidable) == 0 }
 
-// groupMask is all ones for a group and otherwise zero, since a branch could not be predicted.
-func (a action) groupMask() int { return -int(a / nests & 1) }
-
 func (a action) index() uint32 { return uint32(a >> actionBits) }
 
 // union is a set of one object, for subjects of one type, with all references to its other relations resolved.
@@ -60,6 +57,8 @@ type union struct {
 	// byLane has the action for each lane of the object's links, and lanes a bit for each that is not zero.
 	byLane *laneActions
 	lanes  uint64
+	// groupMask is all ones for a group and otherwise zero, since a branch could not be predicted.
+	groupMask int
 	// held are the kinds that the subject's side is tested for.
 	held  []skeleton.HeldKind
 	gates []gate
@@ -75,9 +74,8 @@ type union struct {
 	byTag tagActions
 	// relation is set if the union is just that.
 	relation *plan.Relation
-	// group is the set that a search from both ends begins with, if it isGroup.
-	group   skeleton.SetIndex
-	isGroup bool
+	// group is the set that a search from both ends begins with, if it is a group.
+	group skeleton.SetIndex
 	// lacksMembers is set if, but for its gates, it leads to a kind whose member links are not whole.
 	lacksMembers bool
 }
@@ -355,7 +353,7 @@ func (t *table) build(p *unionParts) (u union) {
 	}
 	u.isGate = len(u.gates) == 1 && len(p.direct)+len(p.walked) == 0 && u.gates[0].role != conjunction
 	if u.relation = p.relation; p.group != nil {
-		u.group, u.isGroup = skeleton.SetIndex(p.group.Index), true
+		u.group, u.groupMask = skeleton.SetIndex(p.group.Index), -1
 	}
 	return u
 }
@@ -377,7 +375,7 @@ func (t *table) lookAhead(u *union) {
 		}
 	}
 	switch {
-	case u.isGroup || (u.chained && u.isPlainIntersection): // Effort bounds the descent of groups, and such a gate is shared.
+	case u.groupMask != 0 || (u.chained && u.isPlainIntersection): // Effort bounds the descent of groups, and such a gate is shared.
 		u.forgottenBudget = math.MinInt
 	case u.chained:
 		u.forgottenBudget = descentLinks - forgottenGatedLinks

@@ -62,43 +62,35 @@ func (e *Evaluator) test(c *checking, v visit) {
 	}
 }
 
-// follow enters what an object's links lead to, or leaves that to followFans. It reports whether that must come next,
-// since the links had to be put together.
-func (e *Evaluator) follow(c *checking, v visit, words *skeleton.SlabTable, at skeleton.Entry) (usedScratch bool) {
-	isGroup, u := v.action.groupMask(), &e.table.unions[v.action.index()]
+// follow enters what an object's links lead to, but leaves doubtful visits on their stack.
+func (e *Evaluator) follow(c *checking, v visit, words *skeleton.SlabTable, at skeleton.Entry) {
+	u := &e.table.unions[v.action.index()]
 	if c.hasProofs && e.visited.has(e.visited.key(c.index, v)) {
 		e.counts.Recalled++
 		e.prove(v.goal)
-		return false
+		return
 	}
-	if c.visits += 1 + isGroup; c.remembers(u) && e.visited.add(e.visited.key(len(e.checks)+int(v.goal), v)) {
-		return false
+	if c.visits += 1 + u.groupMask; c.remembers(u) && e.visited.add(e.visited.key(len(e.checks)+int(v.goal), v)) {
+		return
 	}
 	weight := at.Weight(words)
-	if weight&isGroup > min(c.effort, longRecord) {
+	if weight&u.groupMask > min(c.effort, longRecord) {
 		c.deferred = append(c.deferred, v)
-		return false
+		return
 	}
-	c.effort -= weight & isGroup
+	c.effort -= weight & u.groupMask
 	isBrief := at.IsShort() && weight <= longRecord
 	if u.isPlainIntersection && isBrief && !c.subject.MayBeAt(v.vertex, at) { // Only the first operand's links matter.
 		var isNew bool
 		if v, isNew = e.openOrShare(c, v, u.gates[0]); !isNew {
-			return false
+			return
 		}
 	}
 	if !isBrief || v.action&gated != 0 {
 		e.followAny(c, &opened{visit: v, words: words, at: at}, weight)
-		return !isBrief
+	} else if c.spend(max(weight, 1)) {
+		e.followEdges(c, v.goal, &e.table.unions[v.action.index()], at.ShortEdges(words, &e.single))
 	}
-	if c.spend(max(weight, 1)) {
-		if f := e.addFan(c, v, weight); at.IsInline() {
-			f.edges = at.InlineEdges(words, &f.single)
-		} else {
-			f.edges = at.StoredEdges(words)
-		}
-	}
-	return false
 }
 
 // followAny is the rest of follow, for any record and any union. It overwrites the visit.
@@ -122,7 +114,7 @@ func (e *Evaluator) followAny(c *checking, o *opened, weight int) {
 func (e *Evaluator) followLinks(c *checking, o *opened, links *skeleton.Links) {
 	from, u := o.visit, &e.table.unions[o.action.index()]
 	if u.lanes > 0 {
-		e.addFan(c, from, links.Plain.Len()).edges = links.Plain
+		e.followEdges(c, from.goal, u, links.Plain)
 		for i := range links.Guarded {
 			link := &links.Guarded[i]
 			to := visit{vertex: e.Graph.Target(link.Edge), goal: from.goal, action: u.along(e.Graph.Lane(link.Edge))}

@@ -76,8 +76,14 @@ func (at Entry) IsShort() bool { return at&(editedFlag|longFlag) == 0 }
 // ShortLen returns the weight that the entry itself holds, which is the number of edges if it IsShort.
 func (at Entry) ShortLen() int { return int(at>>positionBits) & maxShort }
 
+// PlainLen is ShortLen if the entry IsShort, and otherwise more than any short record has.
+func (at Entry) PlainLen() int { return int(at >> positionBits % (1 << (hashShift - positionBits))) }
+
+// WithoutID is zero if the entry IsEmpty.
+func (at Entry) WithoutID() Entry { return at &^ hashMask }
+
 // IsInline reports whether the entry itself holds all the links.
-func (at Entry) IsInline() bool { return at&^hashMask>>positionBits <= 1 }
+func (at Entry) IsInline() bool { return at.PlainLen() <= 1 }
 
 // IsEmpty reports whether the vertex has no links or edits.
 func (at Entry) IsEmpty() bool { return at&^hashMask == 0 }
@@ -143,16 +149,12 @@ func (at Entry) FirstWords(words *SlabTable) []uint32 {
 	return all[:min(len(all), max(usualWords, usualLinkWords*at.ShortLen()))]
 }
 
-// AppendRecords adds to a burst what reading each of some vertices begins with. None may be inline.
-func (t *SlabTable) AppendRecords(b prefetch.Burst, entries []Entry) prefetch.Burst {
-	for _, at := range entries {
-		if size := at.ShortLen() * int(t.width); at.IsShort() && size <= prefetch.LineBytes {
-			b = prefetch.AppendEnds(b, t.word(at.position()), size)
-		} else {
-			b = prefetch.AppendSlice(b, at.FirstWords(t), RecordBytes)
-		}
+// AppendRecord adds to a burst what reading a vertex begins with. Its entry must not be inline.
+func (t *SlabTable) AppendRecord(b prefetch.Burst, at Entry) prefetch.Burst {
+	if size := at.PlainLen() * int(t.width); size <= prefetch.LineBytes {
+		return prefetch.AppendEnds(b, t.word(at.position()), size)
 	}
-	return b
+	return prefetch.AppendSlice(b, at.FirstWords(t), RecordBytes)
 }
 
 // Prefetch starts to load the vertex's links.

@@ -7,6 +7,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/branchless"
 	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/list"
 )
@@ -46,7 +47,7 @@ func (f Filter) MayHold(key uint32) bool { return *f.word(key)&(1<<(key%64)) != 
 
 func (f Filter) add(key uint32) { *f.word(key) |= 1 << (key % 64) }
 
-func (f Filter) word(key uint32) *uint64 { return &f[int(key/64)&(len(f)-1)] }
+func (f Filter) word(key uint32) *uint64 { return branchless.At(f, int(key/64)&(len(f)-1)) }
 
 // addTargets is by itself, so that its loop has the registers.
 //
