@@ -14,8 +14,9 @@ import (
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
-// Size is how many checks are worth taking together.
-const Size = 64
+// Size is how many checks are worth taking together. A batch waits for memory twice in each round of
+// its longest check, so a caller that need not give way between them takes up to MostSize.
+const Size, MostSize = 64, 256
 
 const (
 	// A check is left undecided at a record of over longRecord links that may matter to its subject, or after

@@ -8,7 +8,7 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// Batch starts checks a few dozen at a time, so that their waits for memory overlap. One goroutine
+// Batch starts checks up to a few hundred at a time, so that their waits for memory overlap. One goroutine
 // uses it, and must call Flush before it waits for anything.
 //
 // Nearly all are decided together. Only one that is not becomes a task.
@@ -53,7 +53,7 @@ func (b *Batch) Start(snapshot *replica.Snapshot, r *Request, to Receiver, tag i
 	c.Walked = isUserset || r.Lenient || hasFacts || r.Assumed != nil || permission.DeadBan != nil
 	s.request, s.receiver, s.tag = *r, to, tag
 	c.Resource, c.Subject = cluster.OfBoth(&r.Resource, &r.Subject.Object)
-	if len(d.checks) == batch.Size {
+	if len(d.checks) == batch.MostSize {
 		b.Flush()
 	}
 }
