@@ -31,6 +31,8 @@ const (
 	unsharedLinks = 512
 	// A batch keeps the contexts that it passes, and is not charged for them. So they count as links: at most 128 KiB for a check.
 	contextBytesPerLink = 32
+	// All of a subject's links are read, so up to subjectBytes of them are prefetched.
+	subjectBytes = 2048
 	// maxSearches bounds one check's searches from both ends, since each climbs from the subject afresh.
 	maxSearches = 6
 )
@@ -121,6 +123,7 @@ type Evaluator struct {
 	subjects, named []skeleton.Name
 	// burst holds what the next stage will read.
 	burst        prefetch.Burst
+	chains       skeleton.Chains
 	runs         []listedRun
 	subjectEdits []skeleton.Edit
 	filters      []uint64
@@ -272,10 +275,11 @@ func (e *Evaluator) findNames() {
 	for _, c := range e.live {
 		if s := &c.subject; s.Numbered {
 			s.Words, s.At = e.Entry(e.subjects[c.subjectName].Vertex, skeleton.Member)
-			e.burst = prefetch.AppendSlice(e.burst, s.At.FirstWords(s.Words), skeleton.RecordBytes)
+			e.burst = prefetch.AppendSlice(e.burst, s.At.FirstWords(s.Words), subjectBytes)
+			e.chains.Add(s.Words, s.At)
 		}
 	}
-	e.burst = g.Guess(e.burst.Start(), e.named, skeleton.Down).Start()
+	e.burst = e.chains.Finish(g.Guess(e.burst.Start(), e.named, skeleton.Down).Start())
 }
 
 func (e *Evaluator) readSubjectList(c *checking) {

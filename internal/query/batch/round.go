@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quillhouse.example/pemba/internal/platform/branchless"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
@@ -21,6 +22,8 @@ type frontier struct {
 	entries  []skeleton.Entry
 	// inline has the visits that need only their entries, and stored those that need records.
 	inline, stored []found
+	// edited has those entries of stored that have edits.
+	edited []skeleton.Entry
 }
 
 // found is the index of one of a frontier's visits, with its object's entry.
@@ -42,10 +45,7 @@ func (e *Evaluator) advance() {
 	}
 	f.dropEmpty()
 	f.divide()
-	for i := range f.stored {
-		burst = words.AppendRecord(burst, f.stored[i].at)
-	}
-	burst = burst.Start()
+	burst = e.appendRecords(burst, words).Start()
 	for _, c := range e.bidirectional {
 		c.bidirectional.Choose(&e.Reading)
 		burst = c.bidirectional.AppendChosen(burst)
@@ -53,7 +53,14 @@ func (e *Evaluator) advance() {
 	e.burst = burst.Start()
 	e.makeRoom(usualLinks * (len(f.inline) + len(f.stored)))
 	inline := e.siftShort(f.inline, words) // The records are on their way meanwhile.
+	for _, at := range f.edited {
+		e.burst = e.memo.Prepare(e.burst, &e.chains, words, at, e.Revision)
+	}
+	e.burst = e.chains.Step(e.burst)
 	stored := e.siftShort(f.stored, words)
+	e.burst = e.chains.Step(e.burst)
+	e.enterDoubtful(0)
+	e.burst = e.chains.Finish(e.burst)
 	e.followEach(inline, words)
 	e.followEach(stored, words)
 	e.enterDoubtful(0)
@@ -119,6 +126,19 @@ func (f *frontier) divide() {
 		inlines += int(branchless.Bit(v.at.IsInline()))
 	}
 	f.inline, f.stored = inline[:inlines], all[:len(all)-inlines]
+}
+
+// appendRecords adds to a burst what the frontier's stored visits begin with.
+func (e *Evaluator) appendRecords(b prefetch.Burst, words *skeleton.SlabTable) prefetch.Burst {
+	f := &e.frontier
+	f.edited = f.edited[:0]
+	for i := range f.stored {
+		at := f.stored[i].at
+		if b = words.AppendRecord(b, at); at.IsEdited() {
+			b, f.edited = e.memo.AppendSlot(b, words, at), append(f.edited, at)
+		}
+	}
+	return b
 }
 
 // followEach makes some of the frontier's visits.

@@ -70,6 +70,9 @@ func (at Entry) hash() uint16     { return uint16(at >> hashShift) }
 func (at Entry) position() uint64 { return uint64(at) % (1 << positionBits) }
 func (at Entry) edited() bool     { return at&editedFlag != 0 }
 
+// IsEdited reports whether the vertex has edits.
+func (at Entry) IsEdited() bool { return at.edited() }
+
 // IsShort reports whether the links are a few plain edges, with no edits.
 func (at Entry) IsShort() bool { return at&(editedFlag|longFlag) == 0 }
 
@@ -144,7 +147,7 @@ func (at Entry) FirstWords(words *SlabTable) []uint32 {
 		return all[:at.shortWords(words)]
 	}
 	if at.edited() {
-		return all[:min(len(all), usualWords)]
+		return all[:editHeader+linkHeader]
 	}
 	return all[:min(len(all), max(usualWords, usualLinkWords*at.ShortLen()))]
 }
