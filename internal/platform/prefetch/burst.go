@@ -43,6 +43,14 @@ func (b Burst) Start() Burst {
 	return b[:0]
 }
 
+// StartIfFull is Start, once the burst has no room for a kilobyte more. So one on the stack stays there.
+func (b Burst) StartIfFull() Burst {
+	if cap(b)-len(b) <= 1024/LineBytes {
+		return b.Start()
+	}
+	return b
+}
+
 // AppendWhole adds all of a value.
 func AppendWhole[T any](b Burst, p *T) Burst {
 	return AppendSlice(b, unsafe.Slice(p, 1), int(unsafe.Sizeof(*p)))

@@ -3,6 +3,7 @@ package resident
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -96,8 +97,10 @@ func (c *hotCell) appendList(dst list.Numbered, resource ident.ID, first, last t
 		return dst, false
 	}
 	start, sizeBytes := len(dst), int(state&hotLen)*list.NumberedBytes
-	for i := range c.words {
-		dst = binary.LittleEndian.AppendUint64(dst, c.words[i].Load())
+	dst = slices.Grow(dst, hotWords*wordBytes)
+	room := (*[hotWords * wordBytes]byte)(dst[start : start+hotWords*wordBytes])
+	for i := range (sizeBytes + wordBytes - 1) / wordBytes {
+		binary.LittleEndian.PutUint64(room[i*wordBytes:], c.words[i].Load())
 	}
 	if c.state.Load() != state {
 		return dst[:start], false

@@ -57,21 +57,35 @@ type NumberedSource struct {
 	cold   []list.Ref
 	burst  prefetch.Burst
 	misses uint32
-	// These are room to number one list.
-	ids      [list.MaxNumbered]ident.ID
-	numbers  [hotEntries]uint32
+	// heated holds the lists that are to be numbered together, and ids all that those name.
+	heated   []heatedList
+	ids      []ident.ID
+	numbers  []uint32
 	numbered [hotEntries * list.NumberedBytes]byte
+}
+
+// heatedList is a resource's list at a revision, which has so many entries.
+type heatedList struct {
+	cell     *hotCell
+	resource ident.ID
+	at       tuple.Revision
+	list     list.List
+	entries  int
 }
 
 // Reset points the source at a view, and ends the life of the lists that it has given.
 func (s *NumberedSource) Reset(v *View, by list.Numbering) {
+	s.fillHeated()
 	s.Source.Reset(v)
 	s.by, s.copied = by, s.copied[:0]
 	s.hot, s.hasHot = v.hot(by)
 }
 
 // Release lets go of the numbering.
-func (s *NumberedSource) Release() { s.by, s.hot, s.hasHot = nil, hotView{}, false }
+func (s *NumberedSource) Release() {
+	s.fillHeated()
+	s.by, s.hot, s.hasHot = nil, hotView{}, false
+}
 
 // starts reports whether a list is one that checks begin with. No other is numbered.
 func (s *NumberedSource) starts(ref list.Ref) bool {
@@ -131,23 +145,34 @@ func (s *NumberedSource) storedOrCopied(ref list.Ref) (list.Stored, bool) {
 	return list.Stored(l), ok
 }
 
-// heat puts a list in its cell, if it is short and all that it names have numbers.
+// heat puts a list in its cell, if it is short and all that it names have numbers. One that has IDs
+// waits for fillHeated.
 func (s *NumberedSource) heat(cell *hotCell, resource ident.ID, l list.Stored) {
-	numbered, ok := list.Numbered(l), true
-	if !l.IsNumbered() {
-		numbered, ok = s.number(list.List(l))
+	if l.IsNumbered() {
+		if numbered := list.Numbered(l); numbered.Len() <= hotEntries {
+			cell.fill(resource, numbered, s.view.Revision)
+		}
+		return
 	}
-	if ok && numbered.Len() <= hotEntries {
-		cell.fill(resource, numbered, s.view.Revision)
+	if ids, ok := list.List(l).AppendIDs(s.ids); ok && len(ids)-len(s.ids) <= hotEntries {
+		s.heated, s.ids = append(s.heated, heatedList{cell, resource, s.view.Revision, list.List(l), len(ids) - len(s.ids)}), ids
 	}
 }
 
-func (s *NumberedSource) number(l list.List) (list.Numbered, bool) {
-	ids, ok := l.AppendIDs(s.ids[:0])
-	if !ok || len(ids) > hotEntries {
-		return nil, false
+// fillHeated numbers a batch's lists together, so that their waits for memory overlap.
+func (s *NumberedSource) fillHeated() {
+	if len(s.heated) == 0 {
+		return
 	}
-	numbers := s.numbers[:len(ids)]
-	s.by.Number(numbers, ids)
-	return l.AppendNumbered(s.numbered[:0], numbers), !slices.Contains(numbers, 0)
+	heated, ids := s.heated, s.ids
+	s.heated, s.ids, s.numbers = heated[:0], ids[:0], slices.Grow(s.numbers[:0], len(ids))
+	defer clear(heated)
+	rest := s.numbers[:len(ids)]
+	s.by.Number(rest, ids)
+	for _, h := range heated {
+		numbers := rest[:h.entries]
+		if rest = rest[h.entries:]; !slices.Contains(numbers, 0) {
+			h.cell.fill(h.resource, h.list.AppendNumbered(s.numbered[:0], numbers), h.at)
+		}
+	}
 }

@@ -77,26 +77,29 @@ func (v *View) Prefetch(refs []list.Ref) {
 		if v.Layers != nil {
 			some = v.Layers.Prefetch(some, make([]list.Ref, 0, store.PrefetchLists))
 		}
-		if v.state != nil {
+		if v.state != nil && len(some) > 0 {
 			v.prefetchCopies(some)
 		}
 	}
 }
 
-// prefetchCopies also prefetches the edits of the lists that have none.
+// prefetchCopies also prefetches the parts of the lists that have none.
 func (v *View) prefetchCopies(refs []list.Ref) {
-	burst := make(prefetch.Burst, 0, 4*store.PrefetchLists)
+	burst := make(prefetch.Burst, 0, store.PrefetchLists)
 	for _, ref := range refs {
-		burst = v.state.copies.AppendCell(burst, ref.Key())
+		burst = v.state.copies.AppendCell(burst, ref.Key()).StartIfFull()
 	}
 	burst = burst.Start()
+	uncopied := make([]list.Ref, 0, store.PrefetchLists)
 	for _, ref := range refs {
 		var copied bool
-		if burst, copied = v.state.copies.AppendValue(burst, ref.Key()); !copied && v.Layers != nil {
-			v.Layers.PrefetchEdits(ref)
+		if burst, copied = v.state.copies.AppendValue(burst.StartIfFull(), ref.Key()); !copied && v.Layers != nil {
+			uncopied = append(uncopied, ref)
 		}
 	}
-	burst.Start()
+	if burst.Start(); len(uncopied) > 0 {
+		v.Layers.PrefetchParts(uncopied)
+	}
 }
 
 // Reaches reports whether Advance can bring a list read at the given revision up to the view's, if no import has changed it.

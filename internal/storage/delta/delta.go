@@ -145,30 +145,24 @@ func (t *Table) AppendIndex(burst prefetch.Burst, key list.Key) prefetch.Burst {
 
 // AppendNewest adds to a burst what a lookup is likely to read after the index: the list's newest edit.
 func (t *Table) AppendNewest(burst prefetch.Burst, key list.Key) prefetch.Burst {
-	if cell := t.Cell(key); cell != nil {
-		if word := cell.Load(); word != 0 && word>>32 == hashOf(key) {
-			c, n := t.at(uint32(word))
-			return prefetch.AppendSlice(burst, c.edits[n:n+1], int(unsafe.Sizeof(stored{})))
-		}
-	}
-	return burst
+	return t.Likely(key).AppendFirst(burst)
 }
 
-// PrefetchNewest is AppendNewest for one list.
-func (t *Table) PrefetchNewest(key list.Key) { t.AppendNewest(make(prefetch.Burst, 0, 2), key).Start() }
-
 // MayHave reports whether a list may have edits. It is seldom wrong, and unlike Newest it loads no edit.
-func (t *Table) MayHave(key list.Key) bool {
+func (t *Table) MayHave(key list.Key) bool { return !t.Likely(key).Empty() }
+
+// Likely is Newest, but loads no edit. So the chain may be another list's, and is only for prefetching.
+func (t *Table) Likely(key list.Key) Chain {
 	x := t.index.Load()
 	if x == nil {
-		return false
+		return Chain{}
 	}
 	if word, bit := x.bit(hashOf(key)); word.Load()&bit == 0 {
-		return false
+		return Chain{}
 	}
 	for i := hashOf(key); ; i++ {
 		if word := x.cells[i&uint64(len(x.cells)-1)].Load(); word == 0 || word>>32 == hashOf(key) {
-			return word != 0
+			return Chain{t, uint32(word)}
 		}
 	}
 }
@@ -202,6 +196,22 @@ func (c Chain) Len() int {
 	}
 	chunk, n := c.table.at(c.number)
 	return int(chunk.edits[n].word & MaxLen)
+}
+
+// AppendFirst adds its first edit to a burst, if it has any.
+func (c Chain) AppendFirst(burst prefetch.Burst) prefetch.Burst {
+	if c.Empty() {
+		return burst
+	}
+	chunk, n := c.table.at(c.number)
+	edits := unsafe.Slice((*stored)(unsafe.Pointer(chunk.edits)), chunkEdits) // Indexing the array would load its start.
+	return prefetch.AppendEnds(burst, &edits[n], int(unsafe.Sizeof(stored{})))
+}
+
+// Rest returns a chain that is not empty without its first edit.
+func (c Chain) Rest() Chain {
+	chunk, n := c.table.at(c.number)
+	return Chain{c.table, chunk.edits[n].previous}
 }
 
 // Next takes the first edit off a chain that is not empty.

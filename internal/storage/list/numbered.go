@@ -62,6 +62,13 @@ func (n Numbered) runEnd(i int) (_ plan.Tag, end int) {
 	return tag, end
 }
 
+// LoadIDs brings the IDs of its entries into the processor's cache.
+func (n Numbered) LoadIDs(by Numbering) {
+	for _, number := range n.All {
+		by.ID(number)
+	}
+}
+
 // AppendList appends the list that it stands for.
 func (n Numbered) AppendList(dst List, by Numbering) List {
 	var ids [MaxNumbered]ident.ID // Read apart from the rest, their waits for memory overlap.

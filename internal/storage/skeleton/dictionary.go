@@ -16,6 +16,8 @@ const (
 	dictionaryBits   = 10
 	dictionaryShards = 1 << dictionaryBits
 	cellBytes        = 4
+	// Most searches end within usualProbes cells.
+	usualProbes = 6
 )
 
 // cells is one shard, and is probed linearly. A cell has a number in the bits of the mask, but for those of its bank. In
@@ -109,7 +111,7 @@ type Name struct {
 func (g *Graph) AppendCells(b prefetch.Burst, names []Name) prefetch.Burst {
 	for i := range names {
 		if c := g.shard(names[i].ID); c != nil {
-			b = prefetch.Append(b, &c.all[c.home(names[i].ID)])
+			b = prefetch.AppendEnds(b, &c.all[c.home(names[i].ID)], usualProbes*cellBytes)
 		}
 	}
 	return b
@@ -141,7 +143,7 @@ func (g *Graph) guess(names []Name) {
 
 // findAll is Find for up to twice Overlap names, whose links are not about to be read.
 func (g *Graph) findAll(names []Name) {
-	b := g.AppendCells(make(prefetch.Burst, 0, 2*Overlap), names).Start()
+	b := g.AppendCells(make(prefetch.Burst, 0, 4*Overlap), names).Start()
 	g.guess(names)
 	for i := range names {
 		b = prefetch.Append(b, g.IDPlace(names[i].Vertex))

@@ -83,9 +83,7 @@ func (n *node) read(w *world) {
 	head := s.Advanced()
 	v, object := s.Layers(), w.object()
 	name := list.Name{Side: pick(w.random, list.Resource, list.Subject), Type: v.plan.Type(object.Type), ID: testCluster.Of(object)}
-	for _, other := range v.Prefetch([]list.Ref{name.Ref()}, nil) {
-		v.PrefetchEdits(other)
-	}
+	v.PrefetchParts(v.Prefetch([]list.Ref{name.Ref(), name.Ref()}, nil))
 	l, _, ok := v.Get(name.Ref(), head, new(Scratch))
 	if w.paths.note("a list is read in memory", ok); !ok {
 		var err error

@@ -239,7 +239,7 @@ func (l *layer) list(ref list.Ref, scratch *Scratch, reader *segment.ListReader)
 const prefetchBytes, prefetchLayers = 512, 4
 
 // PrefetchLists is how many lists are prefetched together.
-const PrefetchLists = 64
+const PrefetchLists = 128
 
 // Prefetch makes InPlace quicker for at most PrefetchLists, if it follows soon. It appends those that are not in place to others.
 //
@@ -248,7 +248,7 @@ func (v *Layers) Prefetch(refs, others []list.Ref) []list.Ref {
 	var stacks [PrefetchLists]*stack
 	var residents [PrefetchLists]*segment.Resident
 	var buckets [PrefetchLists]*[2]uint32
-	burst := make(prefetch.Burst, 0, (prefetchBytes/64+2)*PrefetchLists)
+	burst := make(prefetch.Burst, 0, 2*PrefetchLists)
 	for i := range refs {
 		stacks[i] = v.stacks[refs[i].ID.Slot()]
 		residents[i] = stacks[i].resident(refs[i])
@@ -266,6 +266,7 @@ func (v *Layers) Prefetch(refs, others []list.Ref) []list.Ref {
 			for _, upper := range stacks[i].layers[1:min(len(stacks[i].layers), 1+prefetchLayers)] {
 				burst = prefetch.Append(burst, upper.tables[ref.Table].filter.Word(ref.ID))
 			}
+			burst = burst.StartIfFull()
 		}
 	}
 	burst = burst.Start()
@@ -275,6 +276,7 @@ func (v *Layers) Prefetch(refs, others []list.Ref) []list.Ref {
 			if cell := stacks[i].delta.Cell(ref.Key()); cell != nil {
 				burst = prefetch.Append(burst, cell)
 			}
+			burst = burst.StartIfFull()
 		}
 	}
 	burst.Start()
@@ -286,9 +288,32 @@ func (v *Layers) Prefetch(refs, others []list.Ref) []list.Ref {
 	return others
 }
 
-// PrefetchEdits follows Prefetch, for a list that will be put together.
-func (v *Layers) PrefetchEdits(ref list.Ref) {
-	if st := v.stacks[ref.ID.Slot()]; st.gives(ref) {
-		st.delta.PrefetchNewest(ref.Key())
+// PrefetchParts follows Prefetch, for lists that will be put together. It goes down their chains of
+// edits together, and loads the IDs that their numbers stand for.
+func (v *Layers) PrefetchParts(refs []list.Ref) {
+	chains, burst := make([]delta.Chain, 0, PrefetchLists/2), make(prefetch.Burst, 0, PrefetchLists)
+	for _, ref := range refs {
+		if st := v.stacks[ref.ID.Slot()]; st.gives(ref) {
+			if chain := st.delta.Likely(ref.Key()); !chain.Empty() {
+				chains, burst = append(chains, chain), chain.AppendFirst(burst)
+			}
+		}
+	}
+	burst = burst.Start()
+	for _, ref := range refs {
+		if resident := v.stacks[ref.ID.Slot()].resident(ref); resident != nil {
+			if l := resident.Stored(ref.ID); l.IsNumbered() {
+				list.Numbered(l).LoadIDs(resident.Numbering())
+			}
+		}
+	}
+	for len(chains) > 1 {
+		longer := chains[:0]
+		for _, chain := range chains {
+			if rest := chain.Rest(); !rest.Empty() && chain.Len() <= quickParts {
+				longer, burst = append(longer, rest), rest.AppendFirst(burst)
+			}
+		}
+		chains, burst = longer, burst.Start()
 	}
 }
