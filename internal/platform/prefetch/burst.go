@@ -10,6 +10,9 @@ const LineBytes = 64
 // A prefetch holds up the instructions behind it until its address has been translated, which in a large heap is a wait
 // for memory too. The processor looks only a few hundred instructions ahead, so prefetches that are scattered through
 // other work wait nearly one at a time. Those of a burst all wait together.
+//
+// On amd64 they are loaded only into the second cache. An AMD processor drops a prefetch for the first
+// cache whenever that has no room to wait for another line, which in a long burst is up to a third of them.
 type Burst []uintptr
 
 // Append adds the start of a value to a burst.

@@ -31,7 +31,7 @@ TEXT ·each(SB), NOSPLIT, $0-16
 
 next:
 	MOVQ       (AX)(BX*8), CX
-	PREFETCHT0 (CX)
+	PREFETCHT1 (CX)
 	INCQ       BX
 	JNE        next
 	RET
