@@ -37,8 +37,9 @@ func (e *Evaluator) advance() {
 	for _, c := range e.bidirectional {
 		e.burst = c.bidirectional.AppendNext(e.burst, e.Graph)
 	}
-	f, burst := &e.frontier, e.burst.Start()
+	f := &e.frontier
 	e.next = f.take(e.next, e.goals)
+	burst := e.Graph.AppendEntries(e.burst, f.vertices[:len(f.sought)]).Start()
 	words := e.LoadEntries(f.entries, f.vertices[:len(f.sought)])
 	if !e.allNumbered {
 		e.testByEntries()

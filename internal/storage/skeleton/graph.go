@@ -15,6 +15,7 @@ package skeleton
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -22,6 +23,7 @@ import (
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/hugepage"
+	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/platform/reclaim"
 	"quillhouse.example/pemba/internal/storage/list"
 )
@@ -316,6 +318,17 @@ func (g *Graph) entryPlace(v Vertex, d Direction) *atomic.Uint64 {
 		return &all[v%BlockSize]
 	}
 	return nil
+}
+
+// AppendEntries adds to a burst the entries down of some vertices.
+func (g *Graph) AppendEntries(b prefetch.Burst, vertices []Vertex) prefetch.Burst {
+	start := len(b)
+	b = slices.Grow(b, len(vertices))[:start+len(vertices)]
+	room := b[start:][:len(vertices)]
+	for i, v := range vertices {
+		room[i] = uintptr(unsafe.Pointer(g.entryPage(v, Down).Load())) + uintptr(v%BlockSize)*unsafe.Sizeof(Entry(0))
+	}
+	return b
 }
 
 // ends returns the numbers of a relationship's resource and subject.
