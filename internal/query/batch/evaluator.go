@@ -14,9 +14,13 @@ import (
 	"quillhouse.example/pemba/internal/storage/skeleton"
 )
 
-// Size is how many checks are worth taking together. A batch waits for memory twice in each round of
-// its longest check, so a caller that need not give way between them takes up to MostSize.
-const Size, MostSize = 64, 256
+const (
+	// Size is how many checks are worth taking together.
+	Size = 64
+	// MostSize is for a caller that need not give way between them. A batch waits for memory twice in
+	// each round of its longest check, however many it has.
+	MostSize = 256
+)
 
 const (
 	// A check is left undecided at a record of over longRecord links that may matter to its subject, or after
