@@ -25,6 +25,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/hugepage"
 	"quillhouse.example/pemba/internal/query/batch"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -48,8 +49,8 @@ const regionRate = 8e5
 // While there are writes, one check in freshShare asks about one of the last second's.
 const freshShare = 10
 
-// numberingTime is ample for a node that has its skeleton to number its lists.
-const numberingTime = 3 * time.Second
+// numberingTime is ample for a node that has its skeleton to number its lists, and to get huge pages.
+const numberingTime = 6 * time.Second
 
 // tally is a check.Receiver.
 type tally struct{ allowed, failed atomic.Int64 }
@@ -81,6 +82,7 @@ func BenchmarkEvaluation(b *testing.B) {
 		MemoryBytes: 4 << 30, Thresholds: check.Thresholds{NoSubjects: *noSubjects},
 	}))
 	defer n.Close()
+	go hugepage.KeepCollapsing(b.Context(), func() bool { return false })
 	w := must.Get(workload.New(workload.Spec{Workload: *workloadName, Seed: 1, Tuples: *tupleCount}))
 	for s := n.Engine.Stats(); s.Warming || !s.Skeleton.Subjects && !*noSubjects; s = n.Engine.Stats() {
 		time.Sleep(100 * time.Millisecond)
