@@ -13,7 +13,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
-// shaking is a host that takes its new connections one at a time, as a starved one does their handshakes.
+// shaking is a host that does one handshake at a time, in order of asking, as a starved one does.
 type shaking struct {
 	mesh.Network
 	c *cluster
@@ -21,46 +21,58 @@ type shaking struct {
 
 func (s shaking) Listen(addr string) (net.Listener, error) {
 	l, err := s.Network.Listen(addr)
-	return shakingListener{l, s.c}, err
+	return shakingListener{l, s.c, make(chan struct{}, 1)}, err
 }
 
 type shakingListener struct {
 	net.Listener
-	c *cluster
+	c         *cluster
+	processor chan struct{}
 }
 
 func (l shakingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	time.Sleep(time.Duration(l.c.handshakeTime.Load()))
-	return conn, err
+	return shakingConn{conn, l}, err
+}
+
+type shakingConn struct {
+	net.Conn
+	host shakingListener
+}
+
+// Handshake costs as much whether or not the caller is still there.
+func (c shakingConn) Handshake() {
+	c.host.processor <- struct{}{}
+	time.Sleep(time.Duration(c.host.c.handshakeTime.Load()))
+	<-c.host.processor
 }
 
 // Each of these nodes stands for many, so each handshake costs as much as that many.
 func TestStarvedVotersElectALeaderWhileEveryNodeConnectsAgain(t *testing.T) {
-	knownbug.Expect(t, "search-storms", "some node is not fresh", func(t *testing.T) {
-		simulate(t, func(c *cluster) {
-			for _, region := range netem.Regions() {
-				for i := range 3 {
-					c.addNode(fmt.Sprint(region, "-", i+1), region)
-				}
+	simulate(t, func(c *cluster) {
+		for _, region := range netem.Regions() {
+			for i := range 3 {
+				c.addNode(fmt.Sprint(region, "-", i+1), region)
 			}
-			time.Sleep(5 * time.Second)
-			c.handshakeTime.Store(int64(250 * time.Millisecond))
-			defer c.handshakeTime.Store(0)
-			var heals []func()
-			for _, region := range netem.Regions() {
-				heals = append(heals, c.isolate(region))
+		}
+		time.Sleep(5 * time.Second)
+		c.handshakeTime.Store(int64(250 * time.Millisecond))
+		defer c.handshakeTime.Store(0)
+		var heals []func()
+		for _, region := range netem.Regions() {
+			heals = append(heals, c.isolate(region))
+		}
+		time.Sleep(7 * time.Second)
+		for _, heal := range heals {
+			heal()
+		}
+		began := time.Now()
+		for ; slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.fresh() }); time.Sleep(100 * time.Millisecond) {
+			if time.Since(began) > 30*time.Second {
+				c.Fatal("after 30 s, some node is not fresh")
 			}
-			time.Sleep(7 * time.Second)
-			for _, heal := range heals {
-				heal()
-			}
-			for began := time.Now(); slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.fresh() }); time.Sleep(100 * time.Millisecond) {
-				if time.Since(began) > 30*time.Second {
-					c.Fatal("after 30 s, some node is not fresh")
-				}
-			}
-		})
+		}
+		c.Logf("every node was fresh after %v", time.Since(began))
 	})
 }
 

@@ -120,6 +120,9 @@ func Open(config Config) (*Voter, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.Endpoint != nil && !config.Private {
+		config.Endpoint.Favor(raftService)
+	}
 	v := &Voter{config: config, inbox: make(chan func(*core), 4096)}
 	v.running, v.stop = context.WithCancelCause(context.Background())
 	if config.History == 0 {

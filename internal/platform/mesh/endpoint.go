@@ -46,6 +46,9 @@ type Endpoint struct {
 	oldPeerLog  rate.Sometimes
 	// arriving counts the connections in either direction that have been made, and have yet to agree on a service.
 	arriving atomic.Int64
+	// favored is the service whose streams take no turns, or nil if no stream takes any.
+	favored atomic.Pointer[string]
+	turns   turns
 
 	mu       sync.Mutex // guards the fields below, and orders additions to running before Close
 	services map[string]func(context.Context, *Stream)
@@ -125,7 +128,7 @@ func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Strea
 	defer time.AfterFunc(openTimeout, cancel).Stop()
 	e.arriving.Add(1)
 	defer e.arriving.Add(-1)
-	s := e.track(raw, true)
+	s := e.track(raw, e.secureDialed(raw, service), true)
 	stop := context.AfterFunc(ctx, func() { _ = s.fail(errSilent) })
 	defer stop()
 	if secured, ok := s.conn.(*tls.Conn); ok {
@@ -154,18 +157,36 @@ func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Strea
 	return s, nil
 }
 
-// track makes a stream that is tended until it closes, and closed when the endpoint is.
-func (e *Endpoint) track(raw net.Conn, opener bool) *Stream {
-	conn := raw
-	if e.credentials != nil {
-		config := e.credentials.TLS().Clone()
-		config.NextProtos = append([]string{protocol}, oldProtocols...)
-		if opener {
-			conn = tls.Client(raw, config)
-		} else {
-			conn = tls.Server(raw, config)
-		}
+func (e *Endpoint) tlsConfig() *tls.Config {
+	config := e.credentials.TLS().Clone()
+	config.NextProtos = append([]string{protocol}, oldProtocols...)
+	return config
+}
+
+func (e *Endpoint) secureDialed(raw net.Conn, service string) net.Conn {
+	if e.credentials == nil {
+		return raw
 	}
+	config := e.tlsConfig()
+	if e.favors(service) {
+		config.NextProtos = append(config.NextProtos, favoredMark)
+	}
+	return tls.Client(raw, config)
+}
+
+func (e *Endpoint) secureAccepted(g *guest) net.Conn {
+	if e.credentials == nil {
+		return g
+	}
+	config := e.tlsConfig()
+	if e.favored.Load() != nil {
+		config.GetConfigForClient = g.hearHello
+	}
+	return tls.Server(g, config)
+}
+
+// track makes a stream that is tended until it closes, and closed when the endpoint is.
+func (e *Endpoint) track(raw, conn net.Conn, opener bool) *Stream {
 	s := newStream(e.ctx, raw, conn, opener)
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -196,15 +217,15 @@ func (e *Endpoint) accept() {
 }
 
 func (e *Endpoint) welcome(raw net.Conn, greeting *lobby) {
-	g := greeting.enter(raw)
-	if g == nil {
-		_ = raw.Close()
+	g := newGuest(raw, &e.turns)
+	if !greeting.enter(g) {
+		_ = g.Close()
 		return
 	}
-	s := e.track(g, false)
+	s := e.track(g, e.secureAccepted(g), false)
 	e.spawn(func() {
 		e.arriving.Add(1)
-		handler := e.greet(s)
+		handler := e.greet(s, g)
 		e.arriving.Add(-1)
 		greeting.leave(g)
 		if handler != nil {
@@ -218,10 +239,10 @@ func (e *Endpoint) welcome(raw net.Conn, greeting *lobby) {
 func (e *Endpoint) Arriving() bool { return e.arriving.Load() > 0 }
 
 // greet returns the handler of the service that a new stream asks for, or nil.
-func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
+func (e *Endpoint) greet(s *Stream, from *guest) func(context.Context, *Stream) {
 	defer time.AfterFunc(openTimeout, s.Close).Stop()
 	frame, err := s.Recv()
-	if err != nil {
+	if from.moveTo(unchecked); err != nil {
 		return nil
 	}
 	if err := e.checkVersion(s, s.raw.RemoteAddr().String()); err != nil {
@@ -229,6 +250,9 @@ func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
 		return nil
 	}
 	g := decodeGreeting(frame)
+	if from.imitateHandshake(e.favored.Load() != nil && !e.favors(g.service)) != nil {
+		return nil
+	}
 	e.mu.Lock()
 	handler, misfit := e.services[g.service], e.misfit(s, g)
 	e.mu.Unlock()
@@ -240,6 +264,9 @@ func (e *Endpoint) greet(s *Stream) func(context.Context, *Stream) {
 	}
 	if s.Send(refusal) != nil {
 		return nil
+	}
+	if g.service == callService && e.favored.Load() != nil {
+		from.moveTo(called)
 	}
 	return handler
 }

@@ -1,15 +1,13 @@
 package mesh
 
 import (
-	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 )
 
 // lobby holds the connections that have yet to show credentials. Anybody can open those, so when it is full a newcomer
-// takes the place of one that has sent nothing, or else of one from a host that has more. It takes no other's, since
-// peers that all connect at once would then keep each other from finishing.
+// takes the place of one whose handshake has not begun, or else of one from a host that has more. It takes no other's,
+// since peers that all connect at once would then keep each other from finishing.
 type lobby struct {
 	limit int
 
@@ -18,43 +16,25 @@ type lobby struct {
 	guests []*guest
 }
 
-type guest struct {
-	net.Conn
-	host  string
-	spoke atomic.Bool
-}
-
-func (g *guest) Read(into []byte) (int, error) {
-	n, err := g.Conn.Read(into)
-	if n > 0 {
-		g.spoke.Store(true)
-	}
-	return n, err
-}
-
-// enter returns nil if there is no room.
-func (l *lobby) enter(conn net.Conn) *guest {
-	g := &guest{Conn: conn, host: conn.RemoteAddr().String()}
-	if host, _, err := net.SplitHostPort(g.host); err == nil {
-		g.host = host
-	}
+// enter reports whether there was room.
+func (l *lobby) enter(g *guest) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.guests) >= l.limit {
 		i := l.displaced(g.host)
 		if i < 0 {
-			return nil
+			return false
 		}
 		_ = l.guests[i].Close()
 		l.guests = slices.Delete(l.guests, i, i+1)
 	}
 	l.guests = append(l.guests, g)
-	return g
+	return true
 }
 
 // displaced returns the index of the guest that gives way to one from a host, or -1.
 func (l *lobby) displaced(host string) int {
-	if i := slices.IndexFunc(l.guests, func(g *guest) bool { return !g.spoke.Load() }); i >= 0 {
+	if i := slices.IndexFunc(l.guests, func(g *guest) bool { return !g.spoke.Load() || g.isAt(queued) }); i >= 0 {
 		return i
 	}
 	counts, most := map[string]int{}, 0
