@@ -67,6 +67,7 @@ type Client struct {
 	voters        *voters
 	subscriptions *subscriptions
 	standby       standby
+	inquiries     inquiries
 	window        relay.Window
 	proofs        fresh.Proofs
 	probes        *fresh.Merger[tuple.Revision]
@@ -99,6 +100,7 @@ func Connect(config Config) *Client {
 	}
 	c.proofs.Hardware = hardwareclock.Start(c.ctx, config.HardwareClock, c.logger)
 	c.voters = newVoters(c.ctx, config, c.busy)
+	c.voters.hasWrites = c.hasWrites
 	c.subscriptions = newSubscriptions(c)
 	c.probes = fresh.NewMerger(c.ctx, c.probeNow)
 	c.endpoint.HandleStream(message.RecordsService, c.relay)
@@ -206,6 +208,10 @@ func (c *Client) exchange(ctx context.Context, addr, method string, req message.
 			err = c.following.holdTo(known, r)
 		}
 	default:
+		// A ping opens the connection that a hedge would take. In a crowd, one that is not needed costs the voters too much.
+		if method == message.PingMethod && c.voters.crowd.factor() > 1 && !c.hasWrites() {
+			return mesh.Call[message.ProbeRequest, message.Reply](ctx, c.endpoint, addr, method, message.ProbeRequest(req))
+		}
 		r, err = mesh.Call[message.Request, message.Reply](ctx, c.endpoint, addr, method, req)
 	}
 	return r, err

@@ -10,8 +10,9 @@ import (
 // maxCrowding leaves 2 s between two searches, so a node whose voter fails just after one finds another while it is still fresh.
 const maxCrowding = 8
 
-// For unsettledTime after a node of a large region has changed voters, it bears a silence of unsettledTimeout. Overloaded voters
-// fall silent in turn, and each change costs one of them a new connection.
+// For unsettledTime after a node of a large region has changed voters, it calls no other unless
+// its own is silent for most of unsettledTimeout. Overloaded voters are late in turn, so one of them
+// always seems better. By staying, the nodes bring the load back to that of a calm cluster.
 const unsettledTime, unsettledTimeout = 10 * time.Second, 2500 * time.Millisecond
 
 // crowd spaces out the calls that a node makes because of trouble, by the size of its region.

@@ -60,6 +60,9 @@ func newLane(c *Client, kind voter.Lane) *lane {
 	return &lane{client: c, wake: make(chan struct{}, 1), door: newDoor(kind)}
 }
 
+// hasWrites reports whether a small proposal is unanswered, which may need a hedge.
+func (c *Client) hasWrites() bool { return c.lanes[voter.Small].unanswered.Load() > 0 }
+
 func (c *Client) busy() bool {
 	var unanswered int64
 	for _, l := range c.lanes {

@@ -7,7 +7,6 @@ import (
 	"quillhouse.example/pemba/internal/log/feed/fresh"
 	"quillhouse.example/pemba/internal/log/feed/lag"
 	"quillhouse.example/pemba/internal/log/feed/message"
-	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -68,7 +67,7 @@ func (c *Client) keepProving() {
 		r, hasTurn := c.voters.toProbe(), sinceSearch >= c.voters.crowd.factor()
 		c.searching.Store(r.searching)
 		c.startCalls(r, hasTurn)
-		if r.troubled() && hasTurn {
+		if len(r.addrs) > 1 && hasTurn {
 			sinceSearch = 0
 		}
 		interval := probeInterval
@@ -81,25 +80,29 @@ func (c *Client) keepProving() {
 	}
 }
 
-// startCalls makes one round's calls. Between its turns to search (see crowd), a troubled node probes only the chosen voter.
+// startCalls makes one round's calls. Between its turns to search (see crowd), a node only probes the chosen voter.
 func (c *Client) startCalls(r round, hasTurn bool) {
-	if r.troubled() && !hasTurn {
+	if !hasTurn {
 		r.addrs = []string{r.chosen}
 	}
 	asksAll := r.searching && hasTurn
 	for _, addr := range r.addrs {
-		c.running.Go(func() { c.prove(addr) })
-		if r.searching {
-			c.running.Go(func() { c.ping(addr) })
+		if addr == r.chosen {
+			c.running.Go(func() { c.prove(addr) })
+		} else {
+			c.inquireOnce(addr, message.ProbeMethod, c.prove)
+		}
+		if asksAll {
+			c.inquireOnce(addr, message.PingMethod, c.ping)
 		}
 		if asksAll || c.voters.isPassedOver(addr) {
-			c.running.Go(func() { c.askForMembers(addr) })
+			c.inquireOnce(addr, message.MembersMethod, c.askForMembers)
 		}
 	}
 	hedging := r.searching || c.voters.chosenLags()
-	mayPing := hasTurn || c.lanes[voter.Small].unanswered.Load() > 0
+	mayPing := hasTurn || c.hasWrites()
 	if next := c.voters.next(); hedging && mayPing && !asksAll && next != "" { // So that it can take hedges.
-		c.running.Go(func() { c.ping(next) })
+		c.inquireOnce(next, message.PingMethod, c.ping)
 	}
 }
 

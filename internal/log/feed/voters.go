@@ -41,9 +41,9 @@ type voters struct {
 	ctx    context.Context
 	region string
 	logger *slog.Logger
-	// busy reports whether the node has many proposals under way.
-	busy  func() bool
-	crowd crowd
+	// busy reports whether the node has many proposals under way, and hasWrites whether it has any small one.
+	busy, hasWrites func() bool
+	crowd           crowd
 
 	mu     sync.Mutex    // guards the fields below
 	ranked []*voterState // nearest first; never empty
@@ -82,6 +82,7 @@ type choice struct {
 
 func newVoters(ctx context.Context, config Config, busy func() bool) *voters {
 	v := &voters{ctx: ctx, region: config.Region, logger: config.Logger, busy: busy, entrusted: map[string]choice{}, reconsidered: make(chan struct{})}
+	v.hasWrites = busy
 	v.crowd.nodes.Store(int64(config.RegionNodes))
 	for _, addr := range config.Voters {
 		v.ranked = append(v.ranked, &voterState{addr: addr})
@@ -136,6 +137,10 @@ func (v *voters) choose() (rank int) {
 			v.logger.Info("using another log voter", "from", v.chosen.addr, "to", addr)
 			v.chosen.cancel()
 			v.movedAt = now
+			// The answer that won it the node counts for as long as later ones, unless writes wait.
+			if s := v.ranked[rank]; v.isUnsettled(now) && best > silent && !v.hasWrites() {
+				s.until[s.standing(now)] = now.Add(unsettledTimeout)
+			}
 		}
 		v.chosen.addr = addr
 		v.chosen.ctx, v.chosen.cancel = context.WithCancel(v.ctx)
@@ -223,6 +228,10 @@ func (v *voters) toProbe() (r round) {
 	rank := v.choose()
 	r.chosen = v.chosen.addr
 	r.searching = v.ranked[rank].standing(now.Add(answerTimeout/2)) != healthy
+	if !r.searching && v.isUnsettled(now) {
+		r.addrs = []string{r.chosen}
+		return r
+	}
 	r.comparing = v.lags.Doubts(now, v.chosen.addr) || v.shuns(v.chosen.addr)
 	for i, s := range v.ranked {
 		if i <= rank || r.troubled() {
@@ -249,9 +258,14 @@ func (v *voters) note(addr string, test standing, passed bool) {
 	}
 }
 
+// isUnsettled reports whether this is a node of a large region that has lately changed voters.
+func (v *voters) isUnsettled(now time.Time) bool {
+	return v.crowd.factor() > 1 && now.Sub(v.movedAt) < unsettledTime
+}
+
 // timeoutOf returns how long a voter may go without answering before it loses its standing.
 func (v *voters) timeoutOf(addr string, now time.Time) time.Duration {
-	if addr == v.chosen.addr && v.crowd.factor() > 1 && now.Sub(v.movedAt) < unsettledTime {
+	if addr == v.chosen.addr && v.isUnsettled(now) {
 		return unsettledTimeout
 	}
 	return answerTimeout

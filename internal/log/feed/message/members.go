@@ -15,3 +15,6 @@ type MembersRequest struct {
 	// Several is set if those are more than one. A lone voter that has never heard of them then has an old disk.
 	Several bool `cbor:",omitempty"`
 }
+
+// IsUrgent implements mesh.Urgent, so that the question needs no other connection than the probes beside it.
+func (MembersRequest) IsUrgent() {}
