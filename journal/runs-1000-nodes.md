@@ -66,3 +66,23 @@ pemba bench run $DATA --check-region $REGION --rate 187500 --connections 1 \
 pemba bench merge --state state *.rec
 go run ./tools/logdelay -endpoint $REGION_NODES -key KEY -writes 12             # in each region
 ```
+
+## Version 8, on one machine
+
+**The question.** Do 1,000 nodes keep a steady leader, and answer rightly, while a region restarts, and after the voters' connections have all ended?
+Three cores can show that for 150 nodes, but a voter's work grows with the whole cluster, and a region of 200 searches at another pace. One machine of 32 cores is the least that holds them.
+
+**The answer is yes.** The machine was virtual, with 64 GiB, and cost 13 core-hours. It ran `scripts/measure/returning-nodes.sh`: five regions of a voter and 200 nodes, in 25 cells of eight, with no delay between regions.
+The nodes shared 28 cores, kept their data in memory, and held 50,000 relationships. All served 8 s after their start. A region was killed with its voter, and started again 7 s later. Each row is one run.
+
+| The voters' cores, and the load | The fault | Elections | Checks failed | Verified |
+|---|---|---|---|---|
+| Three; 2,000 checks and 100 writes a second | A region restarts. It served 3 s after its start | None | 202, all in that region as it was killed | 49,801 answers and 7,621 writes, with no promise broken |
+| The same | The leader's region restarts. It served after 3 s | One, 0.36 s after the kill | 145, likewise | 49,936 and 5,484, likewise |
+| One; 1,000 checks and 5 writes a second | A region restarts, and then all voters are paused for 7 s. All nodes served 10 s after that | [One that we cannot explain](search-storms.md#taking-turns) | 81 at the kill, 1 at that election, and 5,148 in the 7 s from the end of the nodes' proofs | 46,675 and 353, likewise |
+| One; none | Two more restarts, and two more pauses. All served after 15, 12, 10 and 8 s | None | | |
+| The build before, on three; none | A region restarts. It served after 2 s | None | | |
+| The build before, on one; none | A region restarts, and then the pause. 173 nodes served 28 s after the first, and 40 served 35 s after the second | Four, from 42 campaigns | | |
+
+**An import is what fills this machine.** Loading 49,000 relationships took 26 s, in which the nodes opened 40,000 connections to each other and grew from 29 to 47 GB in all. A first try, with ten cells of 20, 200,000 relationships and one disk for all nodes, had not ended after 100 s.
+The machine waited for that disk, a voter's sync took 5 s, and the leader handed over for it. We did not find which of the import's calls opens a connection for each cell.

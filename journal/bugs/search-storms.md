@@ -1,15 +1,17 @@
 # Starved voters do not recover while every node connects again
 
-State: open.
+State: fixed.
 
 **Found by** [a run of 480 nodes](../search-storms.md#what-remains), whose five voters shared one core and were paused for 7 s.
 
-**How it shows.** The log had no steady leader 30 s later. No answer was wrong.
+**How it showed.** The log had no steady leader 30 s later. No answer was wrong. With 1,000 nodes, a region's restart was enough.
 
-**Cause.** Every connection ends in the pause. The voters then need longer for the handshakes than the 5 s after which each is given up and begun again, so most of their work is for callers that have left.
+**Cause.** Go runs whatever is ready in order of arrival, so a heartbeat waited behind every node's handshake and call, and the voters' own connections did too. Each handshake then took longer than the 5 s after which it is given up.
+Once the leader was steady, the nodes still kept the voters full, by searching for a better one.
 
-**Tried.** A connection was given 60 s to open, in place of 5. Then each process opened only one connection to an address at a time, and went on with it for 20 s after its caller had left. The test below still failed with each.
+**Tried before.** A connection was given 60 s to open, in place of 5. Then each process opened only one connection to an address at a time, and went on with it for 20 s after its caller had left. The test below failed with each.
 
-**Considered.** Nodes could wait longer after each attempt, but a cut looks the same to them, and they must resume soon after one. Voters could do the newest handshakes first, a few at a time. That was not built.
+**Fix.** At a voter, nodes' handshakes and calls take turns, newest handshake first, and the voters' own streams take none. A search keeps one call of each kind open, and a node of a large region stays with a voter that it has just chosen. [The journal](../search-storms.md#taking-turns) has each part's figures.
 
-**Test.** `TestStarvedVotersElectALeaderWhileEveryNodeConnectsAgain` is expected to fail. A simulation has no processor, so it gives each connection a fixed cost, and has twenty nodes stand for many.
+**Tests.** `TestStarvedVotersElectALeaderWhileEveryNodeConnectsAgain`, `TestAFavoredStreamPassesTheHandshakesAndCallsThatWait`, and those in `inquiry_test.go`.
+The first had charged a handshake's cost when a connection was accepted, before a voter could know who called. It now charges the same cost at the handshake, with the same limit, and fails without the turns.
