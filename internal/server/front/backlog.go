@@ -31,18 +31,18 @@ type wait struct {
 // wait as long as a flood does. But each wait then has fewer calls ahead of it than the one before, and they soon end.
 type trend struct {
 	// long counts the latest waits that were long, since the queue last shrank.
-	long      int
-	lastCalls int
+	long int
+	last wait
 }
 
-func (t *trend) hasShrunk(w wait) bool { return w.calls < t.lastCalls*3/4 }
+func (t *trend) hasShrunk(w wait) bool { return w.calls < t.last.calls*3/4 }
 
 // add takes a wait that has ended.
 func (t *trend) add(w wait) {
 	if t.hasShrunk(w) {
 		t.long = 0
 	}
-	if t.long, t.lastCalls = t.long+1, w.calls; w.took <= lateDelay {
+	if t.long, t.last = t.long+1, w; w.took <= lateDelay {
 		t.long = 0
 	}
 }
@@ -88,8 +88,9 @@ func (b *backlog) wasFlooded(now time.Time) bool { return now.Sub(b.floodedUntil
 
 // read notes a read from the socket, and reports whether to send a ping. Only a busy connection needs one.
 func (b *backlog) read(now time.Time, busy bool, openLimit int) (ping bool) {
+	// What was sent while the last ping was out has waited about as long as that did.
+	b.standing, b.late = false, now.Before(b.floodedUntil) && b.pings.last.took > b.patience(floodDelay)
 	if b.pinged.IsZero() {
-		b.standing, b.late = false, false
 		ping = busy || b.roundTrip == 0 || b.pings.long > 0 || now.Before(b.floodedUntil)
 		if ping {
 			b.pinged, b.calls = now, 0
@@ -102,7 +103,7 @@ func (b *backlog) read(now time.Time, busy bool, openLimit int) (ping bool) {
 	if b.standing && (w.calls > openLimit*3/4 || w.took > b.patience(floodDelay)) {
 		b.floodedUntil = now.Add(floodTime)
 	}
-	b.late = w.took > lateDelay && now.Before(b.floodedUntil)
+	b.late = b.late || (w.took > lateDelay && now.Before(b.floodedUntil))
 	return false
 }
 

@@ -89,6 +89,15 @@ func TestInAFloodChecksAreAnsweredBeforeTheirDeadlinesAndRefusalsEndWithIt(t *te
 	}
 }
 
+// With refusals taking most of the time, answering even a few expired checks would keep the queue from ever draining.
+func TestAQueueThatIsLongerThanItsChecksDeadlinesIsCleared(t *testing.T) {
+	const flood, timeout = 1750, 40 * time.Millisecond
+	offered := func(milli int) int { return min(flood, 50+milli) }
+	if s := (traffic{offered, steady(100), timeout}).play(4)[3]; s.inTime < 1000*(2000-flood)/19/2 {
+		t.Errorf("%+v", s)
+	}
+}
+
 func TestAServerThatIsStoppedAndCatchesUpRefusesNothing(t *testing.T) {
 	for name, m := range map[string]traffic{
 		"again and again": {steady(10), stopping(30, 200), 3 * time.Second},

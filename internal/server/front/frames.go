@@ -73,6 +73,9 @@ func (c *conn) readFrame(frame []byte) error {
 		return c.readPing([pingBytes]byte(payload), flags.Has(http2.FlagPingAck))
 	case kind == http2.FrameWindowUpdate && stream <= c.lastStream && len(payload) == 4 && int32(binary.BigEndian.Uint32(payload)) > 0:
 		return c.widenWindow(stream, int(binary.BigEndian.Uint32(payload)))
+	case kind == http2.FrameRSTStream && stream > 0 && stream <= c.lastStream && len(payload) == 4: // A flood has one for each call that expires.
+		c.cancelCall(stream)
+		return nil
 	}
 	c.frame.Reset(frame)
 	parsed, err := c.framer.ReadFrame()
@@ -114,16 +117,20 @@ func (c *conn) handle(frame http2.Frame) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch f := frame.(type) {
-	case *http2.RSTStreamFrame:
-		if call := c.calls.get(f.StreamID); call != nil {
-			call.cancel()
-		}
 	case *http2.SettingsFrame:
 		return c.applySettings(f)
 	case *http2.PushPromiseFrame:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
 	return nil
+}
+
+func (c *conn) cancelCall(stream uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if call := c.calls.get(stream); call != nil {
+		call.cancel()
+	}
 }
 
 func (c *conn) readPing(data [pingBytes]byte, isAck bool) error {
