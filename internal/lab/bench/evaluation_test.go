@@ -40,6 +40,7 @@ var (
 	mixes        = flag.String("scenarios", "plain", "mixes of traffic to time, such as 'plain deep hot-folder,deep'")
 	batchSize    = flag.Int("batch", batch.Size, "checks in each batch")
 	evictBytes   = flag.Int("evict", 0, "bytes to read between batches, as other processes would, so that the caches are cold")
+	napTime      = flag.Duration("nap", 0, "time to sleep between batches, as a node does between ticks, which changes how the processor prefetches")
 	writeRate    = flag.Float64("writes", 0, "ordinary writes a second beside the checks, which leave new documents in the data")
 )
 
@@ -71,7 +72,7 @@ func (t *tally) Checked(_ int, o check.Outcome) {
 //
 //	go test ./internal/lab/bench -run '^$' -bench Evaluation -benchtime 30000x -data DIR -workload mesh
 //	go test ./internal/lab/bench -run '^$' -bench Evaluation -benchtime 10000x -data DIR \
-//		-scenarios huge-group,hot-folder,deep -batch 150 -evict 500000 -writes 15000
+//		-scenarios huge-group,hot-folder,deep -batch 150 -evict 300000 -nap 300us -writes 15000
 func BenchmarkEvaluation(b *testing.B) {
 	if *dataDir == "" {
 		b.Skip("it needs -data")
@@ -167,6 +168,9 @@ func timeChecks(b *testing.B, n *node.Node, traffic *workload.Traffic, written *
 		for i := range requests {
 			draw++
 			requests[i] = requestOf(traffic.World, written.draw(traffic, draw))
+		}
+		if nap := unix.NsecToTimespec(int64(*napTime)); *napTime > 0 {
+			_ = unix.Nanosleep(&nap, nil) // A shorter one will do.
 		}
 		head, began := n.Engine.Snapshot(n.Replica.Head(), 0), threadTime()
 		for i := range requests {
