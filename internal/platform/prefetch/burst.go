@@ -11,8 +11,9 @@ const LineBytes = 64
 // for memory too. The processor looks only a few hundred instructions ahead, so prefetches that are scattered through
 // other work wait nearly one at a time. Those of a burst all wait together.
 //
-// On amd64 they are loaded only into the second cache. An AMD processor drops a prefetch for the first
-// cache whenever that has no room to wait for another line, which in a long burst is up to a third of them.
+// On amd64 each is prefetched twice, for the first cache and then for the second. An AMD processor drops
+// up to a third of a long burst for the first, and at times half of one for the second. A line that is
+// dropped waits for memory alone. journal/dropped-prefetches.md has the figures.
 type Burst []uintptr
 
 // Append adds the start of a value to a burst.

@@ -28,10 +28,17 @@ TEXT ·each(SB), NOSPLIT, $0-16
 	MOVQ count+8(FP), BX
 	LEAQ (AX)(BX*8), AX
 	NEGQ BX
+	MOVQ BX, DX
 
-next:
+first:
 	MOVQ       (AX)(BX*8), CX
-	PREFETCHT1 (CX)
+	PREFETCHT0 (CX)
 	INCQ       BX
-	JNE        next
+	JNE        first
+
+second:
+	MOVQ       (AX)(DX*8), CX
+	PREFETCHT1 (CX)
+	INCQ       DX
+	JNE        second
 	RET
