@@ -37,7 +37,7 @@ var (
 	writes      = flag.Float64("writes", 1e6, "ordinary writes between the save and the restore")
 	checkCount  = flag.Int("checks", 1<<19, "checks to time")
 	verified    = flag.Int("verified", 20_000, "checks to compare with the reference evaluator")
-	profile     = flag.String("profile", "", "file for a CPU profile of the first reading; FILE.mutex gets its waits for locks")
+	profile     = flag.String("profile", "", "file for a CPU profile of the first reading; FILE.mutex gets its waits for locks, and FILE.writes the writes")
 )
 
 func main() {
@@ -61,23 +61,31 @@ func run() (wrong int) {
 		config.File = saved.File{FS: vfs.Default, Dir: *dir, Name: skeleton.FileName}
 	}
 	if *profile != "" {
-		must.Do(pprof.StartCPUProfile(must.Get(os.Create(*profile))))
 		runtime.SetMutexProfileFraction(64)
 	}
+	endProfile := beginProfile("")
 	k, stop := start("read", config, c)
-	if *profile != "" {
-		pprof.StopCPUProfile()
+	if endProfile(); *profile != "" {
 		must.Do(pprof.Lookup("mutex").WriteTo(must.Get(os.Create(*profile+".mutex")), 0))
 	}
 	if *dir != "" {
 		timed("saved", func() { await(func() bool { return k.State().Saves > 0 }) })
+		endProfile = beginProfile(".writes")
 		timed("applied the writes", func() { c.applyWrites(k, int(*writes)) })
+		endProfile()
 		stop()
 		debug.FreeOSMemory()
 		k, stop = start("restored", config, c)
 	}
 	defer stop()
 	return c.check(k.View(c.head), max(*checkCount, *verified, 1024), *verified)
+}
+
+func beginProfile(suffix string) (end func()) {
+	if *profile != "" {
+		must.Do(pprof.StartCPUProfile(must.Get(os.Create(*profile + suffix))))
+	}
+	return pprof.StopCPUProfile
 }
 
 // start runs a keeper, and waits until it has all objects and subjects.
