@@ -65,7 +65,10 @@ func (e *encoding) fillPiece(next *cursor, end Vertex, d Direction) {
 	e.words, e.vertices = e.words[:0], 0
 	for next.vertex < end {
 		words, at := g.entry(next.vertex, d)
-		at = at.rewound(words, e.revision)
+		if at = at.rewound(words, e.revision); next.edge == 0 && e.copyShort(words, at) {
+			next.vertex, e.vertices = next.vertex+1, e.vertices+1
+			continue
+		}
 		workBytes := (&rewriting{through: e.revision}).workBytes(words, at)
 		if next.edge == 0 && len(e.words)*wordBytes+workBytes <= g.pieceBytes {
 			e.appendLinks(words, at, sequenceOf(words, at, &e.builder.room), 0, pastEdges)
@@ -82,6 +85,23 @@ func (e *encoding) fillPiece(next *cursor, end Vertex, d Direction) {
 		}
 		return
 	}
+}
+
+// copyShort takes a short record as it lies, which is all that nearly every vertex needs.
+// It declines any other, one that does not fit, and one that leads outside the census.
+func (e *encoding) copyShort(words *SlabTable, at Entry) bool {
+	b := &e.builder
+	if !at.IsShort() || len(e.words)*wordBytes+at.ShortLen()*int(words.width) > b.graph.pieceBytes {
+		return false
+	}
+	edges := at.ShortEdges(words, &b.room)
+	for edge := range edges.All {
+		if !b.keeps(edge) {
+			return false
+		}
+	}
+	e.words = edges.appendTo(append(slices.Grow(e.words, 1+edges.words()), 2*uint32(edges.Len())))
+	return true
 }
 
 // cutPiece returns about a piece of a record's links from an edge on, and the edge that they end before.
