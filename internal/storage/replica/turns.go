@@ -49,3 +49,11 @@ func (r *Replica) MayTakeTurn(ctx context.Context, name string) bool {
 		return err == nil && (turn == TurnTaken || (turn == TurnWanted && peer.Cell < routes.Self.Cell))
 	})
 }
+
+// Phase returns where in a period, from zero up to one, this node does the work that every node
+// does once in each. A region's nodes are spread evenly, one cell after another.
+func (r *Replica) Phase() float64 {
+	routes := r.Routes()
+	members := routes.Region()
+	return float64(max(slices.Index(members, routes.Self), 0)) / float64(max(len(members), 1))
+}

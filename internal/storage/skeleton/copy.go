@@ -26,6 +26,7 @@ type Peers interface {
 	CopySaved(ctx context.Context, name string, wish replica.SavedWish, read func(io.Reader) error) error
 	ShowTurn(name string, turn func() replica.Turn)
 	MayTakeTurn(ctx context.Context, name string) bool
+	Phase() float64
 	AwaitDisk(context.Context, tuple.Revision) error
 }
 

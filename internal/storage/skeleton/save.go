@@ -19,7 +19,7 @@ const FileName = "skeleton"
 const (
 	// A save is due at once when the links have grown by a part in grownShare.
 	grownShare = 8
-	// A save is due after a change for each linksPerChange links, up to quickChanges, which take a few seconds to replay.
+	// A period has a change for each linksPerChange links, up to quickChanges, which take a few seconds to replay.
 	// A larger graph waits for one for each objectsPerChange, which take about as long as its file does to read.
 	linksPerChange, quickChanges, objectsPerChange = 4, 4 << 20, 16
 )
@@ -135,13 +135,17 @@ func (f *follower) imageIfDue(s *saving) *image {
 func (f *follower) staleness(s *saving) (_ saved.Staleness, isStale bool) {
 	last, now := &s.last, f.graph.Usage
 	hasGrown := now.links() > last.Usage.links()+max(last.Usage.links()/grownShare, sliceLinks)
-	manyChanges := max(saved.ManyRevisions, min(now.links()/linksPerChange, quickChanges), now.Objects/objectsPerChange)
+	period := saved.Period{Changes: max(saved.ManyRevisions, min(now.links()/linksPerChange, quickChanges), now.Objects/objectsPerChange)}
+	if peers := f.keeper.config.Peers; peers != nil {
+		period.Phase = peers.Phase()
+	}
 	hasBetterLabels := last.Wear*wornShare > last.Labelled && !f.graph.isWorn() // Each start would otherwise compute them again.
 	changes, areRecorded := f.keeper.unsaved.Backlog(last.Revision)
 	switch {
 	case !f.began.Equal(s.began), f.through.SchemaRevision != last.SchemaRevision, hasGrown:
 		return saved.Outdated, true
-	case changes >= manyChanges, hasBetterLabels, f.lastImport > last.Revision, !areRecorded && f.through.Revision-last.Revision >= saved.ManyRevisions:
+	case period.HasTurned(changes, last.Revision, f.through.Revision), hasBetterLabels, f.lastImport > last.Revision,
+		!areRecorded && f.through.Revision-last.Revision >= saved.ManyRevisions:
 		return saved.Behind, true
 	default:
 		return saved.Slight, s.lacksFile || !areRecorded || last.Subjects != f.keepsSubjects || f.hasNewMemberLanes(last)
