@@ -26,7 +26,7 @@ type residency struct {
 	// residentBytes is what the lists that belong in memory take, once they are there.
 	residentBytes atomic.Int64
 	// reservedBytes is what the skeleton takes of listBytes.
-	reservedBytes atomic.Int64
+	reservedBytes reservation
 	// nameIndexBytes is what the tables' indexes of names took when a prefix was last sought.
 	nameIndexBytes atomic.Int64
 	spared         atomic.Pointer[Spared]
@@ -65,10 +65,9 @@ func (r *residency) ResidentBytes() int {
 	return int(r.residentBytes.Load()+r.reservedBytes.Load()+r.nameIndexBytes.Load()) - r.borrowedDeltaBytes()
 }
 
-// Reserve sets aside so much of Config.ListBytes for the skeleton. It goes in steps, so that lists seldom move.
+// Reserve sets aside so much of Config.ListBytes for the skeleton.
 func (r *residency) Reserve(sizeBytes int) {
-	step := r.listBytes/128 + 1
-	if reserved := int64((sizeBytes + step/2) / step * step); r.reservedBytes.Swap(reserved) != reserved {
+	if r.reservedBytes.follow(sizeBytes, r.listBytes) {
 		pause.Wake(r.layersChanged)
 	}
 }
