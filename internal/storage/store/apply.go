@@ -38,7 +38,7 @@ func (s *Store) applyBatch(records []change.Record) error {
 		return err
 	}
 	defer s.gate.leave()
-	if slices.ContainsFunc(records, isLandmark) {
+	if hasLandmark(records) {
 		unused, err := s.applyAndSave(records)
 		return cmp.Or(err, s.retire(unused))
 	}
@@ -50,11 +50,17 @@ func (s *Store) applyBatch(records []change.Record) error {
 	return s.spill()
 }
 
-// isLandmark reports whether Pebble keeps more of a record than its time. That must be stored with the applied revision.
-func isLandmark(record change.Record) bool {
-	_, isLoad := LoadIn(record.Metadata)
-	isCommon := record.Kind == change.Write || record.Kind == change.Tick
-	return isLoad || len(record.Terms) > 0 || !isCommon
+// hasLandmark reports whether Pebble keeps more of some record than its time.
+// That must be stored with the applied revision.
+func hasLandmark(records []change.Record) bool {
+	for i := range records {
+		record := &records[i]
+		isCommon := record.Kind == change.Write || record.Kind == change.Tick
+		if _, isLoad := LoadIn(record.Metadata); isLoad || len(record.Terms) > 0 || !isCommon {
+			return true
+		}
+	}
+	return false
 }
 
 // applyAndSave returns the files of an import's partitions that no slot needs.

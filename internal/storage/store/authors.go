@@ -37,7 +37,7 @@ func (b *batch) noteAuthors(before tuple.Time, records []change.Record) {
 	b.setAuthor(hour, "")
 	noted := map[string]bool{"": true}
 	for i := range records {
-		if name := records[i].Author; !noted[name] {
+		if name := records[i].Author; (i == 0 || name != records[i-1].Author) && !noted[name] {
 			noted[name] = true
 			b.setAuthor(hour, name)
 		}
