@@ -69,6 +69,8 @@ type cursor struct {
 type rankedVersion struct {
 	row.Version
 	rank int
+	// isWritten is set for one of the delta's.
+	isWritten bool
 }
 
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
@@ -308,7 +310,7 @@ func (c *cursor) nextWithin(prefix []byte) bool {
 		var newest rankedVersion
 		for steps := 1; s != nil; s, steps = c.first(c.position), steps+1 {
 			if s.Revision <= c.at && (s.Revision > newest.Revision || (s.Revision == newest.Revision && s.rank > newest.rank)) {
-				newest, c.value = rankedVersion{s.Version, s.rank}, append(c.value[:0], s.Value...)
+				newest, c.value = rankedVersion{Version: s.Version, rank: s.rank}, append(c.value[:0], s.Value...)
 			}
 			switch {
 			case steps < stepsBeforeSeek || !s.isHistory():
@@ -370,7 +372,7 @@ func (c *cursor) takeVersions(historyBytes int) (completeTo tuple.Revision) {
 		if s.Revision <= c.at {
 			start := len(c.value)
 			c.value = append(c.value, s.Value...)
-			c.versions = append(c.versions, rankedVersion{row.Version{Revision: s.Revision, Value: c.value[start:]}, s.rank})
+			c.versions = append(c.versions, rankedVersion{row.Version{Revision: s.Revision, Value: c.value[start:]}, s.rank, s.layer == nil})
 			if s.isHistory() {
 				historyBytes -= len(s.position) + len(s.Value)
 			}
@@ -379,7 +381,7 @@ func (c *cursor) takeVersions(historyBytes int) (completeTo tuple.Revision) {
 			}
 		}
 		if s.Until != 0 && s.Until <= c.at {
-			c.versions = append(c.versions, rankedVersion{row.Version{Revision: s.Until}, -1})
+			c.versions = append(c.versions, rankedVersion{Version: row.Version{Revision: s.Until}, rank: -1})
 		}
 		s.next()
 		c.moved()

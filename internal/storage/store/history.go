@@ -39,7 +39,7 @@ type archiver struct {
 func (a *archiver) add(position row.Position, versions []rankedVersion) error {
 	if newest := &versions[0]; len(newest.Value) > 0 && (newest.Revision > a.oldest || !a.hasExpired(newest.Value)) {
 		a.out.Add(position, newest.Value, newest.Revision)
-	} else {
+	} else if !versions[len(versions)-1].isWritten { // Otherwise it came and went since the base.
 		a.out.Drop(position)
 	}
 	return a.addOlder(position, versions)

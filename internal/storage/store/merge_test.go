@@ -275,3 +275,20 @@ func TestAMergeHandsOverTheListsThatItHasEdited(t *testing.T) {
 		t.Errorf("the list has %d subgroups, want 910", got)
 	}
 }
+
+func TestAMergeKeepsAListThatHasHadMoreRowsComeAndGoThanItCouldEdit(t *testing.T) {
+	s := withSubgroups(t, 1000)
+	must.Do(s.balance(t.Context(), overdue))
+	writeRange(s, subgroup, 1000, 6000, false)
+	writeRange(s, subgroup, 990, 6000, true)
+	c := must.Get(s.open(selection{at: s.Applied(), slots: &allSlots, delta: true, layers: func(v *Layers) []*layer { return v.all }}))
+	merged := must.Get(s.merger.mergeRows(t.Context(), c, allSlots, archiver{}, true, func() {}))
+	defer func() { must.Do(s.discard(merged.files()...)) }()
+	lists := merged.segment.Table(row.AppendTable(nil, row.ByResource, "group")).Resident()
+	if lists == nil {
+		t.Fatal("the lists would have to be made from the rows")
+	}
+	if got := lists.Get(testCluster.Of(tuple.MustParse(subgroup).Resource), new([]byte)).Count(); got != 990 {
+		t.Errorf("the list has %d subgroups, want 990", got)
+	}
+}
