@@ -40,5 +40,22 @@ func (h *HistoryWriter) Add(position row.Position, v row.Version) error {
 	return h.w.err
 }
 
+// Copy is Add, for the version that a cursor of the history is at. It leaves the peer's id packed.
+func (h *HistoryWriter) Copy(c *Cursor) error {
+	w := h.w
+	if !w.follow(c.key) {
+		return w.err
+	}
+	w.enterTable(c.key)
+	if named := len(c.name) > 0; !w.isOpen(c.anchor, named) {
+		w.endAnchor()
+		w.beginAnchor(c.anchor, c.name, named)
+	}
+	next, r := c.state, &c.table.Runs[c.state.run-1]
+	next.run = w.runOf(r.Names, r.Wildcard)
+	w.addRow(next, c.peer, c.payload, nil)
+	return w.err
+}
+
 // Finish ends the segment.
 func (h *HistoryWriter) Finish() error { return h.w.Finish() }

@@ -223,7 +223,7 @@ func (w *Writer) addVersion(position row.Position, v row.Version) []byte {
 	w.enterTable(position)
 	name, payload, named := row.Cut(v.Value)
 	id, names, peer := w.split(position)
-	if !w.open || id != w.anchor || named != w.named {
+	if !w.isOpen(id, named) {
 		if (named && id != ident.Of(w.Cluster, w.table.anchorType(), name)) || (!named && !w.footer.History) {
 			w.fail(errOrder)
 		}
@@ -237,6 +237,11 @@ func (w *Writer) addVersion(position row.Position, v row.Version) []byte {
 	next := rowState{run: w.runOf(names, string(subject) == tuple.Wildcard), form: w.pack(peer), revision: v.Revision, until: v.Until}
 	w.addRow(next, w.packed, payload, nil)
 	return payload
+}
+
+// isOpen reports whether a row belongs to the record that is being written.
+func (w *Writer) isOpen(anchor ident.ID, named bool) bool {
+	return w.open && anchor == w.anchor && named == w.named
 }
 
 // split takes apart a position in the table that is being written.

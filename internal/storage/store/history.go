@@ -71,7 +71,23 @@ type historyFile struct {
 	out   *segment.HistoryWriter
 }
 
-func (h *historyFile) add(position row.Position, v row.Version) (err error) {
+func (h *historyFile) add(position row.Position, v row.Version) error {
+	if err := h.cover(position, v); err != nil {
+		return err
+	}
+	return h.out.Add(position, v)
+}
+
+// copy adds the version that a source of the history is at.
+func (h *historyFile) copy(s *source) error {
+	if err := h.cover(s.position, s.Version); err != nil {
+		return err
+	}
+	return h.out.Copy(&s.rows)
+}
+
+// cover gives the file the slot and the revision of a version that is about to be added.
+func (h *historyFile) cover(position row.Position, v row.Version) (err error) {
 	if invariants.Enabled {
 		invariants.Assert(v.Revision < v.Until, "a version of revision %d was replaced at %d", v.Revision, v.Until)
 	}
@@ -84,13 +100,13 @@ func (h *historyFile) add(position row.Position, v row.Version) (err error) {
 	l := h.draft.layer
 	l.Slots.Add(row.AnchorOf(position).Slot())
 	l.First, l.Last = min(l.First, v.Until), max(l.Last, v.Until)
-	return h.out.Add(position, v)
+	return nil
 }
 
 // writeHistory durably writes the versions that fill adds, and opens them. It returns one file, or none if there are none.
-func (s *Store) writeHistory(purpose use, fill func(versionSink) error) ([]*layer, error) {
+func (s *Store) writeHistory(purpose use, fill func(*historyFile) error) ([]*layer, error) {
 	h := historyFile{store: s, use: purpose}
-	err := fill(h.add)
+	err := fill(&h)
 	if h.draft == nil {
 		return nil, err
 	}
@@ -118,8 +134,8 @@ func (w written) files() []*layer { return append(slices.Clip(w.history), w.laye
 
 // writeWithHistory leaves the files of both a layer and its history, or of neither.
 func (s *Store) writeWithHistory(purpose use, write func(versionSink) (*layer, error)) (w written, err error) {
-	w.history, err = s.writeHistory(purpose, func(history versionSink) (err error) {
-		w.layer, err = write(history)
+	w.history, err = s.writeHistory(purpose, func(history *historyFile) (err error) {
+		w.layer, err = write(history.add)
 		return err
 	})
 	if err != nil && w.layer != nil {

@@ -123,8 +123,8 @@ func (m *merger) join(ctx context.Context, slots ident.SlotSet, chosen []*layer,
 	if err != nil {
 		return err
 	}
-	joined, err := m.store.writeHistory(purpose, func(add versionSink) error {
-		err := c.eachVersionAfter(ctx, m.store.Oldest(), add, pace)
+	joined, err := m.store.writeHistory(purpose, func(out *historyFile) error {
+		err := c.copyVersionsAfter(ctx, m.store.Oldest(), out, pace)
 		return cmp.Or(c.close(), err)
 	})
 	if err != nil {
@@ -144,8 +144,8 @@ func (m *merger) join(ctx context.Context, slots ident.SlotSet, chosen []*layer,
 	})
 }
 
-// eachVersionAfter visits the versions of the history that were replaced after a revision, each once.
-func (c *cursor) eachVersionAfter(ctx context.Context, revision tuple.Revision, visit versionSink, pace func()) (err error) {
+// copyVersionsAfter copies the versions of the history that were replaced after a revision, each once.
+func (c *cursor) copyVersionsAfter(ctx context.Context, revision tuple.Revision, out *historyFile, pace func()) (err error) {
 	var last tuple.Revision
 	c.seek(rowsStart)
 	c.position = c.position[:0]
@@ -153,7 +153,7 @@ func (c *cursor) eachVersionAfter(ctx context.Context, revision tuple.Revision, 
 		isRepeat := s.Revision == last && slices.Equal(s.position, c.position)
 		if s.Until > revision && !isRepeat {
 			c.position, last = append(c.position[:0], s.position...), s.Revision
-			err = visit(c.position, s.Version)
+			err = out.copy(s)
 		}
 		if n%rowsPerPace == 0 {
 			pace()

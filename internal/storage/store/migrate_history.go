@@ -95,13 +95,13 @@ func (m *migration) moveHistoryOf(slots ident.SlotSet, purpose use) error {
 	if err != nil || len(ranges) == 0 {
 		return err
 	}
-	moved, err := m.store.writeHistory(purpose, func(add versionSink) error {
+	moved, err := m.store.writeHistory(purpose, func(out *historyFile) error {
 		return m.store.eachIn(ranges, func(key, value []byte) error {
 			position, v, ok := decodeVersion(key, value, &slots)
 			if !ok {
 				return fmt.Errorf("%w: a row of the history is malformed", disk.ErrCorrupt)
 			}
-			return add(position, v)
+			return out.add(position, v)
 		})
 	})
 	if err != nil {
