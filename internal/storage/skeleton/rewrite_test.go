@@ -165,3 +165,25 @@ func TestRecordsOfAnySizeKeepTheirLinksInPiecesOfAnySize(t *testing.T) {
 		}
 	}
 }
+
+func TestASaveLeavesOutTheLinksToObjectsThatWereNumberedAfterItBegan(t *testing.T) {
+	s := shape{VertexBits: 24, LaneBits: 8}
+	g := newGraph(0, s, 1<<24, 0)
+	from, old := must.Get(g.intern(nested, idOf(0))), must.Get(g.intern(nested, idOf(1)))
+	d := &description{Usage: g.Usage, Shape: s, Banks: g.savedBanks()}
+	for _, to := range []Vertex{old, must.Get(g.intern(nested, idOf(2)))} {
+		g.edit(from, Down, Edit{Link: Link{Edge: g.Edge(0, to)}}, 1)
+	}
+	must.Do(followerOf(t, g).fold(&replica.Snapshot{Revision: 1}))
+	var file bytes.Buffer
+	out := saved.NewEncoder(&file, "")
+	g.encodeBlocks(t.Context(), out, d, nil, func() {})
+	must.Do(out.Finish())
+	restored, in := newGraph(0, s, g.maxBytes, 0), saved.NewDecoder(&file, "")
+	restored.decodeBlocks(t.Context(), in, d)
+	must.Do(in.Finish())
+	words, at := restored.entry(from, Down)
+	if links := new(Scratch).Read(words, at, 0); links.Len() != 1 || !links.Plain.Has(g.Edge(0, old)) {
+		t.Errorf("the file has %d links, want only that to vertex %d", links.Len(), old)
+	}
+}
