@@ -34,6 +34,12 @@ type Processors interface {
 	AwaitRest(limit time.Duration)
 }
 
+// Simulated is Processors on a simulated clock, on which work would take no time, and so never end a slice.
+type Simulated interface {
+	// Stepper returns what one pacer calls first, to pass the time of a step.
+	Stepper() func()
+}
+
 // Governor paces one node's work.
 type Governor struct {
 	processors Processors
@@ -164,6 +170,10 @@ func (g *Governor) Run(ctx context.Context) error {
 		if forSlice {
 			g.processors.AwaitRest(limit - (now - began))
 			now = g.clock()
+		}
+		select {
+		case <-g.wake: // It would begin a probe just before a lone worker's next slice, and so hold that up.
+		default:
 		}
 		missed := slicesIn(now - admitted - limit)
 		if admitted = now; !g.admit(missed) {

@@ -29,7 +29,7 @@ func Heals(ctx context.Context) bool {
 }
 
 // Upkeep returns a context whose work is paced as the node's own: as Healing while the
-// context Heals, and otherwise as Upkeep.
+// context Heals, and otherwise as Upkeep. It is for one goroutine.
 func (g *Governor) Upkeep(ctx context.Context) context.Context {
 	j := g.newJob(Owner{}, ctx.Done())
 	j.class = func() Class {
@@ -48,38 +48,41 @@ func (g *Governor) ChangingPacer(class func() Class) func() {
 	return j.pacer()
 }
 
-// Waiting says that the context's job waits, as for a peer, until end is called. That time is
-// not charged as work. The job must have no other goroutine.
+// Waiting says that the work of a context from Upkeep waits, as for a peer, until end is called.
+// That time is not charged as work.
 func Waiting(ctx context.Context) (end func()) {
 	j, ok := ctx.Value(contextKey{}).(*job)
 	if !ok {
 		return func() {}
 	}
 	began := j.governor.clock()
-	return func() { j.waited.Add(int64(j.governor.clock() - began)) }
+	return func() { j.resumed.Add(int64(j.governor.clock() - began)) }
 }
 
 // Stopwatch times a piece of work without its waits for the governor. A rest that is a multiple
 // of the whole time would be longest after the work that has been starved most.
 type Stopwatch struct {
-	began           time.Time
-	waited, workers atomic.Int64
+	began time.Time
+	// waited is the most that one worker has.
+	waited atomic.Int64
 }
 
 // StartStopwatch begins to time some work.
 func StartStopwatch() *Stopwatch { return &Stopwatch{began: time.Now()} }
 
-// Around returns the pacer for one of the workers, which all work side by side.
+// Around returns the pacer for one of the workers.
 func (s *Stopwatch) Around(pacer func()) func() {
-	s.workers.Add(1)
+	var waited int64
 	return func() {
 		began := time.Since(s.began)
 		pacer()
-		s.waited.Add(int64(time.Since(s.began) - began))
+		if waited += int64(time.Since(s.began) - began); waited > s.waited.Load() {
+			s.waited.Store(waited) // If another's is lost, its next step stores it again.
+		}
 	}
 }
 
-// Worked returns how long the work has taken, less what a worker has waited on average.
+// Worked returns how long the work has taken, less the waits of the worker that has waited most.
 func (s *Stopwatch) Worked() time.Duration {
-	return time.Since(s.began) - time.Duration(s.waited.Load()/max(s.workers.Load(), 1))
+	return time.Since(s.began) - time.Duration(s.waited.Load())
 }

@@ -101,6 +101,22 @@ func TestAWaitForAPeerIsNotChargedAsWork(t *testing.T) {
 	})
 }
 
+func TestNestedPacersChargeForTheSameTimeOnce(t *testing.T) {
+	simulate(t, time.Second, func(t *testing.T, g *Governor, _ *queueing) {
+		const steps = 1000
+		ctx := g.Upkeep(context.Background())
+		began, inner, outer := time.Now(), Pacer(ctx), Pacer(ctx)
+		for range steps {
+			time.Sleep(slice)
+			inner()
+			outer()
+		}
+		if took, most := time.Since(began), probeInterval+steps*(slice+time.Duration(float64(slice)/leastShare/cores)); took > most {
+			t.Errorf("the copy took %v, want at most %v", took, most)
+		}
+	})
+}
+
 func TestAStopwatchLeavesOutWaitsForTheGovernor(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(cores))
 	synctest.Test(t, func(t *testing.T) {

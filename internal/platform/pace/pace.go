@@ -27,7 +27,7 @@ const (
 // job is one call, or one piece of upkeep. Several goroutines may work on it.
 type job struct {
 	governor *Governor
-	// owner has the class, unless class is set.
+	// owner has the class, unless class is set. That is so for the upkeep of one goroutine.
 	owner Owner
 	class func() Class
 	done  <-chan struct{}
@@ -35,8 +35,6 @@ type job struct {
 	began time.Duration
 	// resumed is when its latest slice began, and worked is the sum of its slices.
 	resumed, worked atomic.Int64
-	// waited is the sum of the waits that it has declared, and resumedAfter that when its latest slice began.
-	waited, resumedAfter atomic.Int64
 }
 
 func (j *job) currentOwner() Owner {
@@ -117,12 +115,20 @@ func (j *job) pacer() func() {
 	if j.owner.rule().exempt {
 		return func() {}
 	}
-	resumed, waited := time.Duration(j.resumed.Load()), j.resumedAfter.Load()
-	return func() {
-		if worked := j.governor.clock() - resumed - time.Duration(j.waited.Load()-waited); worked >= slice {
-			resumed, waited = j.next(min(worked, mostCharged)), j.waited.Load()
+	resumed := time.Duration(j.resumed.Load())
+	step := func() {
+		if j.class != nil { // It has one goroutine, whose pacers must not each charge for the same time.
+			resumed = time.Duration(j.resumed.Load())
+		}
+		if worked := j.governor.clock() - resumed; worked >= slice {
+			resumed = j.next(min(worked, mostCharged))
 		}
 	}
+	if s, ok := j.governor.processors.(Simulated); ok {
+		work := s.Stepper()
+		return func() { work(); step() }
+	}
+	return step
 }
 
 // next charges for a slice, waits until the next may begin, and returns that time.
@@ -133,6 +139,5 @@ func (j *job) next(worked time.Duration) time.Duration {
 	j.governor.await(j, owner, worked, (*queue).resume)
 	now := j.governor.clock()
 	j.resumed.Store(int64(now))
-	j.resumedAfter.Store(j.waited.Load())
 	return now
 }

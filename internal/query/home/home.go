@@ -143,7 +143,7 @@ func (h *Homes) Run(ctx context.Context) {
 		}
 		var found []string
 		if (h.config.Always || h.config.Halo.State().Cut) && time.Since(weighed) >= weighPause {
-			found, weighed = h.findTangled(ctx), time.Now()
+			found, weighed = h.findTangled(pace.Heal(ctx)), time.Now()
 		}
 		rest = time.Second
 		if tangled := h.addTangled(found); tangled != nil {

@@ -174,6 +174,9 @@ func (f *follower) release(r *read) {
 	}
 }
 
+// pacedContext tells the source whether the read heals.
+func (r *read) pacedContext() context.Context { return pace.HealWhile(r.ctx, r.heals.Load) }
+
 // isAwaited reports whether some track lacks the links.
 func (r *read) isAwaited() bool { return r.overlay == nil }
 
@@ -283,7 +286,7 @@ func (f *follower) load(p part, r *read) error {
 	tables := byResourceType(slices.Collect(maps.Keys(r.lanes)))
 	for i, table := range tables {
 		query := replica.EdgeQuery{Revision: r.revision, Kinds: table, Imported: r.imported}
-		err := f.keeper.eachEdge(pace.HealWhile(r.ctx, r.heals.Load), query, l.add)
+		err := f.keeper.eachEdge(r.pacedContext(), query, l.add)
 		if err == nil {
 			err = l.flush()
 		}

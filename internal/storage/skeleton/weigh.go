@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
@@ -236,7 +237,7 @@ func (f *follower) weighImport(rows *imported, revision tuple.Revision) error {
 	f.mu.Lock()
 	leastObjects := outgrownFactor * f.graph.Objects
 	f.mu.Unlock()
-	switch unfit, err := f.weigh(f.ctx, revision, leastObjects); {
+	switch unfit, err := f.weigh(pace.Heal(f.ctx), revision, leastObjects); {
 	case unfit != nil:
 		return f.without(unfit...)
 	case isNarrow(err) || errors.As(err, new(*copyableError)):
@@ -255,7 +256,7 @@ func (f *follower) weighRead(p part, r *read) error {
 	if f.filled.Load() {
 		leastObjects = math.MaxInt
 	}
-	switch unfit, err := f.weigh(r.ctx, r.revision, leastObjects); {
+	switch unfit, err := f.weigh(r.pacedContext(), r.revision, leastObjects); {
 	case unfit == nil:
 		return err
 	case f.filled.Load(): // It goes on serving what it has.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -21,11 +22,11 @@ func (s *Store) pacer(level urgency) func() {
 // pacerOf is pacer for upkeep whose context says whether it heals.
 func (s *Store) pacerOf(ctx context.Context) func() { return pace.Pacer(s.governor.Upkeep(ctx)) }
 
-// classLifetime is how long a merge keeps its class before it looks at the debt again.
-const classLifetime = 20 * time.Millisecond
+// classLifetime is how long work keeps its class, since choosing one looks at every slot or table.
+const classLifetime = 50 * time.Millisecond
 
 // pacer is pacer for the merges that have the turn. One that only the delta's size calls for takes its
-// time, until more is waiting. Any heals once another has become overdue, since that must wait for its end.
+// time, until more is waiting. Any heals once another has become overdue, or a copy of slots needs the turn.
 func (m *merger) pacer(level urgency, isRoutine bool) func() {
 	s, class, chosen := m.store, pace.Healing, time.Time{}
 	choose := func() pace.Class {
@@ -41,11 +42,30 @@ func (m *merger) pacer(level urgency, isRoutine bool) func() {
 		return pace.Upkeep
 	}
 	return m.stopwatch.Load().Around(s.governor.ChangingPacer(func() pace.Class {
+		if m.interrupters.Load() > 0 {
+			return pace.Healing
+		}
 		if level < overdue && time.Since(chosen) >= classLifetime {
 			class, chosen = choose(), time.Now()
 		}
 		return class
 	}))
+}
+
+// pacerBeforeLists is for work on lists that no check misses. It heals while some that checks
+// do miss are waiting for it to end.
+func (r *residency) pacerBeforeLists() func() {
+	class, chosen := pace.Upkeep, time.Time{}
+	return r.store.governor.ChangingPacer(func() pace.Class {
+		if time.Since(chosen) >= classLifetime {
+			wanted, _ := r.store.layers.Load().chooseResident(r.listRoom(), int(r.reservedBytes.Load()), r.spared.Load())
+			class, chosen = pace.Upkeep, time.Now()
+			if slices.ContainsFunc(wanted, func(c candidate) bool { return c.isNeeded() && c.Resident() == nil }) {
+				class = pace.Healing
+			}
+		}
+		return class
+	})
 }
 
 // ImportPacer is pacer for an import, which a client has asked for.

@@ -9,6 +9,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/storage/row"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
@@ -83,7 +84,7 @@ func (s *Store) ExportGap(ctx context.Context, gap Gap, send func(frame []byte) 
 	}
 	w := s.newFrameWriter(ctx, send)
 	var key []byte
-	pace := s.pacerOf(ctx)
+	pace := pace.Pacer(ctx)
 	c.seek(rowsStart)
 	for n := 1; w.err == nil && c.step(); n++ {
 		for _, v := range c.versions {

@@ -237,13 +237,12 @@ func (r *residency) number(ctx context.Context, tables []candidate, numbers segm
 		if resident == nil || !c.NeedsNumbers(by) {
 			continue
 		}
-		level := needed
-		if old := resident.Numbering(); old != nil && old != numbers.Numbering {
-			level = overdue // It keeps a skeleton in memory that has been given up.
-		} else if old == nil && !hasAll {
-			level = overdue
+		pacer := r.pacerBeforeLists
+		// Another skeleton's numbers keep that in memory, though it has been given up.
+		if old := resident.Numbering(); (old != nil && old != numbers.Numbering) || (old == nil && !hasAll) {
+			pacer = r.store.Healer
 		}
-		numbering.Go(func() error { return r.numberTable(ctx, c, by, r.store.pacer(level)) })
+		numbering.Go(func() error { return r.numberTable(ctx, c, by, pacer()) })
 		changed = true
 		if ctx.Err() != nil || len(r.layersChanged) > 0 { // Some may have to leave memory first.
 			break
@@ -281,11 +280,11 @@ func (r *residency) loadAll(ctx context.Context, wanted []candidate, level urgen
 			outgrown = errOutgrown
 			break
 		}
-		if r.mayWait(c, level) {
+		if r.mayWait(c, level) || (level < overdue && hasLoaded && !c.isNeeded() && len(r.layersChanged) > 0) {
 			continue
 		}
 		hasLoaded = true
-		pacer := r.store.Pacer
+		pacer := r.pacerBeforeLists
 		if level == overdue || c.isNeeded() {
 			pacer = r.store.Healer
 		}

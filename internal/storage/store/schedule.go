@@ -220,7 +220,7 @@ func (m *merger) mergeInParts(ctx context.Context, slots ident.SlotSet, parts in
 // backlogs returns one for each shard, the most urgent first.
 func (m *merger) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Time) []backlog {
 	debt, mergeable, busy := m.store.debt(v), v.mergeable(), m.store.governor.Busy()
-	step := m.store.pacer(needed) // All this takes about a millisecond.
+	step := m.store.Healer() // All this takes about a millisecond, and each batch of a refill waits for it.
 	var deltaBytes [shards]int
 	var written [shards]delta.Size
 	for shard := range written {
