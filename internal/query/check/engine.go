@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -91,9 +90,10 @@ type Engine struct {
 	ctx  context.Context
 	stop context.CancelFunc
 
-	keeping sync.WaitGroup
-	// warmed is set once the node has been warm, and overloaded if it had more checks than it could take before that.
-	warmed, overloaded atomic.Bool
+	keeping  sync.WaitGroup
+	standing standing
+	// hasMadeRoom is for awaitsRoom.
+	hasMadeRoom atomic.Bool
 
 	started time.Time
 	// These map the name of a key to a *lane: for its checks, and for those of its lookups.
@@ -137,6 +137,8 @@ func New(cfg Config) *Engine {
 	e.keeping.Go(func() { e.skeleton.Run(e.ctx) })
 	e.keeping.Go(func() { e.halo.Run(e.ctx) })
 	e.keeping.Go(func() { e.homes.Run(e.ctx) })
+	e.standing.impaired = make(chan struct{}, 1)
+	e.keeping.Go(e.keepStanding)
 	e.keeping.Go(e.keepSparing)
 	e.trailing.replica, e.trailing.wake = cfg.Replica, make(chan struct{}, 1)
 	cfg.Replica.Observe(&e.trailing)
@@ -272,47 +274,8 @@ type Stats struct {
 	Homes home.State
 	// Cached counts the subproblems whose results the node had kept, and Searched the passes that searched its halo.
 	Cached, Searched uint64
-	// Warming is set while the node is reading its lists or its skeleton into memory.
+	// Warming is set while the node is Impaired, or its first halo waits for owners that do not answer.
 	Warming bool
-}
-
-// warming reports whether the node's lists, or a skeleton or halo that checks can use, are on their way.
-func (e *Engine) warming() bool {
-	state, newest := e.skeleton.State(), e.skeleton.Newest()
-	isFarBehind := state.Behind && newest != nil && !e.Replica.IsFresh(newest)
-	return !e.Replica.Store().IsLoaded() || state.Filling || isFarBehind || e.awaitsHalo()
-}
-
-// Cold returns the slots that the node has on disk, while it is warming.
-func (e *Engine) Cold() ident.SlotSet {
-	if e.warming() {
-		return e.Replica.Routes().Served()
-	}
-	return ident.SlotSet{}
-}
-
-// Starting reports whether the node had better be spared its share of the clients, because it has never been warm.
-// It can answer meanwhile, and the only node of a cluster is needed as soon as its own lists are in memory.
-func (e *Engine) Starting() bool {
-	if !e.warmed.Load() && e.Replica.Ready() {
-		warm := !e.warming() && !e.awaitsFirstRoom() && !e.Replica.AwaitsOwnSlots()
-		needed := e.Replica.Store().IsLoaded() && e.skeleton.Prospect() == nil && len(e.Replica.Routes().Placement.Members()) == 1
-		if warm || needed {
-			e.warmed.Store(true)
-		}
-	}
-	return !e.warmed.Load()
-}
-
-// Swamped reports whether the node is Starting, and has been overloaded. Its checks then take the time that it needs to warm up.
-func (e *Engine) Swamped() bool {
-	if !e.Starting() {
-		return false
-	}
-	if e.Replica.Store().Governor().Saturated() {
-		e.overloaded.Store(true)
-	}
-	return e.overloaded.Load()
 }
 
 // FindsSlow reports whether a peer is connected, but is being bypassed for answering late.
@@ -325,7 +288,7 @@ func (e *Engine) Trusts(peer *placement.Member) bool { return e.fetcher.Trusts(p
 func (e *Engine) Stats() Stats {
 	return Stats{
 		Own: e.Replica.Store().Layers().Memory(), Copies: e.cache.Usage(), Skeleton: e.skeleton.State(), Batched: e.batched.Load(), Bidirectional: e.searches.Load(),
-		Counts: e.fetcher.Counts(), Warming: e.warming() || e.awaitsFirstRoom() || e.halo.State().Stalled,
+		Counts: e.fetcher.Counts(), Warming: e.Impaired() || e.halo.State().Stalled,
 		Halo: e.halo.State(), Homes: e.homes.State(), Cached: e.solver.CacheHits(), Searched: e.haloSearches.Load(),
 	}
 }

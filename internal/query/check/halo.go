@@ -79,8 +79,8 @@ func (e *Engine) haloScope() (_ halo.Scope, known bool) {
 
 // awaitsHalo reports whether the node needs a halo, and is reading it for the first time.
 // It does not wait for owners that have stopped answering, since checks of other slots need none of their lists.
-func (e *Engine) awaitsHalo() bool {
-	if state := e.halo.State(); state.Filled || state.Stalled {
+func (e *Engine) awaitsHalo(state halo.State) bool {
+	if state.Filled || state.Stalled {
 		return e.homes.State().Labelling
 	}
 	scope, _ := e.haloScope()

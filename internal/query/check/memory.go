@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/replica"
 	"quillhouse.example/pemba/internal/storage/segment"
 	"quillhouse.example/pemba/internal/storage/skeleton"
@@ -28,6 +29,7 @@ func (e *Engine) subjectRoom() (neededBytes, maxBytes int) {
 }
 
 // keepSparing tells the store which lists the skeleton stands in for, until the engine stops.
+// It also notices that the node has become impaired, since waking costs more than looking.
 func (e *Engine) keepSparing() {
 	var numbers segment.Numbers
 	for prospect := (*skeleton.Prospect)(nil); e.awaitSparing(prospect); {
@@ -47,6 +49,9 @@ func (e *Engine) keepSparing() {
 		spared.Numbers = numbers
 		e.cache.Number(numbers.Numbering)
 		e.Replica.Store().Spare(spared)
+		if e.Impaired() {
+			pause.Wake(e.standing.impaired)
+		}
 	}
 }
 
@@ -77,17 +82,4 @@ func (e *Engine) nextNumbers(last segment.Numbers) segment.Numbers {
 		return last
 	}
 	return segment.Numbers{}
-}
-
-// awaitsFirstRoom reports whether a node that has never been warm is reading subjects into its skeleton, or the lists
-// that their numbers make room for.
-func (e *Engine) awaitsFirstRoom() bool {
-	if e.warmed.Load() {
-		return false
-	}
-	state := e.skeleton.State()
-	if !state.Subjects {
-		return state.AwaitsSubjects
-	}
-	return e.Replica.Store().MayGainLists(e.skeleton.Numbering())
 }

@@ -159,7 +159,7 @@ func (t *task) pass(effort eval.Effort, u *turn) bool {
 		t.engine.passes.Put(p)
 		return false
 	case tooLong && t.request.MaxSteps > 0:
-	case tooLong && t.engine.warming():
+	case tooLong && t.engine.Impaired():
 		out.Err = fault.Unavailable("the check is too long to walk, and this node has yet to read the groups and folders that could shorten it; try another")
 	case tooLong:
 		out.Err = fault.New(codes.FailedPrecondition, "MAXIMUM_DEPTH_EXCEEDED",
@@ -230,8 +230,8 @@ func (t *task) mayWait() error {
 		if t.request.Client == "" {
 			t.lane = t.engine.laneIn(&t.engine.lookupLanes, t.lookupKey)
 		}
-		if t.lane.waiting.Load() >= crowd && !t.engine.warmed.Load() {
-			t.engine.overloaded.Store(true)
+		if t.lane.waiting.Load() >= crowd {
+			t.engine.noteCrowd(t.since)
 		}
 		if err := t.lane.enter(t.since, t.paced); err != nil {
 			return err

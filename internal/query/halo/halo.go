@@ -242,6 +242,9 @@ func (h *Halo) Types() []string {
 	return h.scope.Types
 }
 
+// Checks are dearer while the lists that a halo wants are a part in lackingShare of those that it has.
+const lackingShare = 8
+
 // State is how a halo is doing.
 type State struct {
 	Counts
@@ -251,6 +254,8 @@ type State struct {
 	// Filled is set once it has been complete or full. Until then it is Stalled whenever the
 	// owners of all that it lacks have been failing for some time. Behind is set while it has a gap.
 	Filled, Stalled, Behind bool
+	// Lacking is set while it has a gap, or is reading many lists, as after a large import.
+	Lacking bool
 	// Cut is set if it has left out some lists for want of room.
 	Cut bool
 }
@@ -265,6 +270,7 @@ func (h *Halo) State() State {
 		s.Bytes += h.stamps.subgraph.Load().sizeBytes() + t.image.sizeBytes()
 		s.Filled, s.Behind, s.Cut = h.filled, len(h.gaps) > 0, t.cut
 		s.Stalled = h.isStalled()
+		s.Lacking = !h.isFailing() && (s.Behind || (!t.cut && s.Wanted > max(s.Lists/lackingShare, fewLists)))
 	}
 	return s
 }

@@ -46,10 +46,12 @@ type progress struct {
 	saving
 }
 
-// isStalled reports whether it has never been filled, and has lately come no nearer to that.
-func (p *progress) isStalled() bool {
-	return !p.filled && !p.failingSince.IsZero() && time.Since(p.failingSince) > hopefulTime
+// isFailing reports whether the surveys have lately come no nearer to an end.
+func (p *progress) isFailing() bool {
+	return !p.failingSince.IsZero() && time.Since(p.failingSince) > hopefulTime
 }
+
+func (p *progress) isStalled() bool { return !p.filled && p.isFailing() }
 
 // noteAnswer gives new hope if the slot's owner had been failing.
 func (p *progress) noteAnswer(slot ident.Slot) {

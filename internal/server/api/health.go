@@ -34,7 +34,7 @@ type readiness struct {
 // canAnswer is Serving, but for the notice that a node gives before it stops, and for a doubt about the log's time.
 // No other node would do better then, and clients need their streams to send writes.
 func (s *readiness) canAnswer() bool {
-	return s.Replica.Ready() && !s.Checker.Starting() && !s.Replica.Head().Restoring
+	return s.Replica.Ready() && !s.Checker.IsSpared() && !s.Replica.Head().Restoring
 }
 
 // Serving reports whether the node can answer a check now, and is ready for its share of them.
@@ -46,7 +46,7 @@ func (s *readiness) serving() bool {
 
 // ready is Serving, but for an unfinished restore.
 func (s *readiness) ready() bool {
-	return s.draining.Err() == nil && s.Replica.Ready() && !s.Checker.Starting()
+	return s.draining.Err() == nil && s.Replica.Ready() && !s.Checker.IsSpared()
 }
 
 // health implements gRPC's health service. All services share one status, except that a check of the import

@@ -23,8 +23,8 @@ const warmingTime = 10 * time.Second
 // shunsClients reports whether the node had better have none: it can finish few of their checks until it is warm, or it has
 // left the cluster and is about to stop.
 func (s *Server) shunsClients() bool {
-	if s.Checker.Starting() {
-		return s.HasPeers && s.Checker.Swamped()
+	if s.Checker.IsSpared() {
+		return s.Checker.Shuns()
 	}
 	routes := s.Replica.Routes()
 	return routes.Placement.Member(routes.Self.Name) == nil
@@ -40,7 +40,7 @@ func (s *Server) Port(web http.Handler, secure *tls.Config, reserve front.Reserv
 		Draining: func() bool { return s.gate.node.draining.Err() != nil },
 		CutOff:   func() bool { return !s.Replica.Fresh() || s.shunsClients() },
 		Warming: func() bool {
-			return s.shunsClients() || (s.HasPeers && time.Since(opened) < warmingTime && s.Checker.Starting())
+			return s.shunsClients() || (s.HasPeers && time.Since(opened) < warmingTime && s.Checker.IsSpared())
 		},
 		Overloaded: s.gate.overloaded,
 		Behind:     relief.noteBehind,

@@ -182,6 +182,7 @@ func (n *Node) assemble(c Config) error {
 		Warnings:  func() []string { return append(n.lookout.warnings(), c.Decisions.Warnings()...) },
 		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
 	})
+	n.Engine.FindStandInsWith(n.findStandIn)
 	n.Status = status.NewGatherer(status.Config{
 		Name: c.Self.Name, Region: c.Self.Region, Endpoint: endpoint, Controller: n.Controller, Head: n.Replica.Head, Voters: c.Voters, Followed: n.Feed.Voters,
 		ClusterID: n.ClusterID,
@@ -234,6 +235,22 @@ func (c Config) divideMemory() (_ store.Config, listBytes int) {
 	sizes.ListBytes = listBytes - listBytes/8
 	sizes.SlackBytes = max(cmp.Or(c.RequestBytes, math.MaxInt/2)-budget.LeastRoomFor(0), 0)
 	return sizes, listBytes
+}
+
+// findStandIn returns the place of the best node that could take this one's clients.
+func (n *Node) findStandIn(ctx context.Context) (best check.StandIn) {
+	self := n.Replica.Routes().Self
+	for _, peer := range n.Controller.WarmPeers(ctx) {
+		switch {
+		case peer.Region != self.Region:
+			best = max(best, check.InAnotherRegion)
+		case peer.Cell == self.Cell:
+			best = max(best, check.InItsCell)
+		default:
+			return check.InAnotherCell
+		}
+	}
+	return best
 }
 
 // busyChecksPerSecond tells a node that has clients from one that is only probed. It sets no pace.

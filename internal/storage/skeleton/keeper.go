@@ -206,6 +206,9 @@ type State struct {
 	// Reading is set while links of inner objects are on their way, and Filling unless they have been failing to come.
 	// Behind is set while an import's are.
 	Reading, Filling, Behind bool
+	// Lacking is Filling, but not for the successor of a graph that has all its links. Bare is Lacking,
+	// with no graph that has ever had them.
+	Lacking, Bare bool
 	// Subjects is set while it has every subject.
 	Subjects bool
 	// AwaitsSubjects is set until it has first read them all, or has decided to do without.
@@ -229,6 +232,7 @@ func (k *Keeper) State() (s State) {
 	if s.Saves = int(k.saves.Load()); len(k.followers) == 0 {
 		s.Reading = k.head == nil || k.head.Format >= format.Level2
 		s.Filling = s.Reading && hopeful
+		s.Lacking, s.Bare = s.Filling, s.Filling
 		return s
 	}
 	f := k.followers[0]
@@ -239,6 +243,8 @@ func (k *Keeper) State() (s State) {
 	s.Reading = f.awaitsRead(innerPart) || f.spent.Load() || f.replaying
 	s.Restored = f.restored && !f.replaying
 	s.Filling = s.Reading && hopeful
+	s.Lacking = s.Filling && (len(f.reads[innerPart]) > 0 || f.replaying || f.arrears[innerPart].lacksLinks.Load())
+	s.Bare = s.Lacking && (!f.filled.Load() || f.replaying)
 	s.AwaitsSubjects = hopeful && f.awaitsSubjects()
 	for _, r := range f.reads[innerPart] {
 		s.Behind = s.Behind || (r.imported && r.isAwaited())

@@ -483,7 +483,7 @@ func TestANodeIsStartingUntilItsSkeletonHasItsSubjects(t *testing.T) {
 		m.asker.LoseFile(skeleton.FileName)
 		m.slowPeers(200 * time.Millisecond)
 		m.asker.Start()
-		for m.asker.Node.Engine.Starting() {
+		for m.asker.Node.Engine.IsSpared() {
 			time.Sleep(time.Millisecond)
 		}
 		if !m.state().Subjects {
