@@ -12,6 +12,7 @@ here=$(dirname "$0")
 : "${AGE:=20}" "${AFTER:=25}" "${ELECTION:=0}" "${SAMPLE:=20000}"
 export REGIONS=1
 source "$here/peak-settings.sh"
+if [[ -n ${PROXY_CORES:-} ]]; then traffic=${traffic/--client stream/}; fi
 restarts=("$@")
 source "$here/cluster.sh" "$traffic --rate 1000 --duration 1s --brief" >/dev/null # This starts the cluster.
 
