@@ -15,6 +15,7 @@ if [[ ! -x $TUNNEL ]]; then go build -C "$(dirname "$0")/../.." -o "$TUNNEL" ./t
 near=10.99.0.1 far=10.99.0.2
 
 launch tunnel.log unshare --net sleep infinity
+await grep -qx sleep "/proc/$pid/comm"
 afar=(nsenter --net="/proc/$pid/ns/net") namespace=$pid
 launch tunnel.log taskset -c "$LINK_CORES" "$TUNNEL" ${LINK:-}
 await ip link set far netns "$namespace"
