@@ -43,7 +43,7 @@ for flags in "${restarts[@]}"; do
 	sleep "$ELECTION"
 	relaunch us-east-log
 	wait "${waiters[@]}"
-	grep -oP '((read|restored) the skeleton|vouched|is warm).*' "$WORK/cluster/us-east-1.log" | sed 's/" name=[^ ]*//'
+	grep -oP '((read|restored) the skeleton|vouched|taking clients).*' "$WORK/cluster/us-east-1.log" | sed 's/" name=[^ ]*//'
 	wait "$generator" || true
 	jq -r --argjson start $((1 + AGE + 5)) '[.checks, .writes | .series[$start:] | ([to_entries[] | select(.value.failed > 0).key + 1] | max // 0)]
 		| "checks failed for \(.[0]) s after the start, and writes for \(.[1])"' "$WORK/restart.json"

@@ -21,7 +21,8 @@ const (
 )
 
 func (e *Engine) impairment() impairment {
-	if !e.Replica.Store().IsLoaded() {
+	// The lists that a saved skeleton will stand in for are not loaded at all.
+	if !e.Replica.Store().IsLoaded() || (!e.standing.hasServed.Load() && e.skeleton.Prospect() != nil) {
 		return unloaded
 	}
 	state, newest, halo := e.skeleton.State(), e.skeleton.Newest(), e.halo.State()

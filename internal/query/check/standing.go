@@ -88,11 +88,11 @@ type standing struct {
 	impaired chan struct{}
 }
 
-func (s *standing) change(from, to stance) {
-	if to == serving {
-		s.hasServed.Store(true)
+func (e *Engine) changeStance(from, to stance) {
+	if to == serving && !e.standing.hasServed.Swap(true) {
+		e.Logger.Info("taking clients for the first time", "after", time.Since(e.started).Round(time.Millisecond))
 	}
-	s.stance.CompareAndSwap(uint32(from), uint32(to))
+	e.standing.stance.CompareAndSwap(uint32(from), uint32(to))
 }
 
 // FindStandInsWith gives the engine its way to ask other nodes whether they are impaired.
@@ -108,7 +108,7 @@ func (e *Engine) stance() stance {
 		return s
 	}
 	if lack := e.impairment(); lack == whole || (lack < unloaded && len(e.Replica.Routes().Placement.Members()) == 1) {
-		e.standing.change(s, serving)
+		e.changeStance(s, serving)
 		return serving
 	}
 	return s
@@ -165,7 +165,7 @@ func (e *Engine) standWhileImpaired() {
 		leaves := was == serving && next != serving
 		if next != was && (!leaves || wantedToLeave) {
 			e.logStance(next)
-			e.standing.change(was, next)
+			e.changeStance(was, next)
 		}
 		wantedToLeave = leaves
 	}
