@@ -7,6 +7,8 @@ const (
 	textCopies = 2
 	// partBytes is one part in one form: parsed, expanded, described, or in an index.
 	partBytes = 208
+	// preparedPartBytes is the most that a part takes while a node prepares a schema, with the plans that it keeps.
+	preparedPartBytes = 1700
 	// sharedSubjectBytes is what type checking holds for an allowed subject, which the copies of a partial share.
 	sharedSubjectBytes = 16
 	// strandBytes is a Strand, with the condition that a write makes of it.
@@ -56,3 +58,6 @@ func (s *Schema) GraphBytes() int {
 	}
 	return partBytes * s.parts()
 }
+
+// PreparingBytes estimates the memory that every node needs to put the schema into use.
+func (s *Schema) PreparingBytes() int { return preparedPartBytes * s.parts() }

@@ -98,8 +98,8 @@ func New(memoryBytes int64, roomBytes int) *Budget {
 	}
 }
 
-// mostBytes is what one call may hold.
-func (b *Budget) mostBytes() int { return min(maxGrantBytes, b.roomBytes-keptBytes) }
+// MostBytes is what one call may hold.
+func (b *Budget) MostBytes() int { return min(maxGrantBytes, b.roomBytes-keptBytes) }
 
 // Open returns an empty grant for a call of the named key.
 func (b *Budget) Open(client string, kind Kind) *Grant {

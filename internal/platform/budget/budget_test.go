@@ -219,8 +219,8 @@ func TestAllKindsTogetherStayWithinTheRoom(t *testing.T) {
 func TestACallFitsAloneOrIsToldThatItNeverWill(t *testing.T) {
 	b := New(1, 1)
 	g := b.Open("key", Writes)
-	if err := g.Await(t.Context(), b.mostBytes()); err != nil || b.mostBytes() < Copies*(16<<20) {
-		t.Errorf("a call of %d MiB got %v", b.mostBytes()>>20, err)
+	if err := g.Await(t.Context(), b.MostBytes()); err != nil || b.MostBytes() < Copies*(16<<20) {
+		t.Errorf("a call of %d MiB got %v", b.MostBytes()>>20, err)
 	}
 	if err := g.Await(t.Context(), 1); status.Code(err) != codes.ResourceExhausted {
 		t.Errorf("a larger one got %v", err)

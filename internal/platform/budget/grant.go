@@ -175,9 +175,9 @@ func (g *Grant) try(sizeBytes int, n need) (settled bool, err error) {
 	switch {
 	case g.closed:
 		return true, errClosed
-	case g.heldBytes+sizeBytes > g.budget.mostBytes():
+	case g.heldBytes+sizeBytes > g.budget.MostBytes():
 		g.budget.refusals[g.account.kind]++
-		return true, fault.New(codes.ResourceExhausted, "", "the call needs over %d MiB of memory, which is all that this node has for one; ask for less at once", g.budget.mostBytes()>>20)
+		return true, fault.New(codes.ResourceExhausted, "", "the call needs over %d MiB of memory, which is all that this node has for one; ask for less at once", g.budget.MostBytes()>>20)
 	}
 	return g.budget.admit(g, sizeBytes, n), nil
 }

@@ -54,7 +54,7 @@ func (p *Part) TryGrow(sizeBytes int) bool {
 	}
 	g.budget.mu.Lock()
 	defer g.budget.mu.Unlock()
-	if g.closed || g.heldBytes+more > g.budget.mostBytes() || !g.budget.admit(g, more, awaited) {
+	if g.closed || g.heldBytes+more > g.budget.MostBytes() || !g.budget.admit(g, more, awaited) {
 		return false
 	}
 	p.heldBytes += more

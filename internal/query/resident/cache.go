@@ -58,7 +58,16 @@ type replacedPlan struct {
 	last *replica.Snapshot
 }
 
-const replacedKept = 8
+// newestOf returns as many of the last replaced plans as may be kept beside the present one.
+func newestOf(replaced []replacedPlan) []replacedPlan {
+	textBytes := replaced[len(replaced)-1].by.TextBytes()
+	for i, old := range slices.Backward(replaced) {
+		if textBytes += old.last.Plan.TextBytes(); plan.AreTooMany(1+len(replaced)-i, textBytes) {
+			return slices.Clone(replaced[i+1:])
+		}
+	}
+	return replaced
+}
 
 // New returns a cache whose copies stay near what the store's lists leave of maxBytes. It must be Reset before use.
 func New(node Node, maxBytes int, limits list.Limits) *Cache {
@@ -102,7 +111,7 @@ func (c *Cache) Apply(records []list.Resolved, head *replica.Snapshot) {
 	if next != s.plan {
 		changed := *s
 		before := &replica.Snapshot{Revision: head.SchemaRevision - 1, Time: head.Time, SchemaRevision: s.schemaRevision, Plan: s.plan}
-		changed.replaced = append(slices.Clone(s.replaced[max(0, len(s.replaced)+1-replacedKept):]), replacedPlan{next, before})
+		changed.replaced = newestOf(append(slices.Clone(s.replaced), replacedPlan{next, before}))
 		changed.retired = slices.Concat(s.retired, next.Dropped(s.plan))
 		changed.plan, changed.schemaRevision = next, head.SchemaRevision
 		c.state.Store(&changed)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -263,4 +264,20 @@ func TestFollowingWritesAllocatesNothingOnceTheSpansAreFull(t *testing.T) {
 			t.Errorf("a hundred writes take %v allocations", allocations)
 		}
 	})
+}
+
+func TestFewLargePlansOutliveTheirSchemas(t *testing.T) {
+	for commentBytes, want := range map[int]int{100: 7, 1 << 20: 1} {
+		f := follow(t)
+		var view *View
+		for range 12 {
+			view = f.setSchema("//" + strings.Repeat("a", commentBytes) + groupsSchema)
+		}
+		if kept := len(view.state.replaced); kept != want {
+			t.Errorf("%d earlier plans of %d bytes are kept, not %d", kept, commentBytes, want)
+		}
+		if _, ok := view.BeforeSchema(); !ok {
+			t.Errorf("the last plan of %d bytes is gone", commentBytes)
+		}
+	}
 }

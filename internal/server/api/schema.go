@@ -28,6 +28,7 @@ type schemaService struct {
 	retries idempotency
 	writer  *write.Writer
 	turns   schemaTurns
+	budget  *budget.Budget
 }
 
 // ReadSchema returns the newest schema, as it was written.
@@ -119,8 +120,22 @@ func (s *schemaService) commit(ctx context.Context, w schemaWrite, next func(old
 		if err := s.requireUnchanged(ctx, readAt, at); err != nil {
 			return nil, err
 		}
-		return next(at.Schema)
+		changed, err := next(at.Schema)
+		if err != nil {
+			return nil, err
+		}
+		return changed, s.requireRoom(changed)
 	}}, w.retry)
+}
+
+// requireRoom refuses a schema that this node could not prepare within its memory limit. Once a schema is in the
+// log, every node must prepare it, at each start too.
+func (s *schemaService) requireRoom(next *schema.Schema) error {
+	if needed, most := next.PreparingBytes(), s.budget.MostBytes(); needed > most {
+		return fault.New(codes.ResourceExhausted, "", "a node needs about %d MiB to prepare this schema, and this one can spare %d; "+
+			"make the schema smaller, or raise every node's memory limit without raising --memory", needed>>20, most>>20)
+	}
+	return nil
 }
 
 // schemaTurns holds compiling caveats to a part of the cores. Writes have their own, since a read-only key can ask for diffs.

@@ -75,3 +75,18 @@ func TestWorkOnASchemaIsChargedByItsPartsAndNotItsText(t *testing.T) {
 		})
 	}
 }
+
+func TestASchemaThatANodeHasNoRoomToPrepareIsRefused(t *testing.T) {
+	// Each of its types is 101 parts.
+	withTypes := func(count int) string {
+		return "use partial\ndefinition user {}\npartial big {\n" + strings.Join(numbered("relation r_%d: user", 50), "\n") + "\n}\n" +
+			strings.Join(numbered("definition d_%d { ...big }", count), "\n")
+	}
+	simulate(t, testcluster.Options{RequestBytes: budget.LeastRoomFor(0)}, func(t *testing.T, _ *testcluster.Cluster, c *testcluster.Client) {
+		c.MustWriteSchema(withTypes(10))
+		_, err := c.WriteSchema(t.Context(), &v1.WriteSchemaRequest{Schema: withTypes(1000)})
+		if status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), "to prepare") {
+			t.Errorf("a schema of 100,000 parts gave %v", err)
+		}
+	})
+}

@@ -135,7 +135,7 @@ func New(cfg Config) *Server {
 			writeService:  &writeService{gate: g, retries: retries, writer: writer},
 			importService: &importService{snaps, cfg.Keys, cfg.Importer, retries, trail},
 		},
-		schemas: &schemaService{snapshots: snaps, retries: retries, writer: writer, turns: newSchemaTurns()},
+		schemas: &schemaService{snapshots: snaps, retries: retries, writer: writer, turns: newSchemaTurns(), budget: cfg.Budget},
 		watches: &watchService{readiness: ready, stretches: newStretches(cfg.Budget.Open("all watchers", budget.Watches))},
 		watched: &watchedService{gate: g, checkAll: g.checkInReach},
 		audit:   &auditService{snaps, cfg.Keys, cfg.Meter, trail},

@@ -207,9 +207,6 @@ type cachedSchema struct {
 	plan func() (*plan.Plan, error)
 }
 
-// A plan takes some fifty times the memory of its text. So past cachedSchemaBytes of text, only two are kept.
-const cachedSchemas, cachedSchemaBytes = 8, 1 << 20
-
 // noPlan is that of revision 0.
 var noPlan = plan.Compile(nil)
 
@@ -242,7 +239,7 @@ func (c *schemaCache) entry(revision tuple.Revision, stored string) cachedSchema
 	}
 	added := cachedSchema{revision, len(stored), sync.OnceValues(func() (*plan.Plan, error) { return store.Compile(revision, stored) })}
 	c.recent = append(c.recent, added)
-	for len(c.recent) > cachedSchemas || (len(c.recent) > 2 && c.textBytes() > cachedSchemaBytes) {
+	for plan.AreTooMany(len(c.recent), c.textBytes()) {
 		c.recent = slices.Delete(c.recent, 0, 1)
 	}
 	return added

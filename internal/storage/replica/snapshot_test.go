@@ -12,7 +12,7 @@ import (
 )
 
 func TestFewLargeSchemasAreCached(t *testing.T) {
-	for commentBytes, want := range map[int]int{100: cachedSchemas, cachedSchemaBytes: 2} {
+	for commentBytes, want := range map[int]int{100: 8, 1 << 20: 2} {
 		var cache schemaCache
 		for revision := range tuple.Revision(12) {
 			must.Get(cache.compile(1+revision, "//"+strings.Repeat("a", commentBytes)+"\ndefinition user {}"))
