@@ -202,6 +202,7 @@ func (ss *subscriptions) receive(ctx context.Context, addr string, standIn bool,
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, stream.Close)()
+	stream.ExpectBurst()
 	if standIn {
 		if err := stream.Send([]byte(relay.StandInFrame)); err != nil {
 			return err

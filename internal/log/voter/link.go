@@ -133,6 +133,7 @@ type inbound struct {
 func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 	defer stream.Close()
 	defer context.AfterFunc(v.running, stream.Close)()
+	stream.ExpectBurst()
 	var greeting life.Hello
 	v.ungreeted.Add(1)
 	hello, err := stream.Recv()

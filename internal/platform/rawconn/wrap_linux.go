@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -13,7 +14,7 @@ import (
 // Wrap returns the connection with raw reads and writes.
 func Wrap(conn *net.TCPConn) net.Conn {
 	raw, _ := conn.SyscallConn() // It fails only for a zero TCPConn.
-	c := &rawConn{Conn: conn}
+	c := &rawConn{Conn: conn, raw: raw}
 	c.in.init(unix.SYS_RECVFROM, "read", raw.Read)
 	c.out.init(unix.SYS_SENDTO, "write", raw.Write)
 	return c
@@ -38,6 +39,7 @@ func move(call, fd uintptr, p []byte) (moved uintptr, errno unix.Errno) {
 
 type rawConn struct {
 	net.Conn
+	raw     syscall.RawConn
 	in, out direction
 }
 

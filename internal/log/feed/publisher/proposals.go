@@ -19,6 +19,7 @@ import (
 // TakeProposals serves one lane of one node, until the stream ends.
 // It never waits for the log, since a frame's timeouts count from when it is read.
 func (s *Server) TakeProposals(ctx context.Context, stream *mesh.Stream) {
+	stream.ExpectBurst()
 	defer context.AfterFunc(s.ctx, stream.Close)()
 	caller := s.log.NewCaller(ctx)
 	var termFrom atomic.Uint64
