@@ -17,6 +17,8 @@ import (
 // applied is what the committed entries add up to.
 type applied struct {
 	machine *sequence.Machine
+	// owedMemory is nil once the machine is whole.
+	owedMemory *memoryRebuild
 	// members is the group as of appliedIndex, which is what Raft goes by.
 	members                   membership
 	appliedIndex, appliedTerm uint64
@@ -68,10 +70,15 @@ func (c *core) mark() *raftlog.Mark {
 	}
 }
 
+func (v *Voter) newMachine(from sequence.State) *sequence.Machine {
+	machine := sequence.NewMachine(from)
+	machine.Fit(v.config.MemoryBytes / 3)
+	return machine
+}
+
 // restore replaces the state with that of a mark.
 func (c *core) restore(m raftlog.Mark, s *snapshot) {
-	c.machine, c.members, c.former = sequence.NewMachine(s.State), s.Members, s.Former
-	c.machine.Fit(c.config.MemoryBytes / 3)
+	c.machine, c.members, c.former = c.newMachine(s.State), s.Members, s.Former
 	c.appliedIndex, c.appliedTerm, c.keysStored = m.Index, m.Term, s.KeysStored
 	c.tail.reset(c.machine.State, m.Index)
 	c.recallDeparture(s.Departed)
@@ -143,7 +150,7 @@ func (c *core) applyBatch(e *raftpb.Entry, batch *sequence.Batch) error {
 	c.tail.append(batch, c.machine.State, c.appliedIndex, c.config.bufferBytes(), sitting)
 	c.cadence.add(batch)
 	c.requests.settleBatch(batch)
-	if turned && c.appliedIndex > c.markedIndex {
+	if turned && c.appliedIndex > c.markedIndex && c.owedMemory == nil {
 		c.keysStored = max(c.keysStored, c.keys.Stored(&c.machine.State))
 		c.write(raftlog.Write{Mark: c.mark()})
 		c.write(c.cut())

@@ -83,7 +83,7 @@ func newCore(v *Voter, self Member) *core {
 func (c *core) start() {
 	c.clock.hardware = c.hardware
 	c.clock.readClock()
-	config := life.Config{Self: c.self, Listed: c.config.Members, Reachable: c.config.Endpoint != nil && !c.config.Private, Private: c.config.Private}
+	config := life.Config{Self: c.self, Listed: c.config.Members, Reachable: c.config.isReachable(), Private: c.config.Private}
 	config.Lockset, config.Copied = c.config.lockset(bootName()), c.config.isCopy()
 	c.tell(life.Started{Config: config, Note: c.recall(), DiskIsLatest: c.marking.diskIsLatest, Clock: c.config.Clock(), Seed: rand.Uint64()})
 	c.tickLife()

@@ -90,7 +90,8 @@ func (c *core) tickLife() {
 	if c.ungreeted.Load() > 0 || (c.config.Endpoint != nil && c.config.Endpoint.Arriving()) {
 		c.calledUntil = c.ticks + 2
 	}
-	tick := life.Tick{DiskBusy: c.diskBusy, Idle: c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()}
+	tick := life.Tick{DiskBusy: c.diskBusy || c.owedMemory != nil}
+	tick.Idle = c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()
 	tick.MayDemote = c.sequencer != nil && c.leads() && !c.changingMembers() && !c.justWoke()
 	for _, s := range c.members.List {
 		switch id := s.ID(); {

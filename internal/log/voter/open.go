@@ -22,6 +22,9 @@ const FullMemoryBytes = 480 << 20
 
 func (c Config) bufferBytes() int { return c.MemoryBytes / 15 }
 
+// isReachable reports whether another voter could call this one.
+func (c Config) isReachable() bool { return c.Endpoint != nil && !c.Private }
+
 // complete fills in the defaults, and finds the voter among the members.
 func (c Config) complete() (Config, Member, error) {
 	if c.FS == nil {

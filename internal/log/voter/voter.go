@@ -120,7 +120,7 @@ func Open(config Config) (*Voter, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.Endpoint != nil && !config.Private {
+	if config.isReachable() {
 		config.Endpoint.Favor(raftService)
 	}
 	v := &Voter{config: config, inbox: make(chan func(*core), 4096)}
@@ -137,6 +137,9 @@ func Open(config Config) (*Voter, error) {
 		return nil, err
 	}
 	c.start()
+	if owed := c.owedMemory; owed != nil {
+		v.workers.Go(func() { v.rebuildMemory(owed) })
+	}
 	v.workers.Go(func() { v.stop(c.run()) })
 	v.workers.Go(func() { v.writeDisk(c.toDisk) })
 	v.workers.Go(func() { v.saveAnchors(c.clock.anchors) })

@@ -32,7 +32,7 @@ type (
 	}
 	// Tick comes many times a second.
 	Tick struct {
-		// DiskBusy is set while a write is being synced, and Idle if Raft has nothing more to write either.
+		// DiskBusy is set while a write is being synced or the log is being read again, and Idle if Raft has nothing more to write either.
 		DiskBusy, Idle bool
 		// MayDemote is set if the voter leads, no change of members is under way, and the cluster's format has demotion.
 		// DemotedKeepsUp is then set if a demoted voter has all but the latest entries.
