@@ -38,7 +38,7 @@ func TestAVoterListensWhileItReadsItsOldEntriesAndThenKnowsEveryRepeat(t *testin
 			for i := range 5 * 60 {
 				p := touch(h, fmt.Sprint(i))
 				p.Metadata = make([]byte, 4<<10)
-				rand.Read(p.Metadata) // The log would compress zeros.
+				rand.Read(p.Metadata)                            // The log would compress zeros.
 				p.Key[0], p.Key[1] = byte(i%2*i), byte(i%2*i>>8) // Every other one has no key.
 				proposals, receipts = append(proposals, p), append(receipts, must.Get(h.Propose(g.within(time.Minute), p)))
 				time.Sleep(time.Second)
