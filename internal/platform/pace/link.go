@@ -12,8 +12,9 @@ import (
 const (
 	// leastLinkRate is the bytes a second that copying keeps however long the queues are.
 	leastLinkRate = 2 << 20
-	// After a stall, a link may keep a rate of unprovedFactor times what has been proved.
-	unprovedFactor = 1.5
+	// After a hold, a link may keep a rate of unprovedFactor times what has been proved.
+	// If there was a queue, what is over the proved rate is also cut, by at most linkCut.
+	unprovedFactor, linkCut = 1.5, 0.9
 	// A link's round trip is taken once in each echoInterval. If that was prompt, its rate is multiplied by linkGain, or by
 	// firstLinkGain until it has met a queue.
 	echoInterval            = 10 * time.Millisecond
@@ -35,8 +36,8 @@ const (
 // as fast as it can without lengthening the round trip of a small call.
 //
 // A late echo means a queue, or a host that has stalled. Either way the link holds back until an echo is prompt again, which
-// empties any queue. After a queue it goes on at the best rate that the wire has lately been proved to carry. A stall costs
-// only its own length, unless the copy is what causes the stalls.
+// empties any queue. After a queue it slows towards the best rate that the wire has lately been proved to carry. A stall
+// costs only its own length, unless the copy is what causes the stalls.
 // journal/refill-stalls.md has the rules that lost.
 type Link struct {
 	echo    func(context.Context) error
@@ -89,10 +90,10 @@ func (l *Link) Sent(ctx context.Context, sizeBytes int) error {
 	l.mu.Lock()
 	h := l.hold
 	l.mu.Unlock()
-	if h != nil {
-		_ = h.trickle.WaitN(h.ctx, sizeBytes) // It fails once the hold has ended.
+	if h == nil || h.trickle.WaitN(h.ctx, sizeBytes) == nil {
+		return nil
 	}
-	return nil
+	return l.limiter.WaitN(ctx, sizeBytes) // The hold has ended, and all who waited would otherwise send at once.
 }
 
 // prompt returns the longest round trip that shows no queue. The caller holds mu.
@@ -172,10 +173,11 @@ func (l *Link) adjust(began progress, wasQueued bool) {
 	l.carried.add(began, l.slack())
 	bytesPerSecond := float64(l.limiter.Limit())
 	switch {
-	case wasQueued:
-		bytesPerSecond, l.gain = min(bytesPerSecond, l.carried.bestRate(l.slack())), linkGain
 	case l.hold != nil:
-		bytesPerSecond = min(bytesPerSecond, unprovedFactor*l.carried.bestRate(l.slack()))
+		proved := l.carried.bestRate(l.slack())
+		if bytesPerSecond = min(bytesPerSecond, unprovedFactor*proved); wasQueued {
+			bytesPerSecond, l.gain = min(bytesPerSecond, max(proved, linkCut*bytesPerSecond)), linkGain
+		}
 	case l.limited:
 		bytesPerSecond *= l.gain
 	}

@@ -137,6 +137,33 @@ func TestALinkDoesNotTakeABusyPeerForAQueue(t *testing.T) {
 	}
 }
 
+func TestManySendersOnOneLinkMakeNoLongerQueueThanOne(t *testing.T) {
+	const senders, bytesPerSecond, seconds = 8, 8 << 20, 5
+	synctest.Test(t, func(t *testing.T) {
+		w, began := &wire{bytesPerSecond: bytesPerSecond}, time.Now()
+		link := NewLink(func(context.Context) error {
+			time.Sleep(w.send(0))
+			return nil
+		})
+		waits := make([][]time.Duration, senders)
+		var sending sync.WaitGroup
+		for i := range senders {
+			sending.Go(func() {
+				for time.Since(began) < seconds*time.Second {
+					must.Do(link.Sent(t.Context(), frameBytes))
+					waits[i] = append(waits[i], w.send(frameBytes))
+				}
+			})
+		}
+		sending.Wait()
+		all := slices.Sorted(slices.Values(slices.Concat(waits...)))
+		if used, wait := float64(len(all)*frameBytes)/seconds/bytesPerSecond, all[len(all)*98/100]; used < 0.6 || wait > 8*time.Millisecond {
+			t.Errorf("they used %.2f of the wire, and queued for %v", used, wait)
+		}
+		time.Sleep(time.Second)
+	})
+}
+
 func TestALinkRecoversOnceItsRouteHasGrownLonger(t *testing.T) {
 	const frameBytes, bytesPerSecond = 32 << 10, 20 << 20
 	synctest.Test(t, func(t *testing.T) {
