@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -63,11 +64,7 @@ const longBytes = 1 << 20
 
 // Add adds an entry, and reports whether its run has room for more.
 func (b *Builder) Add(e Entry) bool {
-	if e.Tag != b.tag {
-		b.endRun()
-		b.tag = e.Tag
-	}
-	b.limited = e.Limit != math.MaxInt
+	b.enterRun(e.Tag, e.Limit)
 	if b.full() || b.count >= e.Limit {
 		b.overflow, b.tooLong = true, b.tooLong || !b.limited
 		return false
@@ -88,16 +85,23 @@ func (b *Builder) Add(e Entry) bool {
 	return true
 }
 
+func (b *Builder) enterRun(tag plan.Tag, limit int) {
+	if tag != b.tag {
+		b.endRun()
+	}
+	b.tag, b.limited = tag, limit != math.MaxInt
+}
+
 // AddPlain is Add, for so many entries without payloads. The builder must be SizeOnly.
 func (b *Builder) AddPlain(tag plan.Tag, limit, count int) bool {
-	e := Entry{Tag: tag, Limit: limit}
-	more := b.Add(e)
-	if count--; more && count <= limit-b.count && (b.MaxBytes == 0 || b.AddedBytes()+count*idBytes < b.MaxBytes/4) {
+	b.enterRun(tag, limit)
+	if count <= limit-b.count && (b.MaxBytes == 0 || b.AddedBytes()+count*idBytes < b.MaxBytes/4) {
 		b.count, b.runBytes = b.count+count, b.runBytes+count*idBytes
 		return true
 	}
+	more := true
 	for ; more && count > 0; count-- {
-		more = b.Add(e)
+		more = b.Add(Entry{Tag: tag, Limit: limit})
 	}
 	return more
 }
@@ -139,25 +143,26 @@ func (b *Builder) Finish() List {
 }
 
 func (b *Builder) endRun() {
-	var room [2 * binary.MaxVarintLen32]byte
-	var header List
-	if b.overflow {
-		header = appendHeader(room[:0], b.tag, overflowFlag)
-	} else if b.count > 0 {
+	if b.count == 0 && !b.overflow {
+		return
+	}
+	word := uint32(overflowFlag)
+	if !b.overflow {
 		if b.limited {
 			b.limitedBytes += b.runBytes
 		} else {
 			b.unlimitedBytes += b.runBytes
 		}
-		word := uint32(b.count) << flagBits
+		word = uint32(b.count) << flagBits
 		if b.payloadBytes > 0 {
 			word |= payloadFlag
 			b.sizeBytes += b.count*offsetBytes + b.payloadBytes
 		}
-		header, b.entries, b.sizeBytes = appendHeader(room[:0], b.tag, word), b.entries+b.count, b.sizeBytes+b.count*idBytes
+		b.entries, b.sizeBytes = b.entries+b.count, b.sizeBytes+b.count*idBytes
 	}
-	if b.sizeBytes += len(header); len(header) > 0 && !b.SizeOnly {
-		b.storeRun(header)
+	if b.sizeBytes += headerBytes(b.tag, word); !b.SizeOnly {
+		var room [2 * binary.MaxVarintLen32]byte
+		b.storeRun(appendHeader(room[:0], b.tag, word))
 	}
 	b.count, b.runBytes, b.payloadBytes, b.overflow, b.ends, b.payloads = 0, 0, 0, false, b.ends[:0], b.payloads[:0]
 }
@@ -280,6 +285,11 @@ func (l List) AppendEdits(edits []Edit, limit func(plan.Tag) int) []Edit {
 
 func appendHeader(dst List, tag plan.Tag, word uint32) List {
 	return binary.AppendUvarint(binary.AppendUvarint(dst, uint64(tag)), uint64(word))
+}
+
+// headerBytes returns the size of what appendHeader appends.
+func headerBytes(tag plan.Tag, word uint32) int {
+	return (bits.Len32(uint32(tag)|1)+6)/7 + (bits.Len32(word|1)+6)/7
 }
 
 // appendRun merges a run with edits of its kind, which are sorted and distinct.

@@ -133,10 +133,9 @@ func (s Stored) Measure() (entries, sizeBytes int) {
 		return List(s).Count(), len(s)
 	}
 	n := Numbered(s)
-	var header [2 * binary.MaxVarintLen32]byte
 	for i := 0; i < n.Len(); {
 		tag, end := n.runEnd(i)
-		sizeBytes += len(appendHeader(header[:0], tag, uint32(end-i)<<flagBits))
+		sizeBytes += headerBytes(tag, uint32(end-i)<<flagBits)
 		i = end
 	}
 	return n.Len(), sizeBytes + n.Len()*idBytes

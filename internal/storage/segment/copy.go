@@ -219,18 +219,20 @@ func (w *Writer) copyAnchor(c *Cursor, from *origin) {
 			}
 			r := &w.table.Runs[number-1]
 			r.Unused = false
-			w.table.Rows++
 			w.rows.open.runs |= runBit(number)
-			if !listed {
+			rows := 1
+			if !listed && r.Listed && (!w.lister.SizeOnly || len(c.payload) > 0) {
 				w.addEntry(r, c.peer, c.state.form, c.payload)
-			}
-			if c.nextIsLike() && (listed || !r.Listed || w.lister.SizeOnly) {
-				rows, _, _ := c.passLike(nil, len(c.rows.bytes))
-				if w.table.Rows += rows; !listed {
+			} else {
+				if c.nextIsLike() {
+					like, _, _ := c.passLike(nil, len(c.rows.bytes))
+					rows += like
+				}
+				if !listed {
 					w.countEntries(r, rows)
 				}
 			}
-			fromEnd = len(c.rows.bytes)
+			w.table.Rows, fromEnd = w.table.Rows+rows, len(c.rows.bytes)
 		}
 		if c.Valid() {
 			c.advance()

@@ -116,6 +116,19 @@ func BenchmarkFormats(b *testing.B) {
 				table.Unload()
 			}
 		})
+		run("copy-with-lists", len(m)/2, func() {
+			for _, table := range s.Tables {
+				must.Do(table.Load(b.Context(), func() {})) // Only the first does anything.
+			}
+			w := writerOver(s, io.Discard, Numbers{})
+			for w.Layout, _ = layout, c.Seek(nil); c.Valid(); {
+				w.Copy(&c, nil, false)
+			}
+			must.Do(w.Finish())
+		})
+		for _, table := range s.Tables {
+			table.Unload()
+		}
 		var lists ListReader
 		run("cold-list", 1, func() {
 			position := m[rand.N(len(m)/2)].position
