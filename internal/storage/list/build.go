@@ -227,19 +227,23 @@ func Apply(dst, l List, edits []Edit) List {
 	if len(l) > longBytes {
 		dst = withCapacity(dst, start+l.editedBytes(edits))
 	}
+	olds := make(runIndex, 0, usualRuns)
 	for rest := l; len(rest) > 0; {
 		run, after := rest.Next()
-		if _, edited := slices.BinarySearchFunc(edits, run.tag, func(e Edit, tag plan.Tag) int { return cmp.Compare(e.Tag, tag) }); !edited {
+		if _, edited := slices.BinarySearchFunc(edits, run.tag, func(e Edit, tag plan.Tag) int { return cmp.Compare(e.Tag, tag) }); edited {
+			olds = append(olds, run)
+		} else {
 			dst = append(dst, rest[:len(rest)-len(after)]...)
 		}
 		rest = after
 	}
+	olds.sort()
 	for len(edits) > 0 {
 		n := 1
 		for n < len(edits) && edits[n].Tag == edits[0].Tag {
 			n++
 		}
-		dst, edits = appendRun(dst, l.Find(edits[0].Tag), edits[:n]), edits[n:]
+		dst, edits = appendRun(dst, olds.find(edits[0].Tag), edits[:n]), edits[n:]
 	}
 	if invariants.Enabled {
 		dst[start:].assertOneRunPerTag()
@@ -261,11 +265,9 @@ func (l List) editedBytes(edits []Edit) int {
 
 // assertOneRunPerTag checks what Find relies on: it stops at a tag's first run, and would hide the entries of a second.
 func (l List) assertOneRunPerTag() {
-	for len(l) > 0 {
-		var run Run
-		run, l = l.Next()
-		second := l.Find(run.tag)
-		invariants.Assert(second.Len() == 0 && !second.Overflowed(), "a list has two runs of one tag")
+	all := l.index()
+	for i := 1; i < len(all); i++ {
+		invariants.Assert(all[i].tag != all[i-1].tag || all[i].isEmpty(), "a list has two runs of one tag")
 	}
 }
 

@@ -12,19 +12,23 @@ import (
 // removals that are still to be applied could decide whether a run overflows.
 func Union(l, added List, limit func(plan.Tag) int, removals int) (_ List, ok bool) {
 	dst := make(List, 0, len(l)+len(added))
+	others, olds := added.index(), make(runIndex, 0, usualRuns)
 	for rest := l; len(rest) > 0; {
 		run, after := rest.Next()
-		if other := added.Find(run.tag); other.Len() == 0 && !other.Overflowed() {
+		if others.find(run.tag).isEmpty() {
 			dst = append(dst, rest[:len(rest)-len(after)]...)
+		} else {
+			olds = append(olds, run)
 		}
 		rest = after
 	}
+	olds.sort()
 	for len(added) > 0 {
 		var run Run
 		run, added = added.Next()
-		old, most, start := l.Find(run.tag), limit(run.tag), len(dst)
+		old, most, start := olds.find(run.tag), limit(run.tag), len(dst)
 		switch {
-		case run.Len() == 0 && !run.Overflowed():
+		case run.isEmpty():
 			continue
 		case old.Overflowed() || run.Overflowed():
 			dst = appendHeader(dst, run.tag, overflowFlag)
