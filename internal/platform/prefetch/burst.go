@@ -59,3 +59,8 @@ func (b Burst) StartIfFull() Burst {
 func AppendWhole[T any](b Burst, p *T) Burst {
 	return AppendSlice(b, unsafe.Slice(p, 1), int(unsafe.Sizeof(*p)))
 }
+
+// Each prefetches some values as a burst.
+func Each[T any](all []*T) {
+	Burst(unsafe.Slice((*uintptr)(unsafe.Pointer(unsafe.SliceData(all))), len(all))).Start()
+}

@@ -39,12 +39,11 @@ func (e *Evaluator) advance() {
 	}
 	f := &e.frontier
 	e.next = f.take(e.next, e.goals)
-	burst := e.Graph.AppendEntries(e.burst, f.vertices[:len(f.sought)]).Start()
+	burst := e.burst.Start()
 	words := e.LoadEntries(f.entries, f.vertices[:len(f.sought)])
 	if !e.allNumbered {
 		e.testByEntries()
 	}
-	f.dropEmpty()
 	f.divide()
 	burst = e.appendRecords(burst, words).Start()
 	for _, c := range e.bidirectional {
@@ -105,28 +104,20 @@ func (e *Evaluator) testByEntries() {
 	}
 }
 
-// dropEmpty follows the loading of the entries. Most groups have no links, and it leaves in stored
-// only the other visits.
+// divide follows the loading of the entries. Most groups have no links, and it drops their visits.
 //
 //go:noinline
-func (f *frontier) dropEmpty() {
-	visits, entries, stored, kept := f.visits, f.entries, f.stored[:cap(f.stored)], uint64(0)
-	for i, index := range f.sought {
-		at := *branchless.At(entries, i)
-		*branchless.At(stored, kept) = found{at, index}
-		kept += branchless.Bit(at.WithoutID()|skeleton.Entry(branchless.At(visits, index).action&gated) != 0)
-	}
-	f.stored = f.stored[:kept]
-}
-
-//go:noinline
 func (f *frontier) divide() {
-	all, inline, inlines := f.stored, f.inline[:cap(f.inline)], 0
-	for i, v := range all {
-		*branchless.At(inline, inlines), *branchless.At(all, i-inlines) = v, v
-		inlines += int(branchless.Bit(v.at.IsInline()))
+	visits, entries, inline, stored := f.visits, f.entries, f.inline[:cap(f.inline)], f.stored[:cap(f.stored)]
+	var inlines, others uint64
+	for i, index := range f.sought {
+		v := found{*branchless.At(entries, i), index}
+		*branchless.At(inline, inlines), *branchless.At(stored, others) = v, v
+		weight := v.at.PlainLen()
+		inlines += branchless.Bit(weight|int(branchless.At(visits, index).action/gated&1) == 1)
+		others += branchless.Bit(weight > 1)
 	}
-	f.inline, f.stored = inline[:inlines], all[:len(all)-inlines]
+	f.inline, f.stored = f.inline[:inlines], f.stored[:others]
 }
 
 // appendRecords adds to a burst what the frontier's stored visits begin with.

@@ -15,7 +15,6 @@ package skeleton
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -262,15 +261,10 @@ func (g *Graph) loadEntries(room []Entry, vertices []Vertex) *SlabTable {
 	if invariants.Enabled {
 		g.interleave()
 	}
-	room = room[:len(vertices)]
 	for {
 		words := g.table.Load()
-		for i, v := range vertices {
-			at := Entry(0)
-			if all := g.entryPage(v, Down).Load(); all != nil {
-				at = Entry(all[v%BlockSize].Load())
-			}
-			room[i] = at
+		for first := 0; first < len(vertices); first += entriesAtOnce {
+			g.loadSomeEntries(room[first:], vertices[first:min(first+entriesAtOnce, len(vertices))])
 		}
 		if words == g.table.Load() {
 			for i := 0; invariants.Enabled && i < len(vertices); i++ {
@@ -278,6 +272,28 @@ func (g *Graph) loadEntries(room []Entry, vertices []Vertex) *SlabTable {
 			}
 			return words
 		}
+	}
+}
+
+const entriesAtOnce = 128
+
+// noEntry stands for those of a block that has no page.
+var noEntry atomic.Uint64
+
+// loadSomeEntries prefetches first, since the processor waits for more lines at once that way.
+func (g *Graph) loadSomeEntries(room []Entry, vertices []Vertex) {
+	var all [entriesAtOnce]*atomic.Uint64
+	places, room := all[:len(vertices)], room[:len(vertices)]
+	for i, v := range vertices {
+		if page := g.entryPage(v, Down).Load(); page != nil {
+			places[i] = &page[v%BlockSize]
+		} else {
+			places[i] = &noEntry
+		}
+	}
+	prefetch.Each(places)
+	for i, place := range places {
+		room[i] = Entry(place.Load())
 	}
 }
 
@@ -318,17 +334,6 @@ func (g *Graph) entryPlace(v Vertex, d Direction) *atomic.Uint64 {
 		return &all[v%BlockSize]
 	}
 	return nil
-}
-
-// AppendEntries adds to a burst the entries down of some vertices.
-func (g *Graph) AppendEntries(b prefetch.Burst, vertices []Vertex) prefetch.Burst {
-	start := len(b)
-	b = slices.Grow(b, len(vertices))[:start+len(vertices)]
-	room := b[start:][:len(vertices)]
-	for i, v := range vertices {
-		room[i] = uintptr(unsafe.Pointer(g.entryPage(v, Down).Load())) + uintptr(v%BlockSize)*unsafe.Sizeof(Entry(0))
-	}
-	return b
 }
 
 // ends returns the numbers of a relationship's resource and subject.

@@ -82,9 +82,6 @@ func (at Entry) ShortLen() int { return int(at>>positionBits) & maxShort }
 // PlainLen is ShortLen if the entry IsShort, and otherwise more than any short record has.
 func (at Entry) PlainLen() int { return int(at >> positionBits % (1 << (hashShift - positionBits))) }
 
-// WithoutID is zero if the entry IsEmpty.
-func (at Entry) WithoutID() Entry { return at &^ hashMask }
-
 // IsInline reports whether the entry itself holds all the links.
 func (at Entry) IsInline() bool { return at.PlainLen() <= 1 }
 
