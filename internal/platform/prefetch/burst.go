@@ -11,9 +11,9 @@ const LineBytes = 64
 // for memory too. The processor looks only a few hundred instructions ahead, so prefetches that are scattered through
 // other work wait nearly one at a time. Those of a burst all wait together.
 //
-// On amd64 each is prefetched twice, for the first cache and then for the second. An AMD processor drops
-// up to a third of a long burst for the first, and at times half of one for the second. A line that is
-// dropped waits for memory alone. journal/dropped-prefetches.md has the figures.
+// On amd64 a burst is prefetched three times: for the first cache, the second, and the first again.
+// An AMD processor drops up to a third of a long burst for the first, and at times half of one for the
+// second. Each line that is dropped waits for memory alone. journal/dropped-prefetches.md has the figures.
 type Burst []uintptr
 
 // Append adds the start of a value to a burst.

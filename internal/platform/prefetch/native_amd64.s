@@ -22,23 +22,22 @@ next:
 	JB         next
 	RET
 
+// PASS prefetches the BX addresses that end at AX.
+#define PASS(prefetch, next) \
+	MOVQ BX, DX         \
+	NEGQ DX             \
+next:                       \
+	MOVQ (AX)(DX*8), CX \
+	prefetch (CX)       \
+	INCQ DX             \
+	JNE  next
+
 // func each(addresses *uintptr, count int)
 TEXT ·each(SB), NOSPLIT, $0-16
 	MOVQ addresses+0(FP), AX
 	MOVQ count+8(FP), BX
 	LEAQ (AX)(BX*8), AX
-	NEGQ BX
-	MOVQ BX, DX
-
-first:
-	MOVQ       (AX)(BX*8), CX
-	PREFETCHT0 (CX)
-	INCQ       BX
-	JNE        first
-
-second:
-	MOVQ       (AX)(DX*8), CX
-	PREFETCHT1 (CX)
-	INCQ       DX
-	JNE        second
+	PASS(PREFETCHT0, first)
+	PASS(PREFETCHT1, second)
+	PASS(PREFETCHT0, third)
 	RET
