@@ -49,6 +49,8 @@ type Call struct {
 	client     string
 	identified bool
 	readAt     time.Time
+	// read is its place in the connection's openOfRead.
+	read uint8
 	// waited is how long a change may have been on its way, or in the socket, before that. See arrival.go.
 	waited time.Duration
 
@@ -140,7 +142,9 @@ func (call *Call) end(block []byte) {
 // if it was cancelled, so cancelling calls is no way to have more of them running.
 func (call *Call) release() {
 	c := call.conn
+	before := c.calls.count
 	c.calls.remove(call)
+	c.openOfRead[call.read] -= int32(before - c.calls.count)
 	if c.calls.count == 0 {
 		c.socket.noteUse()
 		c.hasCalls.Store(false)

@@ -100,6 +100,8 @@ type conn struct {
 	readErr error
 	calls   callTable
 	spare   []*Call
+	// openOfRead counts the calls by the read that brought them, modulo its length.
+	openOfRead [16]int32
 	// cancelled counts those of the calls that the client has given up.
 	cancelled int
 	// Only the worker sets lastStream.

@@ -36,7 +36,7 @@ func TestAPortThatForwardsSendsItsRepliesBeforeItReadsMoreCalls(t *testing.T) {
 	})
 }
 
-func TestAPortThatForwardsSendsAConnectionsLastReplyWithoutATick(t *testing.T) {
+func TestAPortThatForwardsSendsTheLastReplyOfAReadWithoutATick(t *testing.T) {
 	simulateEachDriver(t, func(t *testing.T, d driver) {
 		server, calls := newEchoServer(), make(chan *Call, 2)
 		server.config.Forwards, server.loop.ticker = true, ticker{on: true, since: time.Now().Add(time.Hour)}
@@ -45,10 +45,16 @@ func TestAPortThatForwardsSendsAConnectionsLastReplyWithoutATick(t *testing.T) {
 			return true
 		})
 		caller := d.servePeers(t, server)()
-		for _, stream := range []uint32{1, 3} {
-			caller.open(stream, echoMethod)
-			caller.say(stream, "", true)
+		ask := func(streams ...uint32) {
+			time.Sleep(10*tick + tick/2) // So that no tick comes between the calls.
+			for _, stream := range streams {
+				caller.open(stream, echoMethod)
+				caller.say(stream, "", true)
+			}
 		}
+		ask(1) // A connection that has yet to show a key is read in small parts.
+		earlier := <-calls
+		ask(3, 5)
 		first, last := <-calls, <-calls
 		synctest.Wait()
 		c := first.conn
@@ -60,6 +66,8 @@ func TestAPortThatForwardsSendsAConnectionsLastReplyWithoutATick(t *testing.T) {
 		}
 		c.mu.Unlock()
 		last.Reply(nil)
+		caller.expect(tick/4, "grpc-status: 0", "grpc-status: 0")
+		earlier.Reply(nil)
 		caller.expect(tick/4, "grpc-status: 0")
 	})
 }

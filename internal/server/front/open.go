@@ -158,6 +158,8 @@ func (c *conn) open(o *opening, m *method) *Call {
 			call.waited = max(call.waited, sentAgo(call))
 		}
 	}
+	call.read = uint8(c.reads % uint64(len(c.openOfRead)))
+	c.openOfRead[call.read]++
 	c.calls.add(call)
 	return call
 }

@@ -29,8 +29,9 @@ func (call *Call) Reply(message []byte) {
 		call.sendWhole(message)
 		c.headers(call.id, call.echo(okEnd), true)
 	}
+	read := call.read
 	call.release()
-	if !c.server.config.Forwards || !c.flushIfLast() {
+	if !c.server.config.Forwards || !c.flushIfLastOf(read) {
 		c.flushSoon()
 	}
 }
@@ -38,6 +39,12 @@ func (call *Call) Reply(message []byte) {
 // flushIfLast flushes a connection that has no call left, since no other reply could share the packet by waiting for the tick.
 // A node's inline calls do not use it, because the next tick's are likely to be answered at once.
 func (c *conn) flushIfLast() bool { return c.calls.count == 0 && c.slices == 0 && c.flush() }
+
+// flushIfLastOf flushes a connection once all the calls of one read have ended. Those were passed on together, so their
+// replies come together, and the next read's are about a tick away. To wait for the tick would only delay them.
+func (c *conn) flushIfLastOf(read uint8) bool {
+	return c.openOfRead[read] == 0 && c.slices == 0 && c.flush()
+}
 
 // fits reports whether a message can be sent now, in one frame.
 func (call *Call) fits(message []byte) bool {
