@@ -66,7 +66,12 @@ type Receiver interface {
 }
 
 // Batch holds checks back until Flush, so that they leave together. It is for one goroutine.
-type Batch struct{ links []*link }
+type Batch struct {
+	links []*link
+	// turn picks the cell whose turn it is, and dealt counts the checks that it has had.
+	turn  uint16
+	dealt int
+}
 
 // Flush lets the batch's checks go.
 func (b *Batch) Flush() {
@@ -75,6 +80,7 @@ func (b *Batch) Flush() {
 	}
 	clear(b.links)
 	b.links = b.links[:0]
+	b.endTurn()
 }
 
 // Start sends a check, as part of a batch if there is one. The receiver is called exactly once, perhaps before Start returns.
@@ -87,7 +93,10 @@ func (r *Router) Start(k *Check, b *Batch) {
 	case size > MaxCheckBytes: // It must fail alone, rather than end the stream that others share.
 		r.finish(k, nil, status.Errorf(codes.InvalidArgument, "the check is %d bytes, but the maximum is %d", size, MaxCheckBytes))
 	default:
-		k.target = locate(&k.Query.Key, r.routes.Load(), r.group.hints)
+		routes := r.routes.Load()
+		if k.target = locate(&k.Query.Key, routes, r.group.hints); b != nil && r.turns.taken.Load() {
+			b.deal(&k.target, routes)
+		}
 		r.send(k, b)
 		if r.peak.reached(inFlight) {
 			r.hurry()

@@ -23,9 +23,17 @@ type target struct {
 	refuser  *node
 	// desperate lets the check go to a node that is slow or stopping.
 	desperate bool
+	// If inTurn is set, turn picks in place of hash: see turns.go.
+	inTurn bool
+	turn   uint16
 }
 
-func (t *target) pick() int { return int(t.hash >> 33) }
+func (t *target) pick() int {
+	if t.inTurn {
+		return int(t.turn)
+	}
+	return int(t.hash >> 33)
+}
 
 // linkTo returns the link to a node, unless there is some reason to look elsewhere first.
 func (t *target) linkTo(n *node) *link {
@@ -88,7 +96,7 @@ func (r *routes) owner(t *target) *link {
 	}
 	// A node that owns the subject too needs no round, even if it has no room for other nodes' subjects.
 	ownerOfBoth := func(i int) *node {
-		if n := r.cells[i].owner(t.slot); t.subjectLocated && n == r.cells[i].owner(t.subjectSlot) {
+		if n := r.cells[i].owner(t.slot); t.subjectLocated && !t.inTurn && n == r.cells[i].owner(t.subjectSlot) {
 			return n
 		}
 		return nil

@@ -64,9 +64,11 @@ type link struct {
 	busy, flooded atomic.Bool
 	timeForEach   atomic.Int64
 	position      position
-	// answers belongs to the goroutine that receives, and message to the one that sends.
-	answers []answer
-	message []byte
+	// message belongs to the goroutine that sends, and the rest to the one that receives. The checks that had been given
+	// to the link by readBefore, from the group's start, were acknowledged before the node's latest message.
+	answers    []answer
+	readBefore time.Duration
+	message    []byte
 
 	mu       sync.Mutex // guards the fields below
 	ended    bool

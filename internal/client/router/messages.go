@@ -160,6 +160,9 @@ func (l *link) take(message checkstream.NodeMessage) error {
 		l.queue.saidBusy = now
 	}
 	if message.Directory == nil {
+		if count := l.queue.newlyRead(message.Read); count > 0 {
+			defer func(sent time.Time) { l.readBefore = sent.Sub(l.node.router.group.started) }(l.queue.unread[count-1])
+		}
 		l.noteRead(message.Read, now)
 	}
 	l.mu.Unlock()

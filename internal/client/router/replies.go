@@ -50,10 +50,14 @@ func (l *link) settleAnswers(now time.Time) {
 	r := l.node.router
 	l.findWaiters(now.Sub(*r.comparedAt.Load()) >= speedPeriod)
 	l.node.noteAnswers(l.answers, now)
+	waited := 0
 	for i := range l.answers {
 		a := &l.answers[i]
 		if a.receiver == nil {
 			continue
+		}
+		if a.sent < l.readBefore && !a.fullyConsistent {
+			waited++
 		}
 		if a.reply.HasSlot {
 			r.group.hints.put(a.hash, a.reply.Slot)
@@ -63,6 +67,9 @@ func (l *link) settleAnswers(now time.Time) {
 		} else {
 			r.refused(a.check, l.node, &a.reply)
 		}
+	}
+	if l.level2 {
+		r.turns.note(len(l.answers), waited, now)
 	}
 	clear(l.answers)
 	l.answers = l.answers[:0]

@@ -119,6 +119,7 @@ type Router struct {
 	running       sync.WaitGroup
 	routes        atomic.Pointer[routes]
 	inFlight      atomic.Int32
+	turns         turns
 	peak          peak
 	outage        outage
 	// comparedAt is when the nodes' speeds were last compared.
