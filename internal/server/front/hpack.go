@@ -1,6 +1,7 @@
 package front
 
 import (
+	"crypto/subtle"
 	"encoding/binary"
 	"errors"
 
@@ -57,7 +58,22 @@ type decoder struct {
 	ring                [headerTableSize / entryBytes]field
 	newest, count       uint
 	usedBytes, maxBytes int
+	// lasting is nil until a field has been pushed out.
+	lasting *[pathHeader + 1]lastingValue
 }
+
+// lastingValue is the last that a header had, if it is one that calls have in common. Each is sent again whenever timeouts
+// have pushed it out of the table, and to decode it again would take a sixth of a refusal's time.
+type lastingValue struct {
+	encoded []byte
+	value   string
+	allowed bool
+}
+
+const (
+	lastingRoles    = 1<<pathHeader | 1<<authorityHeader | 1<<contentTypeHeader | 1<<ignoredHeader | 1<<authorizationHeader
+	maxLastingBytes = 96
+)
 
 func (d *decoder) at(index uint64) *field {
 	switch age := index - uint64(len(staticTable)); {
@@ -78,6 +94,9 @@ func (d *decoder) evict(moreBytes int) bool {
 		oldest := &d.ring[(d.newest-d.count+1)%uint(len(d.ring))]
 		d.usedBytes -= oldest.size()
 		*oldest = field{}
+		if d.lasting == nil {
+			d.lasting = new([pathHeader + 1]lastingValue)
+		}
 	}
 	return moreBytes <= d.maxBytes
 }
@@ -173,7 +192,20 @@ func (d *decoder) literal(r *blockReader, indexBits int) (f field, ok bool) {
 	} else {
 		return f, false
 	}
+	if d.lasting == nil || lastingRoles&(uint(1)<<f.role) == 0 {
+		f.setValue(r.text())
+		return f, !r.failed
+	}
+	// The text begins with its length, so no other begins with it. It may be another caller's secret.
+	last, encoded := &d.lasting[f.role], r.rest
+	if size := len(last.encoded); size > 0 && size <= len(encoded) && subtle.ConstantTimeCompare(encoded[:size], last.encoded) == 1 {
+		f.value, f.allowed, r.rest = last.value, last.allowed, encoded[size:]
+		return f, true
+	}
 	f.setValue(r.text())
+	if size := len(encoded) - len(r.rest); !r.failed && size <= maxLastingBytes {
+		*last = lastingValue{append(last.encoded[:0], encoded[:size]...), f.value, f.allowed}
+	}
 	return f, !r.failed
 }
 
