@@ -13,7 +13,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/meter"
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -135,11 +134,10 @@ func (c *call) judge(g *group) (err error) {
 			return checkstream.ErrLate
 		}
 	}
+	if c.awaitsVerdict() && c.overloaded(c.keyName, false) {
+		return errOverloaded
+	}
 	if c.ctx != nil {
-		// A fast path has asked already, once for all the checks of a read.
-		if c.Memory == budget.Checks && !c.Has(methods.Endless) && !c.handedOver && c.overloaded(c.keyName, false) {
-			return errOverloaded
-		}
 		return c.unlessRestoring(c.ctx, c.Method)
 	}
 	if err := c.permitScanned(c.firstKey); err != nil {

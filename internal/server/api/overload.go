@@ -1,6 +1,10 @@
 package api
 
-import "quillhouse.example/pemba/internal/model/fault"
+import (
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/server/methods"
+)
 
 var errOverloaded error = fault.Overload("this node is overloaded; try another")
 
@@ -18,4 +22,16 @@ func (s *gate) overloaded(client string, late bool) bool {
 	}
 	crowds, _ := s.Checker.Backlog(client)
 	return crowds
+}
+
+// portRefuses is the verdict as the port acts on it. The port writes no line in a decision log. So on a node that has one,
+// it refuses only the calls that there is no time to read, and leaves the rest to admit.
+func (s *gate) portRefuses(client string, late bool) bool {
+	return (late || s.Decisions == nil) && s.overloaded(client, late)
+}
+
+// awaitsVerdict reports whether a call is of checks on which the port or their stream has not acted already.
+func (c *call) awaitsVerdict() bool {
+	isLeftToAdmit := c.ctx != nil || (c.hasHandler && c.Decisions != nil)
+	return isLeftToAdmit && c.Memory == budget.Checks && !c.Has(methods.Endless) && !c.handedOver
 }

@@ -42,7 +42,7 @@ func (s *Server) Port(web http.Handler, secure *tls.Config, reserve front.Reserv
 		Warming: func() bool {
 			return s.shunsClients() || (s.HasPeers && time.Since(opened) < warmingTime && s.Checker.IsSpared())
 		},
-		Overloaded: s.gate.overloaded,
+		Overloaded: s.gate.portRefuses,
 		Behind:     relief.noteBehind,
 		SentAgo:    s.gate.node.sentAgo,
 		Reserve:    reserve,

@@ -5,8 +5,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -35,22 +37,40 @@ func checksOwnedBy(owner *testcluster.Process, count int) (keys []tuple.Key) {
 }
 
 func TestAStreamWhoseChecksQueueIsLeftUnreadWhileItsNodeHasNoTime(t *testing.T) {
-	queueForASlowPeer(t, true)
+	queueForASlowPeer(t, true, false)
 }
 
-func TestASlowPeerAloneLeavesNoStreamUnread(t *testing.T) { queueForASlowPeer(t, false) }
+func TestTheChecksThatAreRefusedMeanwhileAreInTheDecisionLog(t *testing.T) {
+	queueForASlowPeer(t, true, true)
+}
 
-func queueForASlowPeer(t *testing.T, isSaturated bool) {
+func TestASlowPeerAloneLeavesNoStreamUnread(t *testing.T) { queueForASlowPeer(t, false, false) }
+
+func queueForASlowPeer(t *testing.T, isSaturated, hasLog bool) {
 	testcluster.SkipOnRealClock(t)
 	processors := new(testcluster.Processors)
 	keys := filepath.Join(t.TempDir(), "keys")
-	must.Do(os.WriteFile(keys, []byte("other read-only the-secret-of-another\n"), 0o600))
+	must.Do(os.WriteFile(keys, []byte("typed read-only the-secret-of-another\n"), 0o600))
 	options := testcluster.Options{Nodes: 2, Cells: 1, Configure: func(c *node.Config) {
 		processors.Configure(c)
 		c.Keys = must.Get(auth.NewKeyring(testcluster.Key, keys))
 	}}
-	simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
-		asker, peer := cluster.Nodes[0], cluster.Nodes[1]
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var cluster *testcluster.Cluster
+		if hasLog {
+			var logged func(*testcluster.Process) []string
+			cluster, logged = logging(t, options)
+			defer func() {
+				if refusals := strings.Count(strings.ToUpper(strings.Join(logged(cluster.Nodes[0]), " ")), "UNAVAILABLE"); refusals != 2 {
+					t.Errorf("the log has %d of the two refusals", refusals)
+				}
+			}()
+		} else {
+			cluster = testcluster.Start(t, options)
+			cluster.Nodes[0].Client().MustWriteSchema(documents)
+		}
+		asker, peer, c := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[0].Client()
 		otherKey := testcluster.Connect(t, asker.API, "the-secret-of-another", grpc.WithContextDialer(asker.Dial))
 		near := checksOwnedBy(asker, 1)
 		keepChecking := func(lasting time.Duration) {
