@@ -120,8 +120,9 @@ func (l *Link) measure(ctx context.Context) {
 			return
 		}
 		took := echoes.shortest
-		if round >= drainingRounds && took >= last { // A queue of the link's own would be shrinking.
-			l.ambient = min(max(l.ambient, last-l.shortest), mostAmbient)
+		// A queue of the link's own would be shrinking, and a longer one than is allowed for says nothing of what follows it.
+		if round >= drainingRounds && took >= last && last-l.shortest <= mostAmbient {
+			l.ambient = max(l.ambient, last-l.shortest)
 		}
 		if last = took; l.isPrompt(took) {
 			l.adjust(began, isQueued)

@@ -52,8 +52,9 @@ const (
 	// times the share that they take with no copy. Each period keeps ambientKept of the highest such share.
 	stallPeriod                             = 500 * time.Millisecond
 	causedShare, ambientFactor, ambientKept = 0.15, 1.5, 0.98
-	// The ceiling halves when the copy has caused too many, and is multiplied by ceilingGain after any other period.
-	ceilingGain = 1.07
+	// The ceiling halves when the copy has caused too many. That may have been chance, so each later period raises it
+	// by ceilingStep more than the last did.
+	ceilingStep = 0.03
 )
 
 // stallGuard slows a link that causes stalls. Some small virtual machines stall every connection between the two once it
@@ -65,8 +66,8 @@ type stallGuard struct {
 	// shares holds the part that was stalled of the last two periods of copying, and ambient that of the periods of quiet.
 	shares  [2]float64
 	ambient float64
-	// ceiling bounds the rate, unless it is zero.
-	ceiling float64
+	// ceiling bounds the rate, unless it is zero, and rise is the part by which it last rose.
+	ceiling, rise float64
 	// A period of quiet follows too many stalls. The link has its least rate then, and rateBefore is what it had.
 	isQuiet    bool
 	rateBefore float64
@@ -101,14 +102,17 @@ func (g *stallGuard) endPeriod(bytesPerSecond, share float64) float64 {
 	g.ambient *= ambientKept
 	if g.isQuiet {
 		if g.isQuiet, g.ambient = false, max(g.ambient, share); g.areTooMany() {
-			g.ceiling = max(g.rateBefore/2, leastLinkRate)
+			g.ceiling, g.rise = max(g.rateBefore/2, leastLinkRate), 0
 		}
 		return g.rateBefore
 	}
 	if g.shares = [2]float64{g.shares[1], share}; g.areTooMany() {
 		g.isQuiet, g.rateBefore = true, min(bytesPerSecond, cmp.Or(g.ceiling, bytesPerSecond))
-	} else if g.ceiling *= ceilingGain; g.ceiling > 2*bytesPerSecond {
-		g.ceiling = 0
+	} else if g.ceiling != 0 {
+		g.rise += ceilingStep
+		if g.ceiling *= 1 + g.rise; g.ceiling > 2*bytesPerSecond {
+			g.ceiling = 0
+		}
 	}
 	return bytesPerSecond
 }
