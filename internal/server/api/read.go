@@ -109,7 +109,7 @@ func (s *readService) ExportBulkRelationships(req *v1.ExportBulkRelationshipsReq
 			return err
 		}
 		page, last, sizeBytes = append(page, relationship), t.Key, sizeBytes+replyBytes(t)
-		if len(page) < pageRows && sizeBytes < maxReplyBytes && valueBytes < maxReplyValueBytes {
+		if len(page) < pageRows && sizeBytes < s.exportPageBytes() && valueBytes < maxReplyValueBytes {
 			return nil
 		}
 		return send()
@@ -118,6 +118,14 @@ func (s *readService) ExportBulkRelationships(req *v1.ExportBulkRelationshipsReq
 		return err
 	}
 	return send()
+}
+
+// exportPageBytes is where a page is cut. Checks wait while one is encoded, and behind it on a proxy's connection.
+func (s *readService) exportPageBytes() int {
+	if s.Replica.Store().Governor().Busy() {
+		return shortMessageBytes
+	}
+	return maxReplyBytes
 }
 
 // exportedSlots returns the range of slots of the part that an export asks for.

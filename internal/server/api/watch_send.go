@@ -304,6 +304,9 @@ func (w *watcher) sendImport(ctx context.Context, e event) error {
 			err = held.Resize(ctx, heldBytes(page))
 		}
 		for i := 0; err == nil && i < len(page); i++ {
+			if i%updatesPerStep == 0 {
+				pace.Step(ctx)
+			}
 			if w.wants(&page[i].Key) {
 				err = c.add(ctx, page[i])
 			}

@@ -20,6 +20,10 @@ const (
 	scanMethod = "replica.scan"
 	// maxPageBytes ends a page early, so that large contexts cannot outgrow a frame or the caller's memory.
 	maxPageBytes = 4 << 20
+	// busyPageBytes does so on a node that has checks. To encode, send and decode a page are single steps, which those wait for.
+	busyPageBytes = 256 << 10
+	// mergedRowsPerPace take some tens of microseconds to merge.
+	mergedRowsPerPace = 256
 	// growAfterRows is the count at which a page looks likely to fill, and gets all its room at once.
 	growAfterRows = 32
 	// A page of over bulkRows from many slots is an export's, or like one. A node of another region is asked for only farPages of
@@ -88,8 +92,11 @@ func (r *Replica) ScanSlots(ctx context.Context, snapshot *Snapshot, filter tupl
 		inHand += len(s.rows)
 	}
 	tuples := make([]tuple.Tuple, 0, min(inHand, limit))
-	sizeBytes := 0
+	sizeBytes, step := 0, pace.Pacer(ctx)
 	for last := request.After; err == nil && len(sources) > 0; {
+		if len(tuples)%mergedRowsPerPace == mergedRowsPerPace-1 {
+			step()
+		}
 		if len(tuples) >= limit || sizeBytes >= maxPageBytes {
 			return tuples, Cursor(last), nil
 		}
@@ -218,20 +225,23 @@ func (r *Replica) serveScan(ctx context.Context, request scanRequest) (scanPage,
 func (r *Replica) scanLocal(ctx context.Context, request scanRequest) (scanPage, error) {
 	var page scanPage
 	var positions []byte
-	sizeBytes := 0
+	sizeBytes, pageBytes := 0, maxPageBytes
+	if r.store.Governor().Busy() {
+		pageBytes = busyPageBytes
+	}
 	err := r.awaitSlots(ctx, request.Slots, request.At, func() error {
 		return r.store.Scan(ctx, request.Filter, request.Slots, request.At, request.After, func(position row.Position, t tuple.Tuple) bool {
 			if t.ExpiredAt(request.Now) {
 				return true
 			}
 			if len(page.local) == growAfterRows {
-				rest := min(request.Limit, maxPageBytes*growAfterRows/sizeBytes)
+				rest := min(request.Limit, pageBytes*growAfterRows/sizeBytes)
 				page.local, positions = slices.Grow(page.local, rest), make([]byte, 0, rest*len(position))
 			}
 			positions = append(positions, position...)
 			page.local = append(page.local, scanned{position: slices.Clip(positions[len(positions)-len(position):]), tuple: t})
 			sizeBytes += page.local[len(page.local)-1].sizeBytes()
-			page.More = len(page.local) >= request.Limit || sizeBytes >= maxPageBytes
+			page.More = len(page.local) >= request.Limit || sizeBytes >= pageBytes
 			return !page.More
 		})
 	})

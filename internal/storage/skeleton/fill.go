@@ -74,6 +74,7 @@ func (l *loader) add(edges []list.Edge) error {
 		return err
 	}
 	l.noteNestings(edges, ends)
+	defer pace() // The next page is decoded first.
 	addedBytes := 0
 	l.read.eachStripe(l.follower.graph, edges, ends, func(stripe int, links looseLinks) { addedBytes += l.queues[stripe].add(links) })
 	l.queuedBytes.Add(int64(addedBytes))

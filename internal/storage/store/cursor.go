@@ -295,7 +295,9 @@ func (c *cursor) first(prefix []byte) *source {
 			return s
 		}
 		s.load()
-		c.moved()
+		if c.moved(); c.pace != nil { // That was a read, and each of thousands of slots may need one between two rows.
+			c.pace()
+		}
 	}
 	return nil
 }

@@ -81,7 +81,7 @@ func (s *Store) scanEdges(
 	ctx context.Context, skimmer *edgeSkimmer, after row.Position, pace func(), step func(*row.Edge) (found, more bool),
 ) (next row.Position, _ error) {
 	c, kinds, visit := skimmer.cursor, skimmer.kinds, skimmer.visit
-	if len(after) > 0 {
+	if c.pace = pace; len(after) > 0 {
 		c.seek(row.Past(bytes.Clone(after)))
 	} else {
 		c.seek(edgeTable(kinds))

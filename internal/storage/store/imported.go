@@ -103,6 +103,7 @@ func (s *Store) ScanImports(
 	var e row.Edge
 	var u tuple.Update
 	step := pace.Pacer(ctx)
+	c.pace = step
 	for n := 1; next == nil && ctx.Err() == nil && c.step(); n++ {
 		more := n < rowsPerImportScan
 		for i, v := range c.versions {
