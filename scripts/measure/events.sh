@@ -39,9 +39,9 @@ export PEMBA_ROUTING_KEY=benchmark-routing
 # Each event is a function, with the seconds that it is given to end and to settle.
 declare -A seconds=(
 	[upgrade]=$((25 + NODES * 10)) [control]=20 [kill]=25 [pause]=15 [empty]=35 [add]=25 [remove]=20 [restart]=$((25 + NODES * 10))
-	[leader]=15 [import]=50 [arrow]=35 [group]=15 [exports]=25
+	[leader]=15 [import]=50 [regrant]=50 [arrow]=35 [group]=15 [exports]=25
 )
-if (($# == 0)); then set -- kill pause empty add remove restart leader import arrow group exports; fi
+if (($# == 0)); then set -- kill pause empty add remove restart leader import regrant arrow group exports; fi
 events=(${OLD:+upgrade} control "$@") length=0
 for event in "${events[@]}"; do length=$((length + STRETCH * ${seconds[$event]:?there is no event named $event})); done
 
@@ -98,6 +98,7 @@ event_add() { start "node-$NODES" && await healthy "node-$NODES" && await clean;
 event_remove() { tool "$PEMBA" leave "node-$NODES" --config "$config"; }
 event_upgrade() { program=$PEMBA && event_restart; }
 event_group() { crowd 10 members 32; }
+event_regrant() { crowd 40 regranters 1; } # Imports that touch every group and folder, back to back.
 
 event_restart() {
 	local name

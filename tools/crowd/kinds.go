@@ -63,6 +63,7 @@ var kinds = map[string]struct {
 	"resumers":      {prepareResumers, "updates passed"},
 	"watchers":      {prepareWatchers, "checkpoints"},
 	"importers":     {plain(importRows), "rows"},
+	"regranters":    {prepareRegrants, "rows"},
 	"writers":       {plain(writeRows), "rows"},
 	"members":       {prepareMembers, "members"},
 	"exporters":     {plain(exportAll), "rows"},
