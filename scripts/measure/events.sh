@@ -7,12 +7,13 @@
 #   scripts/measure/events.sh half               # 16 cores: two cells of two
 #   scripts/measure/events.sh small              # 4 cores: two cells of one
 #   scripts/measure/events.sh small empty arrow  # only the control and these events
+#   scripts/measure/events.sh half control=5 import=35    # with other seconds for each
 #   OLD=/path/to/older/pemba scripts/measure/events.sh    # begins on that program, and upgrades before the control
 #
 # An event holds if no check fails, at most two seconds more than the control's have a p99 over 10 ms, and writes never
 # pause for a second. The writes that a lost node held fail, and are counted: their callers would retry them.
 # The script fails unless all hold, and every sampled answer is right.
-# WORK keeps the logs and events.json. STRETCH multiplies each event's seconds, TOOL_CORES runs the events' clients,
+# WORK keeps the logs and events.json. WARMUP is in seconds. STRETCH multiplies each event's seconds, TOOL_CORES runs the events' clients,
 # and FLAGS go to the generator. With DIRECT=1 it is an ordinary client, which deals its calls to the nodes with no health checks.
 here=$(dirname "$0")
 mapfile -t cores < <(for span in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do seq "${span%-*}" "${span#*-}"; done)
@@ -42,7 +43,11 @@ declare -A seconds=(
 	[leader]=15 [import]=50 [regrant]=50 [arrow]=35 [group]=15 [exports]=25
 )
 if (($# == 0)); then set -- kill pause empty add remove restart leader import regrant arrow group exports; fi
-events=(${OLD:+upgrade} control "$@") length=0
+events=(${OLD:+upgrade} control) length=0
+for event in "$@"; do
+	if [[ $event == *=* ]]; then seconds[${event%=*}]=${event#*=}; fi
+	if [[ ${event%=*} != control ]]; then events+=("${event%=*}"); fi
+done
 for event in "${events[@]}"; do length=$((length + STRETCH * ${seconds[$event]:?there is no event named $event})); done
 
 config=$WORK/cluster.yaml proxy=127.0.0.1:$((PORT + 200)) program=${OLD:-$PEMBA}
@@ -98,7 +103,7 @@ event_add() { start "node-$NODES" && await healthy "node-$NODES" && await clean;
 event_remove() { tool "$PEMBA" leave "node-$NODES" --config "$config"; }
 event_upgrade() { program=$PEMBA && event_restart; }
 event_group() { crowd 10 members 32; }
-event_regrant() { crowd 40 regranters 1; } # Imports that touch every group and folder, back to back.
+event_regrant() { crowd $((seconds[regrant] * 4 / 5)) regranters 1; } # Imports that touch every group and folder, back to back.
 
 event_restart() {
 	local name
@@ -127,8 +132,8 @@ event_arrow() {
 }
 
 event_exports() {
-	tool timeout 20 "$PEMBA" backup "$scratch/backup" --endpoint "$proxy" &
-	crowd 20 exporters 4
+	tool timeout $((seconds[exports] * 4 / 5)) "$PEMBA" backup "$scratch/backup" --endpoint "$proxy" &
+	crowd $((seconds[exports] * 4 / 5)) exporters 4
 	wait $! || (($? == 124)) # A large backup is cut short.
 }
 
@@ -144,7 +149,7 @@ sleep "${SETTLE:-10}"
 
 target=$proxy
 if [[ -n ${DIRECT:-} ]]; then target=$(for name in "${nodes[@]}"; do api "$name"; done | paste -sd,); fi
-warmup=10 origin=$(($(date +%s) + 8)) marks=()
+warmup=${WARMUP:-10} origin=$(($(date +%s) + 8)) marks=()
 bench --endpoint "$target" --rate "$RATE" --write-rate "$WRITE_RATE" --processes "$PROCESSES" ${SCENARIOS:+--scenario "$SCENARIOS"} ${SAMPLE:+--sample "$SAMPLE"} \
 	--start $origin --warmup ${warmup}s --duration ${length}s --json "$WORK/events.json" --brief ${FLAGS:-} >"$WORK/run.log" 2>&1 &
 generator=$! due=0
