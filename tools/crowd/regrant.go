@@ -24,8 +24,9 @@ const (
 
 // regrantForms has the rows that an import adds for an object, from its id and a new name. No answer
 // about the workload's own objects changes: the new groups are empty, or are granted nothing.
+// They join no hierarchies either, which would make searches dearer however it was done.
 var regrantForms = map[string][]string{
-	"group":  {"group:%s#member@group:%s-below#member", "group:%[2]s-above#member@group:%[1]s#member"},
+	"group":  {"group:%s#member@group:%s-below-%[1]s#member", "group:%[2]s-above-%[1]s#member@group:%[1]s#member"},
 	"folder": {"folder:%s#viewer@group:%s#member"},
 	"user":   {"group:%[2]s-all#member@user:%[1]s"},
 	"doc":    {"doc:%s#viewer@user:%s"},
