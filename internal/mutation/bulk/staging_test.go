@@ -163,3 +163,43 @@ func TestACopyThatMayBeRemovedCountsOnlyWithItsHeirs(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCellsOfTheRegionShareTheValidationOfALoad(t *testing.T) {
+	var members []placement.Member
+	for _, name := range []string{"a00", "a01", "a10", "a11", "b00"} {
+		members = append(members, placement.Member{Name: name, Addr: name, Region: name[:1], Cell: int(name[1] - '0'), State: placement.Active})
+	}
+	p, err := placement.New(members)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct {
+		holders  []string
+		failures map[string]int
+		isShared bool
+		want     [][]string
+	}{
+		{[]string{"a00", "a01", "a10", "a11", "b00"}, nil, true, [][]string{{"a00", "a01", "a10", "a11"}}},
+		{[]string{"a00", "a01", "a10", "a11", "b00"}, nil, false, [][]string{{"a00", "a01"}, {"a10", "a11"}}},
+		{[]string{"a00", "a01", "a10", "a11", "b00"}, map[string]int{"a11": 1}, true, [][]string{{"a00", "a01", "a10"}}},
+		{[]string{"a00", "b00"}, nil, true, [][]string{{"a00", "b00"}}},
+	} {
+		s := newStaging(&replica.Routes{Self: p.Member("a00"), Placement: p}, p.Copies(nil), 0)
+		s.hold(c.holders...)
+		chosen, err := s.verifiers(c.failures, c.isShared)
+		var names []string
+		var all ident.SlotSet
+		for _, node := range chosen {
+			if !all.Intersect(node.Slots).Empty() || !node.Slots.Minus(s.holders[node.Name]).Empty() {
+				t.Errorf("%+v: %s has slots that it lacks, or that another has", c, node.Name)
+			}
+			if len(chosen) == 4 && node.Slots.Len() > ident.Slots/3 {
+				t.Errorf("%+v: %s has %d slots", c, node.Name, node.Slots.Len())
+			}
+			names, all = append(names, node.Name), all.Union(node.Slots)
+		}
+		if err != nil || all != ident.AllSlots() || !slices.ContainsFunc(c.want, func(want []string) bool { return slices.Equal(names, want) }) {
+			t.Errorf("%+v: %v have %d slots: %v", c, names, all.Len(), err)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -32,7 +33,7 @@ type validators struct {
 
 // openValidation returns once the load has passed its validation. The result must be closed.
 func (c *committer) openValidation(ctx context.Context, held holding, snap *replica.Snapshot) (*validators, error) {
-	nodes, err := held.verifiers(c.failures)
+	nodes, err := held.verifiers(c.failures, !c.isListed())
 	if err != nil {
 		return nil, err
 	}
@@ -119,22 +120,56 @@ func (a *validators) close() {
 }
 
 // verifiers gives each slot to one holder: of this region if possible, starting from any one of its cells,
-// and last of all those that have failed.
-func (s holding) verifiers(failures map[string]int) (chosen []target, _ error) {
+// and last of all those that have failed. With isShared, each of the region's cells first gets an equal range.
+//
+// Other regions get no share, since writes are held back while the validators catch up.
+func (s holding) verifiers(failures map[string]int, isShared bool) (chosen []target, _ error) {
 	near := s.routes.Region()
 	if len(near) > 0 {
 		cell := near[rand.N(len(near))].Cell
 		near = slices.Concat(near[slices.IndexFunc(near, func(m *placement.Member) bool { return m.Cell == cell }):], near)
 	}
-	members, left := slices.Concat(near, s.routes.Placement.Members()), ident.AllSlots()
+	given, left := map[string]ident.SlotSet{}, ident.AllSlots()
+	give := func(m *placement.Member, wanted ident.SlotSet) {
+		slots := left.Intersect(wanted).Intersect(s.holders[m.Name])
+		given[m.Name], left = given[m.Name].Union(slots), left.Minus(slots)
+	}
+	if isShared {
+		ranges := rangesOfCells(s.routes.Region())
+		for _, m := range s.routes.Region() {
+			if failures[m.Name] == 0 {
+				give(m, ranges[m.Cell])
+			}
+		}
+	}
+	members := slices.Concat(near, s.routes.Placement.Members())
 	slices.SortStableFunc(members, func(a, b *placement.Member) int { return failures[a.Name] - failures[b.Name] })
 	for _, m := range members {
-		if slots := left.Intersect(s.holders[m.Name]); !slots.Empty() {
-			chosen, left = append(chosen, target{Name: m.Name, Addr: m.Addr, Slots: slots}), left.Minus(slots)
-		}
+		give(m, left)
 	}
 	if !left.Empty() {
 		return nil, againError{errors.New("no node that serves some of the slots has staged them")}
 	}
+	for _, m := range s.routes.Placement.Members() {
+		if slots := given[m.Name]; !slots.Empty() {
+			chosen = append(chosen, target{Name: m.Name, Addr: m.Addr, Slots: slots})
+		}
+	}
 	return chosen, nil
+}
+
+// rangesOfCells divides the slots among the cells of a region's members.
+func rangesOfCells(region []*placement.Member) map[int]ident.SlotSet {
+	ranges := map[int]ident.SlotSet{}
+	for _, m := range region {
+		ranges[m.Cell] = ident.SlotSet{}
+	}
+	for i, cell := range slices.Sorted(maps.Keys(ranges)) {
+		var slots ident.SlotSet
+		for slot := i * ident.Slots / len(ranges); slot < (i+1)*ident.Slots/len(ranges); slot++ {
+			slots.Add(ident.Slot(slot))
+		}
+		ranges[cell] = slots
+	}
+	return ranges
 }
