@@ -175,12 +175,13 @@ func (e *Engine) Snapshot(head *replica.Snapshot, token tuple.Revision) *replica
 	return chosen
 }
 
-// ReadAhead has the skeleton read a staged import, unless the node has no checks that its commit could hold up.
+// ReadAhead has the skeleton and the store read a staged import, unless the node has no checks that its commit could hold up.
 func (e *Engine) ReadAhead(ctx context.Context, parts []store.ImportID, keptFor time.Duration) (hasRead bool, _ error) {
 	if isWorthIt := e.Replica.Store().Governor().Busy() || e.Thresholds.AlwaysReadsAhead; !isWorthIt || e.Thresholds.NeverReadsAhead {
 		return false, nil
 	}
-	return true, e.skeleton.ReadAhead(ctx, parts, keptFor)
+	err := e.skeleton.ReadAhead(ctx, parts, keptFor) // That comes first, so that the lists get its numbers.
+	return true, cmp.Or(err, e.Replica.Store().LoadAhead(ctx, parts, keptFor))
 }
 
 // Check answers one check.

@@ -46,6 +46,7 @@ func (s *Store) link(record *change.Record) error {
 	})
 	slices.SortFunc(parts, func(a, b *stagedPartition) int { return order[a.ID] - order[b.ID] })
 	result := linked{Load: load}
+	s.ahead.take(load.Parts) // They count as its layers' from now on.
 	s.change(func(v *Layers) {
 		var needing ident.SlotSet
 		for slot := range v.held().All() {

@@ -30,6 +30,7 @@ type residency struct {
 	// nameIndexBytes is what the tables' indexes of names took when a prefix was last sought.
 	nameIndexBytes atomic.Int64
 	spared         atomic.Pointer[Spared]
+	ahead          listsAhead
 	// readsDirectly is set while the page cache could hold too few of the lists that checks read from the disk.
 	readsDirectly atomic.Bool
 	// balanced is how the lists in memory were last chosen. It is nil while there may be room for more.
@@ -62,7 +63,7 @@ func (r *residency) ListBytes() int { return r.listBytes }
 // ResidentBytes returns the part of Config.ListBytes that is reserved or that the lists use, or soon will, and the size of any indexes of names.
 // It leaves out what the delta has lent.
 func (r *residency) ResidentBytes() int {
-	return int(r.residentBytes.Load()+r.reservedBytes.Load()+r.nameIndexBytes.Load()) - r.borrowedDeltaBytes()
+	return int(r.residentBytes.Load()+r.reservedBytes.Load()+r.nameIndexBytes.Load()+r.ahead.sizeBytes.Load()) - r.borrowedDeltaBytes()
 }
 
 // Reserve sets aside so much of Config.ListBytes for the skeleton.
@@ -387,11 +388,12 @@ func (c candidate) isNeeded() bool { return c.class <= startingLists }
 const stretchShare = 8
 
 // listRoom is what the skeleton and the lists have of their own, and what they may borrow.
-type listRoom struct{ ownBytes, copyBytes, deltaBytes, slackBytes int }
+// Imports that have yet to be committed take aheadBytes of that.
+type listRoom struct{ ownBytes, copyBytes, deltaBytes, slackBytes, aheadBytes int }
 
 func (r *residency) listRoom() listRoom {
 	stretch := r.listBytes / stretchShare
-	return listRoom{r.listBytes, stretch, min(stretch, r.store.deltaBytes/2), r.slackBytes}
+	return listRoom{r.listBytes, stretch, min(stretch, r.store.deltaBytes/2), r.slackBytes, int(r.ahead.sizeBytes.Load())}
 }
 
 func (r listRoom) mostBytes() int { return r.ownBytes + r.copyBytes + r.deltaBytes }
@@ -460,6 +462,7 @@ func (v *Layers) chooseResident(room listRoom, skeletonBytes int, spared *Spared
 			cmp.Compare(b.layer.First, a.layer.First), cmp.Compare(a.firstSlot, b.firstSlot))
 	})
 	maxBytes := room.ownBytes
+	skeletonBytes += room.aheadBytes
 	if isNumbered {
 		maxBytes = room.stretched(skeletonBytes, all)
 	}
