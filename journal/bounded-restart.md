@@ -36,6 +36,21 @@ The issue asked for an hour, which needs over 30 GB of disk, and was not run. `p
 The bound alone left 2 million records to replay, in 1.26 to 1.32 s: about a third each to read, to decode and to add the keys. Doing the three at once, and growing the table's small buckets in larger steps, made that 0.43 to 0.57 s.
 On one core it still takes 1.2 s, so the steps gain little by themselves. Opening the index of keys takes another 0.3 s, which its memory bounds.
 
+## Reading while it listens
+
+After every process was killed [under the peak](where-the-time-goes.md#every-process-is-killed), the voters took 6.8 s to have a leader. A voter first read two minutes of its log, and only then began the 1.5 s for which it must listen for others.
+That listening guards against old disks, and [counts only while the voter takes calls](bugs/boot-wait-skips-listening.md), so we did not shorten it.
+
+But to listen, a voter needs only the log's state and members, and the last seconds give those. So it now replays from the mark before what its index of keys has stored, and a second goroutine rebuilds the ids and keys from the older mark.
+Until that ends, Raft does not start, and no mark or cut is written, since the first machine would name too new an oldest key. The last seconds are read twice.
+
+A lone voter with 2.7 million keyed writes behind it, on three cores of a busy machine, led 2.36, 2.45 and 2.70 s after its start. It now leads after 1.97, 2.12 and 2.01 s.
+
+**The aim of 3 s for five regions is not shown.** With almost no log to read, `scripts/measure/failover.sh` had a leader 2.7 s after the start, on three cores. That is the listening, the 0.3 s for which voters settle their order, and the election.
+Opening the database and the index of keys still comes first, and took about 0.5 s above. So we expect a little over 3 s at the peak. It was not measured there, nor on quiet cores, and the 6.8 s were not reproduced.
+
+**The cost.** Damage in the older entries is now met while the voter runs. So it stops, and sets its log aside as it does, where it used to do that and go on in the same process.
+
 ## Regaining a watermark
 
 A pause or a jump of a clock drops the watermark, because the process may have been replaced through an override, or put back with its memory. The drop makes its *restart* safe, and does nothing while it runs.

@@ -77,6 +77,31 @@ Holding acknowledgements until every region had confirmed them was not built. It
 
 The first guess does describe a fault, which the simulation showed by accident. If a dying leader's news of a commit reaches some voters and is lost for others, its tokens wait in those regions until the election ends, 0.7 to 1.5 s later. That is not mended.
 
+## The receiver's window
+
+At the whole peak, far regions [trailed a new leader](bugs/far-regions-trail-new-leader.md) for three seconds again, and we suspected that its pace was too slow. But a slow pace delays writes, and cannot make a token early.
+`pemba local` did not show it: at 20,000 writes a second, fresh tokens had a p99 of 48 ms at most. Its proxy delays bytes and not packets, so the kernel sees no distance.
+
+`scripts/measure/failover.sh` gives each region a network namespace, and delays their packets. The first run showed it, with 550, 800 and 820 ms, and `ss` showed why. The new leader's connection to asia-east was held by the receiver's window for 0.98 s.
+BBR ended its start meanwhile, at 1.6 MB/s, and needed 1.5 s more to pass 5. With room made beforehand, the window held it for one round trip, and it passed 7 MB/s in a second.
+
+| Option | Verdict |
+|---|---|
+| `SO_RCVBUF` | Not built. It turns the kernel's own tuning off, and most machines cap it at 208 KiB |
+| **Raise `SO_RCVLOWAT` and take it back** | Chosen. Linux makes room for the mark, up to half of `tcp_rmem`'s limit, and goes on tuning |
+| Send padding on idle links | Not built. It would cost traffic between regions all the time |
+| Pace the leader by its farthest follower | Not built. Every write would then wait for the link |
+
+These are all the runs, at 20,000 writes a second with BBR and packets of 60,000 bytes. The whole cluster shared three cores of a busy machine, and **none was made on quiet cores**. The last three of each were made in turn, when it was busiest.
+
+| | Fresh tokens' p99 in the worst of the four seconds from the kill, ms | Writes that failed in those seconds |
+|---|---|---|
+| Before | 820; 880, 450, 860 | 0; 0, 9,320, 2,403 |
+| After | 90, 98, 155; 220, 138, 270 | 0, 799, 0; 0, 0, 11,057 |
+
+In the last three runs before the change, and the last after it, writes also failed before the kill, so those cores were overloaded. The 799 were refused by one node, and we did not find why.
+The median write still takes 1.2 to 1.6 s in the first second, and about 1 s in the next. CUBIC and ordinary packets were not measured.
+
 ## Not built
 
 - **One node of the region pulls the log and relays it.** At 1.7 MB/s a node the copies cost little, and a relay adds a hop and a

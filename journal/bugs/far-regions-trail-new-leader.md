@@ -1,6 +1,6 @@
 # Far regions trailed a new leader for three seconds
 
-State: fixed.
+State: fixed for checks. It has not been run again on real machines, and one run on crowded cores still refused some writes.
 
 **Found by** [the peak on real machines](../where-the-time-goes.md#faults), when the leader was killed.
 
