@@ -1,5 +1,7 @@
 # Telling a queue from jitter
 
+*The rule for late echoes was replaced: see [refill-stalls.md](refill-stalls.md).*
+
 ## The problem, and how we knew
 
 [Between virtual machines](large-size.md#two-large-nodes-on-real-machines), a refill beside checks ran at 21 MB a second, which is 15 hours for 30 billion relationships. `pace.Link` cut its rate by 40% for each echo that was 3 ms late, and raised it by 4% for each other one.
