@@ -25,6 +25,8 @@ const (
 	firstScanRows = 40
 	scanGrowth    = 32
 	maxScanRows   = maxExportPage
+	// busyScanRows is the most on a node that has checks. Those wait while a page's memory is made, or copied as it grows.
+	busyScanRows = 1500
 	// A page has fewer rows once they are known to be long, to keep it near scanBytes.
 	scanBytes = maxReplyBytes
 	// rowBytes is what a row holds beyond its text: as a tuple, in the store's page, and as a message.
@@ -120,6 +122,13 @@ func (s *readService) ExportBulkRelationships(req *v1.ExportBulkRelationshipsReq
 	return send()
 }
 
+func (s *readService) mostScanRows() int {
+	if s.Replica.Store().Governor().Busy() {
+		return busyScanRows
+	}
+	return maxScanRows
+}
+
 // exportPageBytes is where a page is cut. Checks wait while one is encoded, and behind it on a proxy's connection.
 func (s *readService) exportPageBytes() int {
 	if s.Replica.Store().Governor().Busy() {
@@ -173,7 +182,7 @@ func (s *readService) scan(ctx context.Context, v *view, filter tuple.Filter, sl
 		var next errgroup.Group
 		next.Go(func() (err error) {
 			defer fault.Contain(&err)
-			tuples, after, err = fetch(after, min(limit-seen, scanGrowth*seen, maxScanRows, scanBytes/pages.meanBytes))
+			tuples, after, err = fetch(after, min(limit-seen, scanGrowth*seen, s.mostScanRows(), scanBytes/pages.meanBytes))
 			return err
 		})
 		err = cmp.Or(visitAll(fetched), next.Wait())
