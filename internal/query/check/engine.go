@@ -123,7 +123,7 @@ func New(cfg Config) *Engine {
 	cfg.Replica.Observe(e.cache)
 	e.skeleton = skeleton.NewKeeper(skeleton.Config{
 		Source: cfg.Replica, Opening: cfg.Replica.Opening(), MaxBytes: t.SkeletonBytes, Reserve: e.reserveSkeleton, Logger: cfg.Logger,
-		Pacer: cfg.Replica.Store().Pacer, Healer: cfg.Replica.Store().Healer,
+		Pacer: cfg.Replica.Store().Pacer, Healer: cfg.Replica.Store().Healer, Saturated: cfg.Replica.Store().Governor().Saturated,
 		SubjectRoom: e.subjectRoom, Counter: cfg.Replica, Peers: cfg.Replica, LargeObjects: t.LargeSkeletonObjects,
 		File: saved.File{FS: cfg.FS, Dir: cfg.Dir, Name: skeleton.FileName, Busy: cfg.Replica.Store().Governor().Busy},
 	})

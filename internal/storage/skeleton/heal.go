@@ -56,7 +56,11 @@ func (f *follower) weighArrears() {
 func (f *follower) weighReads(p part) {
 	maxBytes, serving := f.keeper.config.MaxBytes, f.keeper.serving.Load()
 	pileBytes := min(maxBytes/pileShare, withSlack(maxBytes)-int(f.keeper.sizeBytes.Load()))
+	isSaturated := f.keeper.config.Saturated == nil || f.keeper.config.Saturated()
 	isMissed := func(r *read) bool {
+		if r.forSchema && !isSaturated { // Until checks use what is new, its half would only make them wait.
+			return false
+		}
 		return r.isAwaited() && !r.forScopes && (serving == nil || serving == f || r.imported || serving.arrears[p].lacksLinks.Load())
 	}
 	heals := slices.ContainsFunc(f.reads[p], isMissed) || len(f.reads[p]) > manyImports || f.graph.edits[p].used*wordBytes > pileBytes

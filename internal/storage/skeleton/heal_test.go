@@ -1,6 +1,8 @@
 package skeleton_test
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +39,30 @@ func TestASuccessorThatNoCheckMissesLeavesASaturatedNodeToItsChecks(t *testing.T
 		end()
 		if time.Sleep(time.Minute); w.Numbering() == first {
 			t.Error("no successor came")
+		}
+	})
+}
+
+func TestTheLinksOfANewArrowHealOnlyOnceChecksQueue(t *testing.T) {
+	inOffice(t, 2<<20, func(w *world) {
+		var queues atomic.Bool
+		w.stop()
+		w.config.Saturated = queues.Load
+		w.start()
+		settle()
+		for i := range 100 {
+			w.write(testcluster.Touch(fmt.Sprintf("doc:%d#parent@folder:low", i)))
+		}
+		w.guaranteesHealing.Store(true)
+		w.slow.Store(true)
+		defer w.slow.Store(false)
+		w.setSchema(documents + "\ndefinition attachment {\n relation doc: doc\n permission view = doc->view\n}")
+		if time.Sleep(10 * time.Second); !w.State().Reading {
+			t.Error("they took the time of checks")
+		}
+		queues.Store(true)
+		if time.Sleep(3 * time.Second); w.State().Reading {
+			t.Errorf("it has got to %+v", w.State())
 		}
 	})
 }

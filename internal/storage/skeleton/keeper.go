@@ -62,6 +62,8 @@ type Config struct {
 	// Pacer returns what a piece of background work calls between its steps. Healer does so for work
 	// without which checks are dearer. If it is nil, such work never waits.
 	Pacer, Healer func() func()
+	// Saturated, unless it is nil, reports whether checks are queueing for the processors.
+	Saturated func() bool
 	// The skeleton is saved in File, unless that has no FS, and the changes since in a directory beside it.
 	File   saved.File
 	Logger *slog.Logger
@@ -243,7 +245,7 @@ func (k *Keeper) State() (s State) {
 	s.Reading = f.awaitsRead(innerPart) || f.spent.Load() || f.replaying
 	s.Restored = f.restored && !f.replaying
 	s.Filling = s.Reading && hopeful
-	s.Lacking = s.Filling && (len(f.reads[innerPart]) > 0 || f.replaying || f.arrears[innerPart].lacksLinks.Load())
+	s.Lacking = s.Filling && (f.awaitsRead(innerPart) || f.replaying || f.arrears[innerPart].lacksLinks.Load())
 	s.Bare = s.Lacking && (!f.filled.Load() || f.replaying)
 	s.AwaitsSubjects = hopeful && f.awaitsSubjects()
 	for _, r := range f.reads[innerPart] {

@@ -56,6 +56,8 @@ type read struct {
 	imported bool
 	// forScopes is set if its links only make some checks quicker. The graph has its subjects without them.
 	forScopes bool
+	// forSchema is set if a new schema wants its links, which the checks of the old one did without.
+	forSchema bool
 	// time is that of the newest snapshot when it was asked for. Unless it is an import's, no earlier one has its tracks.
 	time tuple.Time
 	// lanes says where each kind's links go.
@@ -83,8 +85,16 @@ func (*fullError) Error() string { return errFull.Error() }
 
 // extend begins the tracks that the wanted layout lacks, and has them read. Those of kinds that are new have nothing to read.
 func (f *follower) extend(newKinds map[*plan.Kind]bool) {
-	if f.extendPart(innerPart, newKinds); f.keepsSubjects {
-		f.extendPart(subjectPart, newKinds)
+	for p := range parts {
+		if p == subjectPart && !f.keepsSubjects {
+			continue
+		}
+		earlier := len(f.reads[p])
+		f.extendPart(p, newKinds)
+		for _, r := range f.reads[p][earlier:] {
+			r.forSchema = f.filled.Load() && !f.replaying
+		}
+		f.weighReads(p)
 	}
 }
 

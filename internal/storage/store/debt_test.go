@@ -13,6 +13,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
+	formats "quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -201,4 +202,35 @@ func TestASteadyFlowOfWritesNeverWaitsForALookAtTheDisk(t *testing.T) {
 			t.Error("a look still serves after a pause")
 		}
 	})
+}
+
+func TestMergesThatOnlySubjectsListsNeedHealOnlyOnceChecksQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	s := groupsStore(t)
+	writeRange(s, viewer, 0, 10, false)
+	must.Do(s.merger.mergeBase(t.Context(), allSlots, func() {}))
+	text := groupsSchema + "\ndefinition attachment { relation doc: doc\n permission view = doc->viewer }"
+	applyOne(s, change.Body{Kind: change.Schema, Text: change.MarkSchema(change.WithRetained(text, []string{"doc#viewer@user"}), formats.Newest)})
+	level := s.merger.backlogs(s.Layers(), s.Applied(), 0)[0].urgency
+	synctest.Test(t, func(t *testing.T) {
+		s.governor = pace.New(flooded{})
+		go func() { must.Do(s.governor.Run(t.Context())) }()
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		s.merger.stopwatch.Store(pace.StartStopwatch())
+		step := s.merger.pacer(level, false)
+		stepsInASecond := func() (steps int) {
+			for began := time.Now(); time.Since(began) < time.Second; steps++ {
+				time.Sleep(100 * time.Microsecond)
+				step()
+			}
+			return steps
+		}
+		patient := stepsInASecond()
+		s.governor.SetBusy(true) // Only a node that has checks is ever saturated.
+		time.Sleep(time.Second)
+		if healing := stepsInASecond(); level < needed || patient > 2000 || healing < 9000 {
+			t.Errorf("at urgency %d it took %d steps a second, and then %d", level, patient, healing)
+		}
+	})
+	s.governor = pace.New(nil)
 }

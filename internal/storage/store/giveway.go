@@ -34,7 +34,7 @@ func (m *merger) pacer(level urgency, isRoutine bool) func() {
 		debt, depth := s.debt(v), v.mergeableDepth()
 		isRoutine = isRoutine && debt < s.crowdingDebt()+hurryingDebt && depth <= 1 && !s.wasCramped()
 		switch {
-		case debt > overdueDebt || depth > maxDepth:
+		case debt > overdueDebt || depth > maxDepth || (level == outdated && s.governor.Saturated()):
 			return pace.Healing
 		case isRoutine:
 			return pace.Unhurried

@@ -18,6 +18,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/pace"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/delta"
+	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/segment"
 )
 
@@ -83,6 +84,8 @@ const (
 	worthwhile
 	// needed merges give way to checks, and do not rest otherwise.
 	needed
+	// outdated merges lay out subjects' lists for a new schema. Most checks do without those, so they heal only on a saturated node.
+	outdated
 	// overdue merges heal: checks are slow until they end, or memory is running out.
 	overdue
 )
@@ -182,7 +185,7 @@ func (m *merger) mergeBases(ctx context.Context, backlogs []backlog, level urgen
 	var merges errgroup.Group
 	for ; workers > 0 && len(backlogs) > 0 && backlogs[0].urgency == level; workers-- {
 		var slots ident.SlotSet
-		rows, listBytes, heldBytes, isRoutine := 0, 0, 0, level < overdue
+		rows, listBytes, heldBytes, isRoutine := 0, 0, 0, level < outdated
 		for ; rows < fileRows && len(backlogs) > 0 && backlogs[0].urgency == level; backlogs = backlogs[1:] {
 			b := &backlogs[0]
 			moreBytes := v.rewrittenBytes(b.slots)
@@ -238,13 +241,13 @@ func (m *merger) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Ti
 	for shard := range backlogs {
 		step()
 		b := &backlogs[shard]
-		var behind, stale, deep, hindering, expired, wasteful bool
+		var behind, stale, staleResources, deep, hindering, expired, wasteful bool
 		for slot := range mergeable.Intersect(slotsOfShard(shard)).All() {
 			// A base that was copied from another node may be ahead of this disk.
 			if st := v.stacks[slot]; st.base <= applied && v.deltas[shard].since <= applied {
 				b.slots.Add(slot)
 				behind = behind || st.base < applied
-				stale = stale || !st.readable
+				stale, staleResources = stale || !st.readable, staleResources || !st.resourcesReadable
 				deeperThan := func(depth int) bool { return len(st.layers) > depth && st.layers[depth].Last <= applied }
 				deep = deep || deeperThan(maxDepth)
 				hindering = hindering || (busy && deeperThan(importDepth))
@@ -260,7 +263,10 @@ func (m *merger) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Ti
 			} else {
 				b.imported += l.rowsIn(b.slots)
 			}
-			stale = stale || slices.ContainsFunc(l.tables, func(t boundTable) bool { return t.stale })
+			for i, t := range l.tables {
+				isResources := list.Ref{Table: uint32(i)}.Side() == list.Resource
+				stale, staleResources = stale || t.stale, staleResources || (t.stale && isResources)
+			}
 			expired = expired || (l.aliveAt() <= m.store.Oldest() && l.hasExpired(oldestTime))
 			wasteful = wasteful || 2*l.Slots.Len() < l.SlotCount || (l.hasLostSlots() && l.aliveAt() < m.store.Oldest()) || !l.segment.IsCurrent()
 		}
@@ -273,8 +279,10 @@ func (m *merger) backlogs(v *Layers, applied tuple.Revision, oldestTime tuple.Ti
 		}
 		switch worth := max(m.store.mergeRowsAtLeast, b.base/worthwhileShare); {
 		case b.slots.Empty():
-		case stale || deep || (b.crowded && debt > overdueDebt):
+		case staleResources || deep || (b.crowded && debt > overdueDebt):
 			b.urgency = overdue
+		case stale:
+			b.urgency = outdated
 		case b.crowded, hindering, b.isPaidFor(m.deadRead[shard].Load()),
 			b.imported+b.written >= max(b.base, worth, maxLayerRows/shards), afterLoad && b.imported >= worth:
 			b.urgency = needed
