@@ -1,10 +1,9 @@
 #!/bin/bash
-# Whether a region heals with the load still on. Each event happens twice: to idle nodes, and beside RATE checks a second,
-# which should be 80% of what the warm nodes can answer. The script takes the first cores that it may use, and needs jq.
+# Whether a region heals with the load still on. Each event happens twice: to idle nodes, and beside RATE checks a second.
+# By default that is 80% of the most that the warm nodes answer. The script takes the first cores that it may use, and needs jq.
 #
-#   scripts/measure/heal.sh top                                # finds the warm nodes' top rate
-#   RATE=200000 scripts/measure/heal.sh                        # two cells of one node, each with a skeleton: 4 cores
-#   RATE=60000 NODES=3 CELLS=1 MEMORY=100MiB scripts/measure/heal.sh restart cold    # a wide cell with halos: 5 cores
+#   scripts/measure/heal.sh                                                     # two cells of one node, each with a skeleton: 5 cores
+#   TUPLES=8000000 NODES=3 CELLS=1 MEMORY=28MiB scripts/measure/heal.sh cold    # a wide cell with halos: 5 cores
 #
 # An event holds if the nodes are warm again, and checks have stopped failing, within three times what the idle nodes took,
 # and two seconds for clients to notice. Each run lasts for SECONDS_EACH after its event begins, and its answers are verified.
@@ -93,6 +92,18 @@ settle() {
 	sleep "${SETTLE:-3}"
 }
 
+# capacity prints the most checks a second that the nodes answer, as more and more are offered.
+capacity() {
+	local rate most=0 answered
+	for ((rate = ${FIRST_RATE:-10000}; ; rate += rate / 4)); do
+		offer --rate $rate --write-rate "$WRITE_RATE" --sample 0 --warmup 1s --duration 2s --json "$scratch/probe.json" >>"$WORK/tools.log" 2>&1 || true
+		answered=$(jq '[.checks.series[1:3][].answered] | add / 2 | floor' "$scratch/probe.json")
+		if ((answered > most)); then most=$answered; fi
+		if ((answered < rate * 95 / 100)); then break; fi
+	done
+	echo $most
+}
+
 write_config >"$config"
 launch voter.log taskset -c "$VOTER_CORES" "$PEMBA" voter --config "$config" --name voter --data "$WORK/voter"
 for node in $(seq 0 $last); do start "$node"; done
@@ -100,11 +111,8 @@ for node in $(seq 0 $last); do await curl -sf "http://$(api "$node")/healthz"; d
 loaded || GENERATOR_CORES=$VOTER_CORES,$GENERATOR_CORES bench load --endpoint "$(api 0)" >"$WORK/load.log" 2>&1
 SETTLE=${FIRST_SETTLE:-15} settle none
 subjects=$(metric $((PORT + 100)) pemba_skeleton_subjects)
-if [[ $1 == top ]]; then
-	offer --top --rate "${RATE:-20000}" --write-rate "$WRITE_RATE" --sample 0
-	exit
-fi
-: "${RATE:?set it to 80% of the top rate}"
+if [[ -z ${RATE:-} ]]; then RATE=$(($(capacity) * 8 / 10)); fi
+echo "beside $RATE checks a second"
 "$PEMBA" schema read --endpoint "$(api 0)" >"$scratch/schema.zed" 2>/dev/null
 printf '\ndefinition attachment {\n\trelation doc: doc\n\tpermission view = doc->view\n}\n' | cat "$scratch/schema.zed" - >"$scratch/arrow.zed"
 
@@ -128,7 +136,7 @@ for event in "$@"; do
 		| [$event, $idle, $warm, if $last >= ($all | length) - 1 then "never" else $failing end, ([$all[].failed] | add),
 			if $warm != "never" and ($warm | tonumber) <= $allowed and $failing <= $allowed then "held" else "MISSED" end]
 		| map(tostring) | join("\t")' "$WORK/$event.json" | tee -a "$scratch/verdicts"
-	grep -i -m 3 'broken\|wrong' "$WORK/$event.log" | grep -v ' 0 \(broken\|wrong\)' | tee -a "$scratch/wrong" || true
+	grep -q ' verified, 0 wrong' "$WORK/$event.log" || tail -n 3 "$WORK/$event.log" | tee -a "$scratch/wrong"
 	settle "$event"
 done
 ! grep -q MISSED "$scratch/verdicts" && [[ ! -s $scratch/wrong ]]
