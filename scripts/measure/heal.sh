@@ -132,9 +132,9 @@ for event in "$@"; do
 	wait $generator || true
 	jq -r --arg event "$event" --arg warm "$warm" --argjson idle "$idle" --argjson ended "$(jq -n "$ended - $origin")" '
 		.checks.series as $all | ([$all | to_entries[] | select(.value.failed > 0) | .key + 1] | max // 0) as $last
-		| ([$last - $ended, 0] | max * 10 | round / 10) as $failing | (3 * $idle + 2) as $allowed
-		| [$event, $idle, $warm, if $last >= ($all | length) - 1 then "never" else $failing end, ([$all[].failed] | add),
-			if $warm != "never" and ($warm | tonumber) <= $allowed and $failing <= $allowed then "held" else "MISSED" end]
+		| (if $last >= ($all | length) - 1 then "never" else [$last - $ended, 0] | max * 10 | round / 10 end) as $failing
+		| [$event, $idle, $warm, $failing, ([$all[].failed] | add),
+			if all($warm, $failing; . != "never" and tonumber <= 3 * $idle + 2) then "held" else "MISSED" end]
 		| map(tostring) | join("\t")' "$WORK/$event.json" | tee -a "$scratch/verdicts"
 	grep -q ' verified, 0 wrong' "$WORK/$event.log" || tail -n 3 "$WORK/$event.log" | tee -a "$scratch/wrong"
 	settle "$event"
