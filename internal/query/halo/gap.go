@@ -84,7 +84,7 @@ func (h *Halo) Newest() *replica.Snapshot {
 	return h.gaps[0].before
 }
 
-// keepClosingGaps does not give way to checks, since those do without the halo meanwhile.
+// keepClosingGaps heals, since checks do without the halo meanwhile.
 func (h *Halo) keepClosingGaps(ctx context.Context) {
 	for ctx.Err() == nil {
 		var open []gap

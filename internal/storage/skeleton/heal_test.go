@@ -66,3 +66,22 @@ func TestTheLinksOfANewArrowHealOnlyOnceChecksQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestFoldsKeepUpWithTheLogOnASaturatedNode(t *testing.T) {
+	inOffice(t, 64<<20, func(w *world) {
+		settle()
+		w.guaranteesHealing.Store(true)
+		w.slow.Store(true)
+		defer w.slow.Store(false)
+		var early int
+		for second := range 60 {
+			w.comeAndGo(shares("same", 2000))
+			if time.Sleep(time.Second); second < 20 {
+				early = max(early, w.State().Bytes)
+			}
+		}
+		if late := w.State().Bytes; late > early*3/2 {
+			t.Errorf("it has grown from at most %d bytes to %d", early, late)
+		}
+	})
+}
