@@ -108,7 +108,12 @@ func TestSearchesOfTheHaloThatRepeatEachOtherGiveWayToAWalk(t *testing.T) {
 		rows = append(rows, fmt.Sprintf("group:%d#member@group:%d#member", i/50, i+1))
 	}
 	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1, Configure: func(c *node.Config) { c.Thresholds.SkeletonBytes = 1 }}, func(t *testing.T, cluster *testcluster.Cluster) {
-		c, engine := cluster.Nodes[0].Client(), cluster.Nodes[0].Node.Engine
+		// Another node's halo would begin some levels up, as many as chance has it, and each of those costs a round and a pass.
+		asker := cluster.Nodes[0]
+		if !asker.Owns(tuple.Object{Type: "folder", ID: "0"}) {
+			asker = cluster.Nodes[1]
+		}
+		c, engine := asker.Client(), asker.Node.Engine
 		c.MustWriteSchema(strings.Replace(folders, "member: user", "member: user | group#member", 1))
 		for some := range slices.Chunk(rows, 1000) {
 			c.MustWrite(testcluster.Touch(some...))
