@@ -105,7 +105,7 @@ func (g *Governor) await(j *job, owner Owner, worked time.Duration, join func(*q
 	g.mu.Lock()
 	now, othersWait := g.clock(), g.queue.firstGuaranteed() != nil
 	if g.stopped || (g.queue.empty() && g.processors.Idle()) ||
-		(rule.guaranteed && !othersWait && g.guarantee.take(worked, guaranteedCores(), false, now)) {
+		(rule.guaranteed && !othersWait && g.guarantee.take(worked, g.guaranteed(), false, now)) {
 		g.mu.Unlock()
 		return true
 	}
@@ -129,14 +129,20 @@ func (g *Governor) await(j *job, owner Owner, worked time.Duration, join func(*q
 	return true
 }
 
-func guaranteedCores() float64 { return guaranteedShare * float64(runtime.GOMAXPROCS(0)) }
+func (g *Governor) guaranteed() share {
+	s := share{guaranteedShare * float64(runtime.GOMAXPROCS(0)), mostArrears}
+	if g.Busy() && !g.Saturated() {
+		s.arrears = briefArrears
+	}
+	return s
+}
 
 // admitGuaranteed begins the slices that the guarantee allows, and sets a timer for the rest.
 // The caller holds g.mu.
 func (g *Governor) admitGuaranteed() {
-	now, cores := g.clock(), guaranteedCores()
+	now, share := g.clock(), g.guaranteed()
 	w := g.queue.firstGuaranteed()
-	for ; w != nil && g.guarantee.take(w.worked, cores, true, now); w = g.queue.firstGuaranteed() {
+	for ; w != nil && g.guarantee.take(w.worked, share, true, now); w = g.queue.firstGuaranteed() {
 		g.queue.begin(w)
 	}
 	switch wait := g.guarantee.usedUntil - now; {

@@ -2,9 +2,17 @@ package pace
 
 import "time"
 
-// A guarantee that was not claimed in time may be claimed for mostArrears afterwards. Otherwise
-// only leastArrears is saved up, so that work which comes in bursts never takes every processor.
-const leastArrears, mostArrears = 2 * slice, probeInterval
+// A guarantee that was not claimed in time may be claimed for a while afterwards. Otherwise only
+// leastArrears is saved up, so that work which comes in bursts never takes every processor.
+// Making up for a stall doubles it, so on a node whose checks are on time that while is short.
+const leastArrears, briefArrears, mostArrears = 2 * slice, 8 * slice, probeInterval
+
+// share is what the guarantee comes to now.
+type share struct {
+	cores float64
+	// arrears is the longest lateness that is made up for.
+	arrears time.Duration
+}
 
 // guarantee is the account of the slices that begin although checks are waiting. It uses no clock.
 //
@@ -18,12 +26,12 @@ type guarantee struct {
 	makeUpUntil time.Duration
 }
 
-// take charges for some work, if the share of so many cores allows another slice now.
+// take charges for some work, if the share allows another slice now.
 // It hasWaited if it asked earlier, and was refused.
-func (g *guarantee) take(worked time.Duration, cores float64, hasWaited bool, now time.Duration) bool {
+func (g *guarantee) take(worked time.Duration, s share, hasWaited bool, now time.Duration) bool {
 	arrears := leastArrears
 	if hasWaited || now < g.makeUpUntil {
-		arrears = mostArrears
+		arrears = s.arrears
 	}
 	if g.usedUntil = max(g.usedUntil, now-arrears); g.usedUntil > now {
 		return false
@@ -31,6 +39,6 @@ func (g *guarantee) take(worked time.Duration, cores float64, hasWaited bool, no
 	if hasWaited {
 		g.makeUpUntil = max(g.makeUpUntil, now+2*(now-g.usedUntil))
 	}
-	g.usedUntil += time.Duration(float64(max(worked, slice)) / cores)
+	g.usedUntil += time.Duration(float64(max(worked, slice)) / s.cores)
 	return true
 }

@@ -42,7 +42,7 @@ func TestHealingMakesUpForBeingResumedLate(t *testing.T) {
 	var g guarantee
 	var now, worked time.Duration
 	for hasWaited := false; now < time.Second; {
-		if hasWaited = !g.take(slice, guaranteedCores(), hasWaited, now); hasWaited {
+		if hasWaited = !g.take(slice, New(nil).guaranteed(), hasWaited, now); hasWaited {
 			now = g.usedUntil + lateness
 		} else {
 			now, worked = now+slice, worked+slice
@@ -53,10 +53,23 @@ func TestHealingMakesUpForBeingResumedLate(t *testing.T) {
 	}
 }
 
+func TestHealingDoesNotDoubleAStallOfANodeWhoseChecksAreOnTime(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	g, stall := New(nil), probeInterval
+	g.SetBusy(true)
+	now := stall
+	for hasWaited := true; g.guarantee.take(slice, g.guaranteed(), hasWaited, now); hasWaited = false {
+		now += slice
+	}
+	if now-stall > lateDelay {
+		t.Errorf("it went on for %v", now-stall)
+	}
+}
+
 func TestHealingSavesNothingUpWhileThereIsNone(t *testing.T) {
 	var g guarantee
 	taken := 0
-	for g.take(slice, 1, false, time.Hour) {
+	for g.take(slice, share{1, mostArrears}, false, time.Hour) {
 		taken++
 	}
 	if taken > 3 {
