@@ -27,6 +27,7 @@ definition folder {
 	permission view = viewer + parent->view
 }
 definition doc {
+	relation viewer: user
 	relation parent: folder
 	permission view = parent->view
 }`
@@ -139,6 +140,7 @@ var harms = map[string]func(*healing){
 		h.Saturated.Store(wasSaturated)
 	},
 	"a new arrow": func(h *healing) {
+		h.Cleanup(keepBusy(h.T, h.Nodes...)) // A schema's links heal only once checks queue.
 		c := h.Nodes[0].Client()
 		c.MustWriteSchema(healingSchema)
 		time.Sleep(10 * time.Second)
