@@ -11,9 +11,6 @@ const (
 	// For the next floodTime a request may wait only lateDelay. Then the flood must show itself again.
 	lateDelay = 8 * time.Millisecond
 	floodTime = time.Second
-	// For proofTime, a wait of relapseDelay shows that. Its answers would otherwise take floodDelay once in each floodTime.
-	relapseDelay = 50 * time.Millisecond
-	proofTime    = 10 * time.Second
 	// A flood that is spread over many connections shows in the loop's queue: a read is overdue once it has
 	// waited there for overdueDelay, or half of its calls' timeout, and behind overdueCalls.
 	overdueDelay = 100 * time.Millisecond
@@ -70,8 +67,8 @@ type backlog struct {
 	pings, reads trend
 	// timeout is that of a recent check, or zero.
 	timeout time.Duration
-	// floodedUntil is in the future while the connection is flooded, and provedAt is when it last took floodDelay to show that.
-	floodedUntil, provedAt time.Time
+	// floodedUntil is in the future while the connection is flooded.
+	floodedUntil time.Time
 	// standing is set if the requests that are being read come from a queue that stands, and late if they have waited too long.
 	standing, late bool
 	// overdue is set if the read has waited too long in the loop's queue, for whatever reason.
@@ -103,11 +100,7 @@ func (b *backlog) read(now time.Time, busy bool, openLimit int) (ping bool) {
 	// A client that does not answer pings has no round trip, and is never refused.
 	w := wait{took: now.Sub(b.pinged) - b.roundTrip, calls: b.calls}
 	b.standing = busy && b.roundTrip > 0 && w.calls > minFloodCalls && (b.pings.stands(w) || b.wasFlooded(now))
-	proved := b.standing && (w.calls > openLimit*3/4 || w.took > b.patience(floodDelay))
-	if proved {
-		b.provedAt = now
-	}
-	if proved || (b.standing && w.took > relapseDelay && b.wasFlooded(now) && now.Sub(b.provedAt) < proofTime) {
+	if b.standing && (w.calls > openLimit*3/4 || w.took > b.patience(floodDelay)) {
 		b.floodedUntil = now.Add(floodTime)
 	}
 	b.late = b.late || (w.took > lateDelay && now.Before(b.floodedUntil))

@@ -13,7 +13,7 @@ type traffic struct {
 }
 
 // second is what became of the calls that were read in one.
-type second struct{ inTime, tooLate, refused, longestMillis int }
+type second struct{ inTime, tooLate, refused int }
 
 func (m traffic) play(seconds int) []second {
 	const ack, callsInRead, refusalsForAnswer = -1, 200, 20
@@ -42,7 +42,7 @@ func (m traffic) play(seconds int) []second {
 				default:
 					s.tooLate, credit = s.tooLate+1, credit-refusalsForAnswer
 				}
-				b.calls, s.longestMillis = b.calls+1, max(s.longestMillis, milli-arrived)
+				b.calls++
 			}
 		}
 	}
@@ -78,7 +78,7 @@ func TestInAFloodChecksAreAnsweredBeforeTheirDeadlinesAndRefusalsEndWithIt(t *te
 			seconds := traffic{offered, steady(capacity), timeout}.play(8)
 			possible := 1000 * (20*capacity - flood) / 19 // The refusals take the rest.
 			for _, s := range seconds[2:5] {
-				if s.inTime < possible*9/10 || (s == seconds[4] && s.longestMillis > 150) {
+				if s.inTime < possible*9/10 {
 					t.Errorf("offered %d with a timeout of %v: %+v, where %d could be answered", flood, timeout, s, possible)
 				}
 			}
@@ -95,9 +95,6 @@ func TestAClientThatKeepsManyCallsOpenIsSoonSparedAfterAFlood(t *testing.T) {
 	now := time.Unix(1e6, 0)
 	if drive(&b, &now, 0, wideStreams); !drive(&b, &now, wideStreams, wideStreams) {
 		t.Fatal("the flood was not refused")
-	}
-	for range proofTime / (2 * time.Second) {
-		drive(&b, &now, 8000, wideStreams)
 	}
 	if drive(&b, &now, 8000, wideStreams) {
 		t.Error("its checks are still refused")
