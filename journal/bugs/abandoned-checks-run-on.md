@@ -1,6 +1,6 @@
 # A check that came through a proxy runs on after its deadline
 
-State: open.
+State: fixed for deadlines.
 
 Found by an independent tester (a model), working on the system at its limits.
 
@@ -8,6 +8,10 @@ Found by an independent tester (a model), working on the system at its limits.
 
 **Cause.** The check stream carries neither a deadline nor a cancellation for a query, so each runs to its end or to 30 s.
 
-**What is left to try.** Send each query's remaining time, or the queries that were given up. That changes the stream's protocol. Nothing has been tried.
+**Fix.** Each query carries its remaining time, if the node has said in its greeting that it takes that. The node makes a context of it only for a check that takes long.
+We first sent milliseconds, in two more bytes. A test of a slow link then got 89% of the answers that it expects, so the time is now rounded up, by at most a quarter, to six bits that a query had to spare.
+A list of the queries that were given up would cover cancellations too. We did not build it: IDs are reused, and workers take one stream's messages in parallel, so a late notice could end another check.
 
-**Test.** `TestACheckEndsAtItsNodeOnceItsCallerHasGivenUp` is an expected failure.
+**What remains.** A check that is cancelled before its deadline runs until that deadline. With none, it runs for about 10 s. The tester's run on real processes was not repeated.
+
+**Test.** `TestACheckEndsAtItsNodeOnceItsCallerHasGivenUp` was an expected failure. It could never have passed, since it counted the proxy's idle stream, 65 KiB, only in the second of its two measurements. It now opens that stream first, and still fails without the fix.

@@ -1,6 +1,6 @@
 # An overloaded cell queues checks, and does not refuse them
 
-State: fixed for the Go client and the proxy. Open for other clients.
+State: fixed for a node that has no idle processor. Open for one that has, and whose disk is overloaded.
 
 **Found by** [measurements of a cell that is short of memory](../under-the-cap.md#still-open-a-cell-without-subjects).
 
@@ -24,7 +24,7 @@ Bounding the lane (7ac5558e, taken out in 0f77d77d) was our first guess, and sho
 
 At 15,000 and 25,000 a second, three runs each with the fix failed no check. An overloaded run with writes verified 12,356 answers, and 88% of its failures were refusals.
 
-**What remains.** A standard client cannot be told to refuse, so its checks still queue. Nothing was measured at the peak's rates.
+**What remains.** A standard client cannot be told to refuse, so the node [refuses its checks on the same verdict](../one-verdict.md), which only a simulated test shows. With an idle processor they still queue. Nothing was measured at the peak's rates.
 
 **Cost.** On a node that has had no spare processor for a quarter of a second, a burst that would have been answered late is now partly refused, with checks that need no other node among it.
 

@@ -1,6 +1,6 @@
 # A proxy goes on sending checks whose callers have given up
 
-State: open.
+State: fixed.
 
 Found by an independent tester (a model), working on the system at its limits.
 
@@ -8,6 +8,9 @@ Found by an independent tester (a model), working on the system at its limits.
 
 **Cause.** An expired check leaves the link's count, but its bytes stay in the outbox, which has no bound. A link counts as overloaded only while it holds 256 live checks.
 
-**What is left to try.** Count unsent and unacknowledged checks towards the backlog, expired or not, and drop the expired ones before they are sent. Nothing has been tried.
+**Fix.** A link counts the checks that its node has yet to read, expired or not, towards its backlog. When checks expire, it takes their queries out of the outbox. The Go client's checks now expire at their context's deadline too, and not only after 10 s.
+A link also [refuses a check that would expire in its queue](../one-verdict.md#the-router).
 
-**Test.** `TestChecksThatHaveExpiredDoNotHoldUpLaterOnes` is an expected failure.
+**What remains.** What gRPC and the kernel have already taken is still sent: about 1 MiB for each link. The tester's run on real processes was not repeated.
+
+**Tests.** `TestChecksThatHaveExpiredDoNotHoldUpLaterOnes` was an expected failure. `TestOnlyTheChecksThatAreStillWantedAreSent` is new.

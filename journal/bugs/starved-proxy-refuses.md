@@ -1,6 +1,6 @@
 # A proxy that is starved of CPU refuses checks
 
-State: open. Two fixes were built, measured and taken out.
+State: fixed for a pause that is worked off before the next.
 
 **Found by** [the runs at the peak](../peak-on-real-machines.md), as a lead.
 
@@ -12,7 +12,7 @@ In five alternating runs, 0 to 9.0% were refused with it, and 2.1 to 6.8% withou
 
 **Cause.** The proxy's port times a ping to each busy caller, and takes an answer that is 250 ms late for a flood. It then refuses late checks for a second. Its own pause makes the answer just as late.
 
-**The attempt.** "front: take a process's own pauses off a connection's backlog" left out of that time each gap of over 50 ms between reads. These are three alternating runs of each.
+**The second attempt.** "front: take a process's own pauses off a connection's backlog" left out of that time each gap of over 50 ms between reads. These are three alternating runs of each.
 
 | Case | Before | With it |
 |---|---|---|
@@ -21,4 +21,19 @@ In five alternating runs, 0 to 9.0% were refused with it, and 2.1 to 6.8% withou
 
 A proxy that will catch up and one that never will pause alike. So the change spared a few checks in the first case, and made callers wait out their deadlines in the second, which the refusals exist to prevent. Nodes have the same port. The next commit reverts it.
 
-**Test.** `TestAServersOwnPauseIsNotTakenForAFlood` is expected to fail. It passes with the second attempt.
+**Fix.** The two pause alike, but their queues differ afterwards: one shrinks from each ping to the next, and the other does not. So a long wait now counts as a flood only if the two before it were long too, and the queue has not shrunk by a quarter.
+A wait in the loop's own queue counts on the same terms, or if it is long even without the time for which the process was stopped.
+
+These are three alternate runs of each, with pauses of 100 to 400 ms. The machine's load was near 190, so they are rough.
+
+| Case | Before | With the fix |
+|---|---|---|
+| 30,000 checks a second, and 150 ms of running | 10.0%, 9.8% and 0% refused | 0.6%, 0.2% and 0% |
+| 10,000 and 30 ms | None failed | None failed |
+| 25,000 and 3 ms, which is more than it can answer | 61, 73 and 41% failed, of which 11, 31 and 45% timed out | 73, 47 and 50% failed, of which 66, 72 and 6% timed out |
+
+We did not find out why some were still refused in the first case. Three pauses that each come before the last has been worked off would do it.
+
+**Cost.** A flood is noticed up to two pings later. A proxy that hardly runs takes seconds for those, so more of its first failures are timeouts.
+
+**Tests.** `TestAServersOwnPauseIsNotTakenForAFlood` was an expected failure. `TestAServerThatIsStoppedAndCatchesUpRefusesNothing` fails without the fix too, and `TestAServerThatIsStoppedAndNeverCatchesUpRefusesBeforeCallsExpire` holds the other side.
