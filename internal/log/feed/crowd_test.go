@@ -127,3 +127,41 @@ func TestANodeOfALargeRegionThatHasJustMovedBearsALongerSilence(t *testing.T) {
 		expectMoveAfter(answerTimeout, "d")
 	})
 }
+
+// A late voter makes every relay late alike. It could never catch up while it fed all their children too.
+func TestChildrenReturnToRelaysThatAreAllLate(t *testing.T) {
+	simulate(t, func(c *cluster) {
+		const region = "eu-west"
+		var nodes, children []*node
+		members := map[string]string{}
+		for i := range 3 * relay.FanOut {
+			n := c.addNode(fmt.Sprint(region, "-", i+1), region)
+			nodes, members[n.name] = append(nodes, n), ""
+		}
+		for _, n := range nodes {
+			n.SetRelays(n.name, members)
+			if relay.Upstreams(n.name, members) != nil {
+				children = append(children, n)
+			} else {
+				c.network.Delay(region, n.name, 300*time.Millisecond)
+			}
+		}
+		defer c.keepWriting(c.nodes[0], 100*time.Millisecond)()
+		awaitBypassing := func(what string, suffices func(bypassing int) bool) {
+			for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+				bypassing := 0
+				for _, child := range children {
+					if child.subscriptions.hasSpares.Load() {
+						bypassing++
+					}
+				}
+				if suffices(bypassing) {
+					return
+				}
+			}
+			c.Fatalf("the children never %s their relays", what)
+		}
+		awaitBypassing("left", func(bypassing int) bool { return bypassing == len(children) })
+		awaitBypassing("returned to", func(bypassing int) bool { return bypassing <= relay.FanOut })
+	})
+}

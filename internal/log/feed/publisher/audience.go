@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/log/feed/relay"
 	"quillhouse.example/pemba/internal/log/voter"
 )
 
@@ -37,4 +38,16 @@ func (a *audience) count(region string, more int) {
 		}
 	}
 	a.log.SetOnwardTrip(farthest)
+}
+
+// hasBypassedRelays reports whether some region has over twice as many subscribers as the top of its tree.
+func (a *audience) hasBypassedRelays() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, subscribers := range a.regions {
+		if subscribers > 2*relay.FanOut {
+			return true
+		}
+	}
+	return false
 }

@@ -22,8 +22,9 @@ type pushGap struct {
 	// countNodes reads a placement.
 	countNodes func(placement []byte) (int, error)
 	gap        atomic.Int64
-	// placed is the revision of the placement that gap is for. Only the pump uses it.
+	// placed is the revision of the placement that gap is for, which has so many nodes. Only the pump uses them.
 	placed tuple.Revision
+	nodes  int
 }
 
 func (g *pushGap) get(haste voter.Haste) time.Duration {
@@ -38,6 +39,7 @@ func (g *pushGap) follow(c change.Checkpoint) {
 	g.placed = c.PlacementRevision
 	// A placement that only a later version can read leaves the gap as it was.
 	if nodes, err := g.countNodes(c.Placement); err == nil {
+		g.nodes = nodes
 		g.gap.Store(int64(min(time.Duration(nodes)*gapPerNode, message.LongestPushGap)))
 	}
 }

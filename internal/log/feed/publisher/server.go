@@ -30,8 +30,8 @@ const (
 	logRetryPause = 50 * time.Millisecond
 	// gatherTime is how long standing probes wait for each other at the voter.
 	gatherTime = 50 * time.Millisecond
-	// largeRecordTime is the most that a node can wait for its usual source, and still have time to turn to another.
-	largeRecordTime = 2 * time.Second
+	// longestExcuse is the most that a node can wait for its usual source, and still have time to turn to another.
+	longestExcuse = 2 * time.Second
 )
 
 // Server offers one voter's log to nodes.
@@ -181,14 +181,14 @@ func (s *Server) pump() {
 		case err != nil:
 			pause.For(s.ctx, logRetryPause)
 		default:
-			s.window.SetNear(s.alone())
+			s.gap.follow(s.log.Checkpoint())
+			s.window.SetNear(s.alone() && s.gap.nodes <= 1)
 			applied = appliedBy(applied, len(records))
 			s.window.Add(relay.Batch{After: after, Last: last, Records: records, Packed: s.log.Packed(records), AppliedBy: applied})
 			if backlogBytes += len(records); last >= head || backlogBytes > relay.WindowBytes {
 				backlogBytes = 0
 				s.window.Add(relay.Batch{After: head, Last: head})
 			}
-			s.gap.follow(s.log.Checkpoint())
 			// A voter on its own does without: it holds no acknowledgements, so a gap would delay checks.
 			if gap := s.gap.get(s.log.Status().DeliveryHaste); gap >= shortestSleep && len(records) < message.BatchBytes/2 && !s.alone() {
 				pause.For(s.ctx, gap)
@@ -232,7 +232,12 @@ func (s *Server) probe(ctx context.Context, req message.Request) (message.Reply,
 // fullReply answers a probe with all that the voter knows of time and of the members.
 func (s *Server) fullReply(head voter.Confirmed) message.Reply {
 	status := s.log.Status()
-	numbers := message.EncodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset), status.MembershipIndex)
+	excused := excuse(status)
+	// When the voter is late, so are all relays, and their children turn to it. Feeding them would keep it late.
+	if s.audience.hasBypassedRelays() {
+		excused = uint64(longestExcuse)
+	}
+	numbers := message.EncodeNumbers(excused, uint64(head.Lag), uint64(head.Now), uint64(head.Offset), status.MembershipIndex)
 	return message.Reply{Revision: head.Revision, Voters: nearestFirst(status), Encoded: numbers}
 }
 
@@ -240,7 +245,7 @@ func (s *Server) fullReply(head voter.Confirmed) message.Reply {
 // that turned to another source would only have it sent again, over the links that it is already filling.
 func excuse(status voter.Status) uint64 {
 	if status.SendingLarge {
-		return uint64(largeRecordTime)
+		return uint64(longestExcuse)
 	}
 	return 0
 }

@@ -103,3 +103,32 @@ func TestAStreamTakesNothingUntilAMajorityHasConfirmedItsVotersHistory(t *testin
 		}
 	})
 }
+
+// A node that falls out of the window reads the log from the voter, and so do all that it feeds.
+func TestALoneVoterKeepsAWholeWindowForSeveralNodes(t *testing.T) {
+	const writes = 4
+	for nodes, keepsAll := range map[int]bool{1: false, 2: true} {
+		synctest.Test(t, func(t *testing.T) {
+			endpoint := must.Get(mesh.Listen(mesh.NewMemory().Host("a"), "a", nil))
+			defer endpoint.Close()
+			log := must.Get(voter.Open(voter.Config{
+				Name: "a", Members: []voter.Member{{Name: "a", Region: "a", Addr: "a"}},
+				FS: vfs.NewMem(), Dir: "log", Endpoint: endpoint, Logger: slog.New(slog.DiscardHandler),
+			}))
+			defer log.Close()
+			time.Sleep(10 * time.Second)
+			s := &Server{log: log, gap: pushGap{countNodes: countBytes, nodes: nodes}}
+			s.ctx, s.cancel = context.WithCancel(t.Context())
+			defer s.Close()
+			s.running.Go(s.pump)
+			for range writes {
+				synctest.Wait()
+				must.Get(log.Propose(t.Context(), proposal(log, message.BatchBytes)))
+			}
+			time.Sleep(time.Second)
+			if size := s.window.SizeBytes(); (size >= writes*message.BatchBytes) != keepsAll {
+				t.Errorf("for %d nodes, the window has %d bytes", nodes, size)
+			}
+		})
+	}
+}
