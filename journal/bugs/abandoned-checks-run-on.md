@@ -1,6 +1,6 @@
 # A check that came through a proxy runs on after its deadline
 
-State: fixed for deadlines.
+State: fixed for deadlines. Open for cancellations.
 
 Found by an independent tester (a model), working on the system at its limits.
 
@@ -15,3 +15,4 @@ A list of the queries that were given up would cover cancellations too. We did n
 **What remains.** A check that is cancelled before its deadline runs until that deadline. With none, it runs for about 10 s. The tester's run on real processes was not repeated.
 
 **Test.** `TestACheckEndsAtItsNodeOnceItsCallerHasGivenUp` was an expected failure. It could never have passed, since it counted the proxy's idle stream, 65 KiB, only in the second of its two measurements. It now opens that stream first, and still fails without the fix.
+`TestACheckEndsAtItsNodeOnceItsCallerHasCancelledIt` is expected to fail.

@@ -6,13 +6,32 @@ import (
 	"testing"
 	"time"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
 )
 
+const callerPatience = 50 * time.Millisecond
+
 func TestACheckEndsAtItsNodeOnceItsCallerHasGivenUp(t *testing.T) {
+	abandonChecks(t, func(ctx context.Context) (context.Context, context.CancelFunc) {
+		return context.WithTimeout(ctx, callerPatience)
+	})
+}
+
+func TestACheckEndsAtItsNodeOnceItsCallerHasCancelledIt(t *testing.T) {
+	knownbug.Expect(t, "abandoned-checks-run-on", "sent through a proxy still hold", func(t *testing.T) {
+		abandonChecks(t, func(parent context.Context) (context.Context, context.CancelFunc) {
+			ctx, cancel := context.WithCancel(parent)
+			time.AfterFunc(callerPatience, cancel)
+			return ctx, cancel
+		})
+	})
+}
+
+func abandonChecks(t *testing.T, begin func(context.Context) (context.Context, context.CancelFunc)) {
 	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		p, key := cluster.Nodes[0], tuple.MustParse("doc:costly#viewer@user:ana")
 		direct, proxied := p.Client(), cluster.StartProxy("proxy", p, "").Client(testcluster.Key)
@@ -25,7 +44,7 @@ func TestACheckEndsAtItsNodeOnceItsCallerHasGivenUp(t *testing.T) {
 		p.Node.Engine.OccupyLongPasses(client)
 		heldAfter := func(c *testcluster.Client) int {
 			for range 100 {
-				ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+				ctx, cancel := begin(t.Context())
 				_, _, _ = c.Check(ctx, nil, reference.Query{Resource: key.Resource, Permission: key.Relation, Subject: key.Subject})
 				cancel()
 			}
