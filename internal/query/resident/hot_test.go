@@ -96,3 +96,41 @@ func TestAHotCellIsExactWhileOthersFillAndEditIt(t *testing.T) {
 	}
 	checks.Wait()
 }
+
+// Lists with IDs are numbered together at the end of their batch. Some are too long, or name a user who has no number.
+func TestListsThatAreNumberedTogetherEachGetTheirOwnNumbers(t *testing.T) {
+	const docs, users = 40, 3 * hotEntries
+	f, random, by := followWithin(t, 64<<20), rand.New(rand.NewPCG(3, 4)), &randomcase.Numbering{First: 1, Lacks: users}
+	f.tick()
+	f.Number(by)
+	var lists [docs]list.List
+	at := f.tick()
+	for doc := range lists {
+		for range 1 + random.IntN(hotEntries+4) {
+			text := fmt.Sprintf("doc:%d#banned@user:%d", doc, random.IntN(users))
+			at = f.write(text, false)
+			change, _ := list.ChangeOf(&tuple.Update{Tuple: tuple.MustParse(text)}, at.Plan, &f.cluster)
+			_, edit := change.Edit(list.Resource, list.DefaultLimits)
+			lists[doc] = list.Apply(nil, lists[doc], []list.Edit{edit})
+		}
+		at.Adopt(Reading{Key: f.id("doc", fmt.Sprint(doc)), List: lists[doc], From: at.Revision, Through: at.Revision})
+	}
+	var s NumberedSource
+	hits := 0
+	for range 30 {
+		s.Reset(at, by)
+		for _, doc := range random.Perm(docs) {
+			got, ok := s.Stored(list.RefOf(list.Resource, at.Plan.Type("doc"), f.id("doc", fmt.Sprint(doc))))
+			if got.IsNumbered() {
+				got, hits = list.Stored(list.Numbered(got).AppendList(nil, by)), hits+1
+			}
+			if !ok || !bytes.Equal(got, lists[doc]) {
+				t.Fatalf("doc:%d has the list %x, want %x", doc, got, lists[doc])
+			}
+		}
+		s.Release()
+	}
+	if hits < 5*docs {
+		t.Errorf("only %d lists were hot", hits)
+	}
+}
