@@ -31,9 +31,10 @@ func (c *Chains) Step(b prefetch.Burst) prefetch.Burst {
 	return b.Start()
 }
 
-// Finish takes the remaining steps, for as long as there are waits to overlap.
+// Finish takes a few more steps, while there are waits to overlap. A longer chain is that of a busy
+// object, so it is in the cache already, and following it twice would only cost.
 func (c *Chains) Finish(b prefetch.Burst) prefetch.Burst {
-	const mostSteps = 64
+	const mostSteps = 4
 	for steps := 0; len(*c) > 1 && steps < mostSteps; steps++ {
 		b = c.Step(b)
 	}
