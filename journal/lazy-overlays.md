@@ -34,7 +34,28 @@ An import that was read ahead had three ways in: edits at the commit, an overlay
 It showed a second stall: the second of the commit had a p99 of 76 ms, beside 3 to 6 before and after. The import's lists were not in memory yet, so every check of a document that it touched read the disk. The benchmark's imports hide that, since nobody checks their documents.
 A node now loads those lists when the import is announced, unless that would push out others that checks need. The same second then had 3 ms. Each of those is one run of the small form on a busy machine, at 30,000 checks a second.
 
-FIGURES
+## Figures
+
+`events.sh half` ran on 16 of 32 quiet AMD EPYC cores, three times for each build, in turn. It had 5 million relationships, 200,000 checks and 5,000 writes a second, an import of 5 million, and seed 8411. Each run verified about 3,000 answers, and none was wrong.
+The later build has all of the above and the shared validation below. It also has twenty minutes of other changes, to merges and copying among them.
+
+| | Before | After |
+|---|---|---|
+| A skeleton's commit, least to most of 12 | 120 to 410 ms | 18 to 35 µs |
+| Checks failed | 0, 0 and 8,592 | None |
+| The worst second's p99, ms | 24, 195, and failed | 14, 16 and 14 |
+| Seconds over 10 ms, of 34 | 17, 3 and 3 | 3, 1 and 3 |
+| The import took, s | 35, 28 and 28 | 22, 21 and 23 |
+
+The controls' worst seconds were 6 to 14 ms. The full form, and real machines, were not run again.
+
+`onboarding` ran once for each build, in `region.sh small` at 70,000 checks a second, on a machine with a load of over 200. Neither failed a check, so that did not reproduce the failures. The first four large commits took 26 to 130 ms before, and 46 to 122 µs after.
+Neither run could be verified, since the verifier's Watch of the imports did not end in time.
+
+## Sharing the validation
+
+In a load of 200 million, [one cell validated for 16 s](where-the-time-goes.md) while 36 nodes waited. The cells of the committing node's region now each take a range of the slots. Its gain by itself was not measured: it is a part of the import's time above, with two cells.
+Other regions still wait. Writes to the load's relations are held back while the validators catch up, and a far validator would add its round trip to that. A stream keeps to one cell, since most are small.
 
 ## Left
 
