@@ -59,7 +59,7 @@ Other regions still wait. Writes to the load's relations are held back while the
 
 ## Left
 
-- **An import that joins all hierarchies makes checks dearer for good.** The first `regrant` gave each group one of 1,000 shared new parents and children. The commit took 39 µs, but 190,668 checks failed in the 20 s that followed, and the run ended that way. The traces show searches from both ends, for denials. With one connected part the labels rule out little.
+- **An import that joins all hierarchies makes checks dearer for good.** The first `regrant` gave each group one of 1,000 shared new parents and children. The commit took 39 µs, but 190,668 checks failed in the 30 s that followed, and the run ended that way. The traces show searches from both ends, for denials. With one connected part the labels rule out little.
   We infer that the same data would do that however it was written, and did not try. The event now joins nothing.
 - A large import still voids every copy of a peer's lists. That costs rounds for clients that do not route, and was not measured here.
 - A node that is idle, has no room, or takes over four times as long as the others, still reads the import after its commit. A halo always does.
