@@ -124,6 +124,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [200 million tuples under the cap](under-the-cap.md) | Current |
 | [Closures that neither block checks nor collapse](closures.md) | Superseded by [skeleton](skeleton.md) |
 | [Nesting is kept beside its descendants](nesting.md) | Superseded by [skeleton](skeleton.md) |
+| [Reading the disk while the log is away](overlapped-start.md) | Current |
 
 ## Evaluating checks
 
@@ -146,6 +147,8 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Preparing a large schema](large-schemas.md) | Current |
 | [Numbers for objects](numbering.md) | Rejected for now. [numbered-lists](numbered-lists.md) uses numbers that stay on one node |
 | [A check is bound by cache misses](cache-misses.md) | Superseded by [batches](batches.md) |
+| [The evaluator, for twice the peak](evaluator-at-twice-the-peak.md) | Current |
+| [The processor drops prefetches](dropped-prefetches.md) | Current |
 
 ## Checks across nodes
 
@@ -208,6 +211,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [The layout of the store, and the cost of a cold read](storage-layout.md) | Superseded by [segments](segments.md) |
 | [Compaction under steady writes](compaction-under-writes.md) | Superseded by [delta](delta.md) |
 | [Copying slots beside checks](gentle-copying.md) | Superseded in its pacing by [governor](governor.md) |
+| [Refilling over a link that stalls](refill-stalls.md) | Current |
 
 ## Imports
 
@@ -222,6 +226,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Which copies an import voids](import-voiding.md) | Current |
 | [One rule for copies of what the log lacks](copies.md) | Current |
 | [Large imports](import.md) | Current, but [sort-once](sort-once.md) moved the sort to the owners |
+| [Committing an import in constant time](lazy-overlays.md) | Current |
 
 ## Backups, restores and the audit trail
 
@@ -254,6 +259,8 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Clients that do nothing, or seem to](idle-clients.md) | Current |
 | [What an idle node sends](resting-streams.md) | Current |
 | [One way in](one-way-in.md) | Current |
+| [One verdict on overload, and what a flood costs](one-verdict.md) | Current |
+| [Why a new arrow, a rewritten group and exports slowed checks](slow-events.md) | Current |
 
 ## Keys, input and status
 
@@ -273,6 +280,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Where the Go client sends a check](client-routing.md) | Current |
 | [Stopping behind a balancer](balancers.md) | Current |
 | [When the check stream sends its replies](stream-batches.md) | Superseded by [proxy](proxy.md) |
+| [Fewer packets from a proxy, and one wait less](fewer-packets.md) | Current |
 
 ## Testing and documentation
 
@@ -361,3 +369,5 @@ These entries decide nothing by themselves, so they have no status. [Performance
 - [200 million relationships on real machines](runs-200-million.md)
 - [1,000 nodes: hedging kept the cluster down](thousand-nodes.md)
 - [1,000 nodes](runs-1000-nodes.md)
+- [Growing one dimension at a time](tenfold-series.md)
+- [The second run at 30 billion](thirty-billion-again.md)

@@ -89,3 +89,16 @@ By reading, `query/resident` keeps the last eight plans whatever their size, alt
 It used only `pemba serve`, with one writer and no load of checks. So it has no halo, labels, copies or refill. No row expired during a case, and no two dimensions grew together. The 200 threads shared two cores, so few of them worked at once.
 
 Two things were seen and not followed up. Under a cap of 400 MiB, the case of 20,000 types was still warming 90 s after each restart. And the import of 10 million conditional rows took 300 s, against 128 s for as many expiring ones, on cores that were shared in both cases.
+
+## The hour of churn
+
+This is one run of `scripts/measure/churn.sh -minutes 60 -seed 2` at 21ccd423, on one core of a crowded machine. Two one-node cells held 150,000 objects and 705,000 relationships, with `--memory 26MiB`, a cap of 341 MiB and a minute of history.
+**1.5 million objects came and went beside 3.6 million verified checks, and none failed or was wrong.**
+
+| | Minutes 11 to 20 | Minutes 51 to 60 |
+|---|---|---|
+| The two nodes' memory, MiB | 204, 202 | 206, 206 |
+| Their skeletons, MiB | 3.5 | 3.5 |
+| Their share of the core, % | 16.8, 16.3 | 17.4, 17.5 |
+| The voter's memory, MiB, and share, % | 336, 4.4 | 348, 4.6 |
+| The driver's share, whose work is constant | 16.1 | 16.6 |
