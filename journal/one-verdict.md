@@ -7,7 +7,7 @@ Overload was also judged in four places, and a standard client's checks still qu
 
 ## The verdict
 
-`overloaded` in `internal/server/api/overload.go` has two causes: a key's checks stand in a queue in front of the node, or they queue inside it while no processor is idle. The port, the streams and `admit` all act on it.
+`overloaded` in `internal/server/api/overload.go` has two causes: a key's checks stand in a queue in front of the node, or they queue inside it while no processor is idle. The port, the streams and `admit` all act on it. Inside the node, [the items of bulk calls do not count](bugs/bulk-checks-refuse-single-checks.md).
 
 Two refusals stay outside it, because each bounds a queue that no verdict beforehand can see. A key's lane refuses a check that turns out to need a disk or a peer which has stopped answering, and must not refuse the checks that need neither. The governor bounds the bulk checks that wait for their turn.
 The port also still measures its own lateness, since only it can.

@@ -16,6 +16,8 @@ type Batch struct {
 	engine *Engine
 	// paced is set if the caller limits how many checks it has under way.
 	paced bool
+	// inBulk stands for InBulk in every request.
+	inBulk bool
 	// key is that of a lookup, whose checks name no client.
 	key string
 	// decider holds the checks, which are all at one snapshot. Both are nil while there are none, so an idle batch is small.
@@ -94,7 +96,7 @@ func (b *Batch) Flush() {
 			continue
 		}
 		t := e.newTask(view, graph, c, s)
-		t.paced, t.lookupKey = b.paced, b.key
+		t.paced, t.lookupKey, t.single = b.paced, b.key, !b.inBulk && !s.request.InBulk
 		d.goOn(t, i)
 	}
 	d.clear()

@@ -37,6 +37,8 @@ type Request struct {
 	// Hurried has CheckAll give the check up, with ErrCostly or ErrWaits, rather than let it hold up
 	// others. The checks of one call are all hurried, or none is.
 	Hurried bool
+	// InBulk says that the check's call has others, so it is no part of a Backlog. CheckAll knows that by itself.
+	InBulk bool
 	// MaxSteps, unless it is zero, lowers the limit on a long pass. A check that would take more fails with eval.ErrTooLong.
 	MaxSteps int32
 	// Known, unless it is nil, holds outcomes for this subject and context at the check's snapshot.

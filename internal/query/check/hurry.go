@@ -41,7 +41,7 @@ func (e *Engine) hurry(ctx context.Context, snapshot *replica.Snapshot, requests
 	defer abandon()
 	// A check that is abandoned still ends in the collector, so that has outcomes of its own.
 	all := &collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan int, len(requests))}
-	b := Batch{engine: e, paced: true}
+	b := Batch{engine: e, paced: true, inBulk: len(requests) > 1}
 	for i, request := range requests {
 		if i > 0 && i%batch.Size == 0 {
 			b.Flush()

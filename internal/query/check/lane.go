@@ -24,6 +24,8 @@ type lane struct {
 	waiting atomic.Int32
 	// long counts those of them that make a long pass, or wait to.
 	long atomic.Int32
+	// singles counts those of them that wait for a disk or a peer, and are not in bulk.
+	singles atomic.Int32
 	// held counts their memory against grant.
 	held  budget.Tally
 	grant *budget.Grant
@@ -52,11 +54,12 @@ func (e *Engine) clock() time.Duration { return time.Since(e.started) }
 // CheckAll paces itself, and is refused only for memory.
 func (e *Engine) Crowded(client string) bool { return e.laneOf(client).waiting.Load() > crowd/2 }
 
-// Backlog reports whether a client's checks that wait for a disk or a peer would crowd its lane by themselves, and counts its long passes.
+// Backlog reports whether a client's single checks that wait for a disk or a peer would crowd its
+// lane by themselves, and counts its long passes. Checks in bulk are left out: a call has hundreds
+// under way on purpose, so that they share round trips, and the governor bounds such calls.
 func (e *Engine) Backlog(client string) (crowds bool, longPasses int) {
 	l := e.laneOf(client)
-	long := l.long.Load()
-	return l.waiting.Load()-long > crowd/2, int(long)
+	return l.singles.Load() > crowd/2, int(l.long.Load())
 }
 
 // enter counts a check in, and reports whether it must be refused. It must leave in either case.

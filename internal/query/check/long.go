@@ -21,6 +21,10 @@ const (
 // runLong makes a pass of any length, in the time that other checks leave, for as long as the caller wants it.
 func (t *task) runLong() {
 	e, l, ctx := t.engine, t.lane, t.context()
+	if t.single {
+		l.singles.Add(-1)
+		defer l.singles.Add(1)
+	}
 	if t.skeleton == (skeleton.View{}) { // It may be reading an import, from which walks of deep groups would take the time.
 		if t.awaitSkeleton(ctx) {
 			return

@@ -71,6 +71,8 @@ type job struct {
 	charge charge
 	// lookupKey is as in Batch.
 	lookupKey string
+	// single is set unless the check is in bulk.
+	single bool
 }
 
 func errStopping() error { return fault.Unavailable("this node is stopping; try another") }
@@ -233,6 +235,9 @@ func (t *task) mayWait() error {
 		if t.lane.waiting.Load() >= crowd {
 			t.engine.noteCrowd(t.since)
 		}
+		if t.single {
+			t.lane.singles.Add(1)
+		}
 		if err := t.lane.enter(t.since, t.paced); err != nil {
 			return err
 		}
@@ -279,6 +284,9 @@ func (t *task) finish(o Outcome) {
 	}
 	if t.lane != nil {
 		t.lane.leave(t.since, t.engine.clock(), o.Err == nil)
+		if t.single {
+			t.lane.singles.Add(-1)
+		}
 		t.charge.end(t.lane)
 		t.dropAhead()
 		t.roundErr = nil

@@ -98,7 +98,10 @@ func (c *inlineCall) startChecks(batch *check.Batch) {
 }
 
 func (c *inlineCall) requestOf(item *wire.Check) check.Request {
-	return check.Request{Resource: item.Resource, Permission: item.Permission, Subject: item.Subject, Context: item.Arguments, Client: c.keyName}
+	return check.Request{
+		Resource: item.Resource, Permission: item.Permission, Subject: item.Subject, Context: item.Arguments,
+		Client: c.keyName, InBulk: len(c.message.Items) > 1,
+	}
 }
 
 // goCheck has a goroutine wait for another snapshot, since the one that the call was admitted at is no longer proved.

@@ -13,7 +13,7 @@ var errOverloaded error = fault.Overload("this node is overloaded; try another")
 // is left unread so that its client refuses, and admit refuses whatever is left.
 //
 // The node has no time for a key's checks if they queue in front of it, which the port reports as late. Nor has it if
-// they queue inside it, for a disk or a peer, while every processor is in use. Beginning those costs little, so the port
+// single ones queue inside it, for a disk or a peer, while every processor is in use. Beginning those costs little, so the port
 // would keep up while their queue grew. With a processor to spare, the fault is that disk's or that peer's, and checks
 // that need neither must go on.
 func (s *gate) overloaded(client string, late bool) bool {

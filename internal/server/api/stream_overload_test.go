@@ -6,11 +6,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -117,7 +119,60 @@ func wantVerdict(t *testing.T, c *testcluster.Client, k tuple.Key, overloaded bo
 	})
 	for _, err := range []error{inlineErr, handlerErr} {
 		if isRefused := status.Code(err) == codes.Unavailable; isRefused != overloaded || (err != nil && !isRefused) {
-			t.Errorf("overloaded: %v, and a call under the stream's key gave %v", overloaded, err)
+			t.Errorf("overloaded: %v, and a call under the same key gave %v", overloaded, err)
 		}
 	}
+}
+
+func TestAFewBulkChecksThatWaitAreNoOverload(t *testing.T) {
+	callsWaitForASlowPeer(t, 6, 1000, false)
+}
+
+func TestAFewBulkChecksThatThePortHasBegunAreNoOverload(t *testing.T) {
+	callsWaitForASlowPeer(t, 3, 250, false)
+}
+
+func TestManyCallsOfOneCheckThatWaitAreAnOverload(t *testing.T) {
+	callsWaitForASlowPeer(t, 600, 1, true)
+}
+
+// callsWaitForASlowPeer has over 512 checks wait on a saturated node, in so many bulk calls of one size.
+func callsWaitForASlowPeer(t *testing.T, calls, size int, overloaded bool) {
+	testcluster.SkipOnRealClock(t)
+	processors := new(testcluster.Processors)
+	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1, Configure: processors.Configure}, func(t *testing.T, cluster *testcluster.Cluster) {
+		asker, peer, c := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[0].Client()
+		c.MustWriteSchema(documents)
+		near := checksOwnedBy(asker, 1)[0]
+		keepChecking := func(lasting time.Duration) {
+			for range lasting / (5 * time.Millisecond) {
+				_, _ = c.CheckPermission(t.Context(), checkRequest(nil, near.String()))
+				time.Sleep(5 * time.Millisecond)
+			}
+		}
+		processors.UsedUp.Store(true)
+		keepChecking(4 * time.Second)
+
+		cluster.Network.Delay(peer.Name, asker.Name, 3*time.Second)
+		var callers sync.WaitGroup
+		for keys := range slices.Chunk(checksOwnedBy(peer, calls*size), size) {
+			request := new(v1.CheckBulkPermissionsRequest)
+			for _, k := range keys {
+				one := checkRequest(nil, k.String())
+				request.Items = append(request.Items, &v1.CheckBulkPermissionsRequestItem{Resource: one.Resource, Permission: one.Permission, Subject: one.Subject})
+			}
+			callers.Go(func() { _, _ = c.CheckBulkPermissions(t.Context(), request) })
+		}
+		keepChecking(500 * time.Millisecond)
+		if !asker.Node.Engine.Crowded(auth.DefaultName) || !asker.Node.Replica.Store().Governor().Saturated() {
+			t.Error("too few checks wait, or the node has time")
+		}
+		wantVerdict(t, c, near, overloaded)
+		processors.UsedUp.Store(false)
+		cluster.Network.Delay(peer.Name, asker.Name, 0)
+		callers.Wait()
+		if crowds, _ := asker.Node.Engine.Backlog(auth.DefaultName); crowds {
+			t.Error("checks that have ended are still counted")
+		}
+	})
 }
