@@ -26,14 +26,30 @@ func (h *holdings) lacking() (slots ident.SlotSet) {
 	return slots
 }
 
-// firstMissed returns what should be fetched next, for any but the skipped slots.
-func (h *holdings) firstMissed(skipped ident.SlotSet) missed {
+// firstMissed returns what should be fetched next, for any but the skipped slots: all the slots that lack the oldest
+// import, and the imports that they all lack from there on. So the number of fetches does not grow with that of the
+// transfers that brought the slots, each of which leaves an entry of its own.
+func (h *holdings) firstMissed(skipped ident.SlotSet) (first missed) {
+	revision, slots := h.nextMissed(ident.AllSlots().Minus(skipped), 0)
+	for first.Slots = slots; !slots.Empty() && slots == first.Slots; revision, slots = h.nextMissed(slots, revision) {
+		first.Revisions = append(first.Revisions, revision)
+	}
+	return first
+}
+
+// nextMissed returns the first import after a revision that any of some slots lack, and those that do.
+func (h *holdings) nextMissed(among ident.SlotSet, after tuple.Revision) (next tuple.Revision, lacking ident.SlotSet) {
 	for _, m := range h.Missed {
-		if slots := m.Slots.Minus(skipped); !slots.Empty() {
-			return missed{slots, slices.Clone(m.Revisions)}
+		at, _ := slices.BinarySearch(m.Revisions, after+1)
+		switch slots := m.Slots.Intersect(among); {
+		case at == len(m.Revisions) || slots.Empty():
+		case next == 0 || m.Revisions[at] < next:
+			next, lacking = m.Revisions[at], slots
+		case m.Revisions[at] == next:
+			lacking = lacking.Union(slots)
 		}
 	}
-	return missed{}
+	return next, lacking
 }
 
 // givable returns the slots that have all of some imports, whatever others they lack. The disk must have applied them.
