@@ -265,7 +265,7 @@ func (l List) editedBytes(edits []Edit) int {
 
 // assertOneRunPerTag checks what Find relies on: it stops at a tag's first run, and would hide the entries of a second.
 func (l List) assertOneRunPerTag() {
-	all := l.index()
+	all := l.index(make(runIndex, 0, usualRuns))
 	for i := 1; i < len(all); i++ {
 		invariants.Assert(all[i].tag != all[i-1].tag || all[i].isEmpty(), "a list has two runs of one tag")
 	}

@@ -14,7 +14,8 @@ type runIndex []Run
 // usualRuns is how many of a list's runs are edited at once, at most, in nearly every case.
 const usualRuns = 4
 
-func (l List) index() (all runIndex) {
+// index uses the room of an empty one, so that a list of few runs takes no memory from the heap.
+func (l List) index(all runIndex) runIndex {
 	for len(l) > 0 {
 		var run Run
 		run, l = l.Next()

@@ -12,7 +12,7 @@ import (
 // removals that are still to be applied could decide whether a run overflows.
 func Union(l, added List, limit func(plan.Tag) int, removals int) (_ List, ok bool) {
 	dst := make(List, 0, len(l)+len(added))
-	others, olds := added.index(), make(runIndex, 0, usualRuns)
+	others, olds := added.index(make(runIndex, 0, usualRuns)), make(runIndex, 0, usualRuns)
 	for rest := l; len(rest) > 0; {
 		run, after := rest.Next()
 		if others.find(run.tag).isEmpty() {
