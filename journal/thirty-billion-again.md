@@ -67,7 +67,7 @@ So a check costs 310 µs in the nodes' processes and 730 on their machines, agai
 | b, from 420 | About 2 million | [The tree of relays collapsed onto the voter](bugs/tree-collapses-onto-voter.md), and nodes trailed the log by up to 3 s. The starved nodes, and the killed one, are in this figure too |
 | d, 5 and 6 | 321 | They passed their deadlines in the two seconds after the kill |
 
-The hosts were kinder in c than in b. Its worst node lost 44% on average and failed nothing, and none lost 60% for minutes. So c does not show that a cell bears such a host.
+The hosts were kinder in c than in b. Its worst node lost 44% on average. So c does not show that a cell bears such a host.
 
 ## The killed node
 
@@ -78,4 +78,4 @@ In the first run's rehearsal, 3 to 5% of checks went on failing for 25 s.
 
 - A profile that starts on every machine at once is a fault. It probably set off the collapse, which began in the same second.
 - After failed writes, each generator reads the run's whole log, which took 2.5 minutes, and verifying took 5.5 more. Keep faults in a short run of their own.
-- One cell needs every one of 128 hosts to behave for the whole run. Ten machines lost over 30% for a minute or more in b, and the probe had picked out two of them.
+- One cell needs every one of 128 hosts to behave for the whole run. Ten machines lost over 30% for a minute or more in b, and none of them had lost over 6% in the probe.
