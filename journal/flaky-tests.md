@@ -130,3 +130,7 @@ Use both orders. Four threads found the first race below, which `.ci/slow` did n
 | `TestQuestionsThatFailBesideOthersAreLogged` | 30 of 30 with `platform/mesh` slowed. A later case of the same kind failed 1 of 32 with four threads | The retry of a change reached its node before the first try's record. The node then checked the required permission at the earlier snapshot, and truly logged that | The retry waits a second, in both cases. The test then passed 30 of 30 |
 | `TestEveryWorkloadIsVerifiedThroughEveryClient` | Once, in a whole run, under the detector | A busy node may answer from before an import until its skeleton has that, and the run cannot verify such answers | The fixture waits for the skeleton |
 | `TestAMergeAllocatesLittleButItsLists` | Once, in the same run | The detector has pools drop values at random, and none of ten merges was spared | It tries up to 100 merges. The bound is unchanged |
+
+## A halo that begins by chance
+
+`TestSearchesOfTheHaloThatRepeatEachOtherGiveWayToAWalk` failed once in some hundreds of runs. Each cluster has a random hash key, so the asking node's halo began a random number of levels up the chain, and each level below it cost a round and a pass. In 150 runs one such level took up to 91,000 steps, seven took 288,000, and nine took 482,000, against a limit of 300,000. The test now asks the owner of the first folder, with the same limit, and took at most 92,000.

@@ -17,6 +17,8 @@ State: open, and explained from the code and earlier runs. X40.
 
 **A second fix.** In a region with other nodes, a [warming node keeps gRPC clients away](../warming-nodes.md).
 
+**A third fix.** The read of the skeleton has [half of the cores](../healing.md), so the overload ends. Checks are still refused until then.
+
 **What was measured.** At 20 million, with 100,000 checks/s from the first moment of health, three starts failed none, none and 0.17% of the first ten seconds' checks. 0d57b4c failed none, none and 0.27% ([the runs](../cost-of-the-fixes.md)).
 The runs at 500 million, and the join at the peak, were not repeated, so these causes are not proved for them.
 
