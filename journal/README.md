@@ -261,6 +261,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [One way in](one-way-in.md) | Current |
 | [One verdict on overload, and what a flood costs](one-verdict.md) | Current |
 | [Why a new arrow, a rewritten group and exports slowed checks](slow-events.md) | Current |
+| [Healing with the load still on](healing.md) | Current |
 
 ## Keys, input and status
 

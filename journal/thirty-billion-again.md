@@ -16,7 +16,7 @@ The smallest cluster that answers them is the rehearsal's estimate: 128 nodes, a
 That earlier run found [a fault that only this width shows](bugs/tree-collapses-onto-voter.md). We mended it at the voter, and ran again on the same data.
 
 The seed was 84302, which nothing was tuned to. We started eight spare machines, and before the load dropped seven that lost 10 to 38% to their hosts in a short probe, and one slow one. The commands are [the rehearsal's](quarter-rehearsal.md#the-commands), with `MEMORY=10GiB`.
-The nodes and proxies ran a development build that had [the class for healing](bugs/saturated-node-never-heals.md) and the first half of [the verdict on overload](one-verdict.md), but not the later changes to either. Each run is single, and all are here. They took 720 core-hours, where we had planned 460 for one run.
+The nodes and proxies ran a development build that had [the class for healing](healing.md) and the first half of [the verdict on overload](one-verdict.md), but not the later changes to either. Each run is single, and all are here. They took 720 core-hours, where we had planned 460 for one run.
 
 | Run | Seconds | p50, p99, p99.9, ms | The floor's | Checks failed | Writes failed | Answers verified |
 |---|--:|---|---|--:|--:|--:|
