@@ -1,6 +1,6 @@
 # An overloaded cell queues checks, and does not refuse them
 
-State: fixed for a node that has no idle processor. Open for one that has, and whose disk is overloaded.
+State: fixed for a node that has no idle processor. Open for one that has, and whose disk is overloaded, and for [a node that its peers overload](#a-node-that-its-peers-overload).
 
 **Found by** [measurements of a cell that is short of memory](../under-the-cap.md#still-open-a-cell-without-subjects).
 
@@ -29,3 +29,32 @@ At 15,000 and 25,000 a second, three runs each with the fix failed no check. An 
 **Cost.** On a node that has had no spare processor for a quarter of a second, a burst that would have been answered late is now partly refused, with checks that need no other node among it.
 
 **Tests.** `TestAStreamWhoseChecksQueueIsLeftUnreadWhileItsNodeHasNoTime` fails without the fix, and `TestASlowPeerAloneLeavesNoStreamUnread` holds the other side. `TestALaneWhoseQueueTakesASecondRefuses` is expected to fail.
+
+## A node that its peers overload
+
+This is open. On real machines, in a wide cell with one copy of the data and no skeleton, a host withheld 62% of one node's time. That left it about two thirds of what its load needed, and nearly all of its checks passed their deadlines, for minutes. That build had the one verdict, but not the later changes to the port.
+
+We tried it on one machine, on the cell of `scripts/measure/small-machines.sh`: 4 million tuples, nodes of one thread, and checks through one proxy. Between 55 and 65% of checks took a round. One node was stopped and continued by signals, and the others shared two cores.
+Its share below is what we asked for. Sleeps ran over, so it got more. No verified answer was wrong.
+
+| Nodes | Checks a second | The node's share, of each period | Deadline | Failed | Thousands that timed out | Thousands that got `UNAVAILABLE` |
+|---|--:|---|---|---|---|---|
+| 4, for 12 s | 20,000 | 33% of 10 ms | 3 s | 0.01% | 0 | Under 0.1 |
+| | | 18% of 20 ms | 3 s | 3% | 0 | 7 |
+| | | 10% of 20 ms | 3 s | 14%, 11% | Under 0.1 in each | 33, 26 |
+| | | 10% of 20 ms | 0.3 s | 29%, 38% | 64, 71 | 16, 30 |
+| 12, for 30 s | 14,000 | 3% of 60 ms | 3 s | 0.04% | Under 0.1 | 0.1 |
+| | | 1.5% of 60 ms | 3 s | 4%, 12% | 4, 17 | 11, 36 |
+
+The last two columns include 4 s of warm-up.
+
+**So it shows in part.** With four nodes and long deadlines the excess is refused, as it should be. With short deadlines, about as many checks time out as the slow node owns. With twelve nodes, some pass even 3 s. We did not see nearly all of them do so, and did not run the earlier build.
+
+**What the counters show.** The proxy takes the node for slow, and sends its checks to the others, which must then ask it for every one. In one run of the third row it answered 192 checks itself, and another node 105,000, while it solved 28,500 subproblems, and the other 19,000.
+The refusals that we sampled there were the verdict of a healthy node. We did not trace those of the wider cell.
+
+**The likely cause, by reading.** The node's load is then its peers' requests, and no verdict covers those. A request carries no deadline, so the node answers each in turn, even if its check has expired.
+Only the askers bound that queue, each for itself and by count: about 512 of a key's checks if the asker is saturated, and otherwise 1,024 or more. So the queue can grow with the cell's width, and takes no account of deadlines or of the slow node's rate.
+
+**Why it is not fixed.** An asker would have to measure each peer's rate, and refuse a check whose only source cannot answer in time, as [the router does for a link](../one-verdict.md#the-router). That must tell overload from a pause, after which every such check is answered today. We did not attempt it.
+`TestALaneWhoseQueueTakesASecondRefuses` shows the asker's part of this. No test shows the whole.
