@@ -9,11 +9,16 @@ import (
 func TestAReservationStaysAtTheCrestOfARippleAndOtherwiseFollowsAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const step, budget = 1000, 1000*reservationSteps - 1
-		var r reservation
+		r := newResidency(new(Store), Config{ListBytes: budget})
 		expect := func(steps, want int, wantsChange bool) {
 			t.Helper()
-			if changed := r.follow(steps*step, budget); r.Load() != int64(want*step) || changed != wantsChange {
-				t.Fatalf("for %d steps, %d bytes are reserved, and that is a change: %v", steps, r.Load(), changed)
+			r.Reserve(steps * step)
+			changed := len(r.layersChanged) > 0
+			if r.ResidentBytes() != want*step || changed != wantsChange {
+				t.Fatalf("for %d steps, %d bytes are reserved, and lists are chosen again: %v", steps, r.ResidentBytes(), changed)
+			}
+			if changed {
+				<-r.layersChanged
 			}
 		}
 		expect(50, 50, true)
