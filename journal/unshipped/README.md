@@ -14,3 +14,7 @@ An entry moves to `journal/` when its code is ported. That has happened to [the 
 The entries on [epochs](../epochs.md), [large schemas](../large-schemas.md), [undo](../audit.md), [balancers](added-to-balancers.md), [import files](../import-files.md), [lookups](../lookups.md) and [status](../status.md)
 concern faults that the product has since addressed, in part by other means.
 Where a fix was brought over from it, the bug's file in [../bugs](../bugs) says so.
+
+## Designs that lost
+
+These patches are of later work, and [the entry on upkeep](../upkeep.md#what-failed) has their figures: [folds in pieces](folds-in-pieces.patch) and [early folds](early-folds.patch).
