@@ -212,6 +212,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Compaction under steady writes](compaction-under-writes.md) | Superseded by [delta](delta.md) |
 | [Copying slots beside checks](gentle-copying.md) | Superseded in its pacing by [governor](governor.md) |
 | [Refilling over a link that stalls](refill-stalls.md) | Current |
+| [What writes cost a node, measured part by part](upkeep.md) | Current |
 
 ## Imports
 
@@ -372,3 +373,4 @@ These entries decide nothing by themselves, so they have no status. [Performance
 - [1,000 nodes](runs-1000-nodes.md)
 - [Growing one dimension at a time](tenfold-series.md)
 - [The second run at 30 billion](thirty-billion-again.md)
+- [Twice the peak on the same cores](twice-the-peak.md)
