@@ -60,9 +60,9 @@ type replacedPlan struct {
 
 // newestOf returns as many of the last replaced plans as may be kept beside the present one.
 func newestOf(replaced []replacedPlan) []replacedPlan {
-	textBytes := replaced[len(replaced)-1].by.TextBytes()
+	sizeBytes := replaced[len(replaced)-1].by.SizeBytes()
 	for i, old := range slices.Backward(replaced) {
-		if textBytes += old.last.Plan.TextBytes(); plan.AreTooMany(1+len(replaced)-i, textBytes) {
+		if sizeBytes += old.last.Plan.SizeBytes(); plan.AreTooMany(1+len(replaced)-i, sizeBytes) {
 			return slices.Clone(replaced[i+1:])
 		}
 	}

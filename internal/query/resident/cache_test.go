@@ -267,17 +267,23 @@ func TestFollowingWritesAllocatesNothingOnceTheSpansAreFull(t *testing.T) {
 }
 
 func TestFewLargePlansOutliveTheirSchemas(t *testing.T) {
-	for commentBytes, want := range map[int]int{100: 7, 1 << 20: 1} {
+	// Its 10 KB expand to 45,000 parts.
+	var expanding strings.Builder
+	expanding.WriteString("use partial\npartial wide { relation own: user\npermission all = own" + strings.Repeat(" + own", 150) + " }\n")
+	for i := range 300 {
+		fmt.Fprintf(&expanding, "definition d_%d { ...wide }\n", i)
+	}
+	for prefix, want := range map[string]int{"": 7, "//" + strings.Repeat("a", 1<<20): 1, expanding.String(): 1} {
 		f := follow(t)
 		var view *View
-		for range 12 {
-			view = f.setSchema("//" + strings.Repeat("a", commentBytes) + groupsSchema)
+		for range 9 {
+			view = f.setSchema(prefix + groupsSchema)
 		}
 		if kept := len(view.state.replaced); kept != want {
-			t.Errorf("%d earlier plans of %d bytes are kept, not %d", kept, commentBytes, want)
+			t.Errorf("%d earlier plans of %d bytes are kept, not %d", kept, len(prefix), want)
 		}
 		if _, ok := view.BeforeSchema(); !ok {
-			t.Errorf("the last plan of %d bytes is gone", commentBytes)
+			t.Errorf("the last plan of %d bytes is gone", len(prefix))
 		}
 	}
 }

@@ -201,8 +201,9 @@ type schemaCache struct {
 }
 
 type cachedSchema struct {
-	revision  tuple.Revision
-	textBytes int
+	revision tuple.Revision
+	// sizeBytes is zero until the plan has been compiled.
+	sizeBytes int
 	// plan compiles it once, however many callers wait.
 	plan func() (*plan.Plan, error)
 }
@@ -237,17 +238,39 @@ func (c *schemaCache) entry(revision tuple.Revision, stored string) cachedSchema
 	if i := slices.IndexFunc(c.recent, func(s cachedSchema) bool { return s.revision == revision }); i >= 0 {
 		return c.recent[i]
 	}
-	added := cachedSchema{revision, len(stored), sync.OnceValues(func() (*plan.Plan, error) { return store.Compile(revision, stored) })}
+	added := cachedSchema{revision: revision, plan: sync.OnceValues(func() (*plan.Plan, error) {
+		p, err := store.Compile(revision, stored)
+		if err == nil {
+			c.weigh(revision, p.SizeBytes())
+		}
+		return p, err
+	})}
 	c.recent = append(c.recent, added)
-	for plan.AreTooMany(len(c.recent), c.textBytes()) {
-		c.recent = slices.Delete(c.recent, 0, 1)
-	}
+	c.trim()
 	return added
 }
 
-func (c *schemaCache) textBytes() (sum int) {
+// weigh notes the size of a plan that has been compiled.
+func (c *schemaCache) weigh(revision tuple.Revision, sizeBytes int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range c.recent {
+		if c.recent[i].revision == revision {
+			c.recent[i].sizeBytes = sizeBytes
+		}
+	}
+	c.trim()
+}
+
+func (c *schemaCache) trim() {
+	for plan.AreTooMany(len(c.recent), c.sizeBytes()) {
+		c.recent = slices.Delete(c.recent, 0, 1)
+	}
+}
+
+func (c *schemaCache) sizeBytes() (sum int) {
 	for _, s := range c.recent {
-		sum += s.textBytes
+		sum += s.sizeBytes
 	}
 	return sum
 }
