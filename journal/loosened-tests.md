@@ -37,3 +37,26 @@ The searches of the voters' states that became coarse are in [their own entry](v
 
 - The simulation still spares a node's journal from a slow disk, and `starveOfPeers` starves no node with the defaults. Those are gaps in what is covered.
 - `TestChaosOnSegments` still cannot finish under the race detector on starved cores.
+
+## The tests that the work on speed and limits changed
+
+A reader (a model) listed the tests that had become less strict since `21ccd423`. Another, which wrote none of the changes, judged each. None of the old forms was found to show a fault that the product still has.
+
+### Made stricter again
+
+- **`TestStarvedVotersElectALeaderWhileEveryNodeConnectsAgain`** had come to charge only the connections that get a handshake, which is about a third of some 800. Every connection now also pays a fifth of a handshake when it is accepted. In 60 runs all nodes were fresh after 8.5 to 16.1 s, and the limit is still 30 s.
+  The old form still fails, but it was wrong. It charged a whole handshake inside `Accept`, in order of arrival, before a voter could know who called or drop the call. A real voter pays that later, in TLS. With the cost at the handshake, the test fails if the turns are taken out.
+- **`TestAStartReadsOnlyTheLastMinutesOfTheLog`** saw only the few seconds that a start now reads before it listens. It now measures from where the rest of the reading begins, with the same bound of 150 s. It fails if the replay is made 900 revisions long.
+- **`TestSearchesOfTheHaloThatRepeatEachOtherGiveWayToAWalk`** asked only the owner. It now also asks the other node, one level below a folder that it owns, with the same bound. A longer run of another node's folders costs a pass for each, and no test bounds that.
+- **`TestAnImportThatIsReadLateIsLabelledWhileTheNextWaits`** paused the second import while its commit was being made. A commit now only lists an overlay, so that pause has no place. The test now requires that the overlay is there when the first import's read goes on. Nobody has yet checked that this form fails without [its fix](bugs/late-import-lacks-labels.md).
+
+### Left as they are
+
+| Test | Why it stands |
+|---|---|
+| `TestInAFloodChecksAreAnsweredBeforeTheirDeadlinesAndRefusalsEndWithIt` | `21ccd423` had neither the test nor its bound of 150 ms. The bound came and went with [a design that is unshipped](unshipped/flood-relapses-sooner.patch). Without that design, a lasting flood must show itself in full again after each second, and its checks wait meanwhile |
+| `TestChecksMatchTheReferenceWhateverHappensBetweenTheirSteps` | `insertEdits` is new, and runs under the writer's lock, where no other writer can come. With the exception taken out, the test's own disturbance waits for that lock for ever. No test yet puts a second reader between its steps |
+| `TestALinkYieldsToLongStalls` | It allowed a tenth of the wire during stalls that the link did not cause, which was [the bug](bugs/refill-crawls-on-stalling-hosts.md). The link now uses 0.62 there. Stalls that it causes keep the bound of a tenth |
+| `TestAStartGivesWayOnlyOnceListsAreReadFromTheDisk` | It tested `pacerUntilRead`, which the class `Healing` replaced |
+| `TestASkeletonIsCommittingOnlyWhileItHasAnImportsLinksAtHand` | It tested `IsCommitting`, which is gone, as is the checks' wait for it |
+| `TestAPortThatForwardsSendsAConnectionsLastReplyWithoutATick` | It became `TestAPortThatForwardsSendsTheLastReplyOfAReadWithoutATick`, which still wants the connection's last reply within a quarter of a tick, and a read's last reply too |

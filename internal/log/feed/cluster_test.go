@@ -36,7 +36,7 @@ type cluster struct {
 	acked   atomic.Uint64 // the highest revision acknowledged
 	// missed is the time.Duration by which the nodes' clocks are behind the true time, which is the voters'.
 	missed atomic.Int64
-	// handshakeTime is the time.Duration that a host takes over each connection that it accepts.
+	// handshakeTime is the time.Duration that a host takes over each handshake.
 	handshakeTime atomic.Int64
 }
 

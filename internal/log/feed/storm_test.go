@@ -30,8 +30,10 @@ type shakingListener struct {
 	processor chan struct{}
 }
 
+// Accept charges every connection a part of a handshake, even one that is dropped before its own.
 func (l shakingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	time.Sleep(time.Duration(l.c.handshakeTime.Load()) / 5)
 	return shakingConn{conn, l}, err
 }
 

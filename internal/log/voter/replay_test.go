@@ -134,9 +134,14 @@ func TestAStartReadsOnlyTheLastMinutesOfTheLog(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		g.kill(h)
+		h.wrap = slowTables(10 * time.Millisecond) // So the rebuild is still owed when the core is first asked.
 		g.start(h)
 		g.inCore(h, func(c *core) {
-			if span := time.Since(c.tail.runs[0].time.UTC()); span > 150*time.Second {
+			oldest := c.tail.runs[0].time
+			if c.owedMemory != nil {
+				oldest = c.owedMemory.state.Time
+			}
+			if span := time.Since(oldest.UTC()); span > 150*time.Second {
 				g.Errorf("the start read the last %v", span)
 			}
 		})

@@ -98,6 +98,11 @@ func TestACheckInProgressFetchesFromASnapshotThatHasLeftTheHistory(t *testing.T)
 }
 
 func TestSearchesOfTheHaloThatRepeatEachOtherGiveWayToAWalk(t *testing.T) {
+	t.Run("at the owner", func(t *testing.T) { expectSearchesToGiveWay(t, true) })
+	t.Run("at another node", func(t *testing.T) { expectSearchesToGiveWay(t, false) })
+}
+
+func expectSearchesToGiveWay(t *testing.T, asksOwner bool) {
 	const levels, subgroups = 300, 20_000
 	rows := []string{fmt.Sprintf("folder:%d#viewer@user:ana", levels)}
 	for i := range levels {
@@ -108,10 +113,14 @@ func TestSearchesOfTheHaloThatRepeatEachOtherGiveWayToAWalk(t *testing.T) {
 		rows = append(rows, fmt.Sprintf("group:%d#member@group:%d#member", i/50, i+1))
 	}
 	testcluster.Simulate(t, testcluster.Options{Nodes: 2, Cells: 1, Configure: func(c *node.Config) { c.Thresholds.SkeletonBytes = 1 }}, func(t *testing.T, cluster *testcluster.Cluster) {
-		// Another node's halo would begin some levels up, as many as chance has it, and each of those costs a round and a pass.
-		asker := cluster.Nodes[0]
-		if !asker.Owns(tuple.Object{Type: "folder", ID: "0"}) {
+		// Each level below the first that the asker owns costs a round and a pass, so there is at most one.
+		folder := func(level int) tuple.Object { return tuple.Object{Type: "folder", ID: fmt.Sprint(level)} }
+		asker, start := cluster.Nodes[0], 0
+		if asker.Owns(folder(0)) != asksOwner {
 			asker = cluster.Nodes[1]
+		}
+		for !asksOwner && !asker.Owns(folder(start+1)) {
+			start++
 		}
 		c, engine := asker.Client(), asker.Node.Engine
 		c.MustWriteSchema(strings.Replace(folders, "member: user", "member: user | group#member", 1))
@@ -119,7 +128,7 @@ func TestSearchesOfTheHaloThatRepeatEachOtherGiveWayToAWalk(t *testing.T) {
 			c.MustWrite(testcluster.Touch(some...))
 		}
 		time.Sleep(time.Minute)
-		if !c.MustAllow(wire.Latest(), "folder:0#view@user:ana") || engine.LongSteps() > 15*subgroups || engine.Stats().Searched == 0 {
+		if !c.MustAllow(wire.Latest(), fmt.Sprintf("folder:%d#view@user:ana", start)) || engine.LongSteps() > 15*subgroups || engine.Stats().Searched == 0 {
 			t.Errorf("the check took %d steps, and %d passes searched the halo", engine.LongSteps(), engine.Stats().Searched)
 		}
 	})

@@ -331,6 +331,9 @@ func TestAnImportThatIsReadLateIsLabelledWhileTheNextWaits(t *testing.T) {
 			rows = append(rows, fmt.Sprintf("group:%d#member@user:%d", i%200, i/200))
 		}
 		w.commitStaged(w.announce(testcluster.Touch(append(rows, "group:low0#member@group:0#member")...)), asSmall)
+		if synctest.Wait(); w.Overlays() == 0 {
+			t.Fatal("the second import is no overlay")
+		}
 		w.stallImports.Store(false)
 		time.Sleep(time.Second / 4)
 		w.expect(w.head, "group:high0#member@user:199", "yes", true)
