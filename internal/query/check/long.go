@@ -51,11 +51,12 @@ func (t *task) runLong() {
 		if t.request.Hurried && e.clock()-began > hurriedTime {
 			return eval.ErrTooLong
 		}
+		if meter != nil { // The step may wait for the governor, and that is no work.
+			meter.Add(e.clock() - metered)
+		}
 		step()
-		now := e.clock()
-		meter.Add(now - metered)
-		metered = now
-		return t.overdue(now)
+		metered = e.clock()
+		return t.overdue(metered)
 	}}, u)
 }
 

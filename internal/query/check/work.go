@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// WorkMeter sums the time of some checks' long passes, which leaves out their waits for peers.
+// WorkMeter sums the time of some checks' long passes, less their waits for peers or the governor.
 type WorkMeter struct{ total atomic.Int64 }
 
 type workMeterKey struct{}

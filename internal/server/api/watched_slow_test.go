@@ -256,6 +256,27 @@ func TestACostlyCheckThatWaitsForAPeerIsNotBlamed(t *testing.T) {
 	})
 }
 
+func TestAWaitForTheGovernorIsNotMeteredAsWork(t *testing.T) {
+	load := new(testcluster.Load)
+	testcluster.Simulate(t, testcluster.Options{Configure: load.Configure}, func(t *testing.T, cluster *testcluster.Cluster) {
+		node, c := cluster.Nodes[0].Node, cluster.Nodes[0].Client()
+		c.MustWriteSchema(patterns)
+		slow := `doc:costly#viewer@group:g%d#member[slow:{"text":"aaaaaaaaaaaaaaaaaaaa"}]`
+		rows := slices.Concat(numbered(slow, 2), numbered("group:g%d#member@user:ana", 2))
+		c.MustAllow(wire.AtLeast(c.MustWrite(testcluster.Touch(rows...))), "group:g1#member@user:ana")
+		load.Saturated.Store(true)
+		defer load.Saturated.Store(false)
+		var meter check.WorkMeter
+		q, began := tuple.MustParse("doc:costly#viewer@user:ana"), time.Now()
+		request := check.Request{Resource: q.Resource, Permission: q.Relation, Subject: q.Subject, Client: "app"}
+		must.Get(node.Engine.Check(meter.In(t.Context()), node.Replica.Head(), request))
+		// Evaluating takes no time on the simulated clock, so all of this was spent in the pacer.
+		if took := time.Since(began); took < time.Second || meter.Total() > 0 {
+			t.Errorf("the check waited for %v, and was charged for %v of work", took, meter.Total())
+		}
+	})
+}
+
 func TestTheWorkOfACostlyCheckIsMetered(t *testing.T) {
 	process := testcluster.Start(t, testcluster.Options{}).Nodes[0]
 	var meter check.WorkMeter
