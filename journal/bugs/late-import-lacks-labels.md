@@ -10,4 +10,4 @@ State: fixed. de224f49 has it.
 
 **Fix.** Only the edges of edits are set aside. A read's are always flooded before it ends.
 
-**Test.** `TestAnImportThatIsReadLateIsLabelledWhileTheNextIsMade` fails without the fix.
+**Test.** `TestAnImportThatIsReadLateIsLabelledWhileTheNextWaits` fails without the fix.

@@ -1,6 +1,6 @@
 # A starved node refused checks that its peers had room for
 
-State: fixed.
+State: fixed on one machine, and still seen on real ones.
 
 **Found by** [the peak on real machines](../where-the-time-goes.md#why-checks-failed), where one such node caused 88% of the direct run's failures.
 
@@ -28,3 +28,5 @@ Three one-core nodes had 150,000 checks a second for 7 s, and one was stopped fo
 **What remains.** The node finds out that it is still starved by taking its clients back, so every 2 s some checks take a few hundred milliseconds. It also stays the owner of its slots, and serves its peers' fetches slowly. The runs had cells one node wide, and the benchmark's own client. The simulated test has grpc-go.
 
 **Tests.** `TestAStarvedNodeSendsOrdinaryClientsToItsPeersForAWhile` fails without the fix. `TestClientsMoveOnlyToPeersThatDoAsMuchAndHaveRoom` holds the other side.
+
+**On real machines it did not suffice.** In [one run](../where-the-time-goes-again.md#why-checks-failed), with several nodes of a region starved at once, 2.2% of direct checks failed. The cause has not been found.
