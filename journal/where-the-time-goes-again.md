@@ -26,7 +26,7 @@ The limits are counted as before. Shares are of the median node's four cores, in
 | Sorting them | 39 s | Not counted | 23, 31, 39 s | Not summed | We do not know |
 | From there to the commit | About 12 s, from 16 | Not counted | All at once | Not summed | One region validates |
 | Until every node is warm and idle | 112 s more | Not counted | 73, 102, 112 s | Not summed | We do not know |
-| The peak through proxies | p50 5.0 ms, p99 48. The nodes' processes took 31 cores | 3.1 ms, 26 ms and 5.2 cores | p99 of 20, 85, 120 ms | 16, 20, 0, 9, 54 | The last three generators lost 47 to 60% to their hosts in their worst minutes |
+| The peak through proxies | p50 5.0 ms, p99 48. The nodes' processes took 31 cores | 3.1 ms, 26 ms and 5.2 cores | p99 of 20, 85, 120 ms | 16, 20, 0, 9, 54 | The last three generators lost 56 to 60% to their hosts in their worst minutes |
 | A start of everything, under the peak | 8 s until checks were answered | About 3 s | Took clients after 10, 18 and over 30 s | Not summed | The last three to restore their skeletons lost 33 to 64% in the next run |
 
 So the median is 1.6 times its limit, p99 1.8 times, and the nodes' cores 6 times. The median is 1.95 ms above the floor's, where the aim was 1.5 and the first run had 2.1.
@@ -47,7 +47,7 @@ A packet from a proxy carried 17 checks, against 15. [Sending each batch to one 
 ## Why checks failed
 
 - **Through proxies,** all were refusals at four generators, each of which lost 36 to 60% to its host in some minute. The other sixteen failed none. So [a proxy that is stopped again and again](bugs/starved-proxy-refuses.md) still refuses.
-- **Directly,** seven nodes refused nearly all of them. The four that we looked at lost 33 to 64% to their hosts. **[Sending clients away](bugs/starved-node-keeps-its-clients.md) did not save them**, though it did on one machine. Two or three nodes of a region were starved at once, and a node acts only if most peers have room, which may be why. We did not test that.
+- **Directly,** seven nodes refused nearly all of them. The four that we looked at lost 33 to 64% to their hosts. **[Sending clients away](bugs/starved-node-keeps-its-clients.md) did not save them**, though it did on one machine. Their logs show that they did send them away. A node takes its clients back every 2 s, and two or three nodes of a region were starved at once. We did not test which of those matters.
 
 ## Faults
 
