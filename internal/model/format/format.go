@@ -79,11 +79,14 @@ const (
 	//   - the order of a lookup that may hurry, in its cursors.
 	//   - the stream on which a node copies another's saved skeleton, and the call by which cells take turns to read one.
 	Level6
+	// Level7 is that of the eighth. docs/internals/architecture.md has the same list. It adds:
+	//   - a version of the log's entries at which a voter of the seventh release stops.
+	Level7
 
 	// Oldest is the lowest level at which this program serves.
 	Oldest = Level5
 	// Newest is the highest level that this program reads.
-	Newest = Level6
+	Newest = Level7
 )
 
 // Limit gives the highest level that a process says it reads. Only tests, to hold a cluster at an old level, set one.
