@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -36,19 +39,11 @@ func newChaosCommand() *cobra.Command {
 				}
 			}
 			config.Progress = cmd.ErrOrStderr()
-			report, err := chaos.Run(cmd.Context(), config)
-			if report != nil {
-				report.Print(cmd.OutOrStdout())
-				err = errors.Join(err, saveChaosReport(report, jsonFile))
-				if len(report.Broken()) > 0 {
-					err = errors.Join(err, fmt.Errorf("seed %d broke a promise; the processes' logs are in %s", config.Seed, config.Dir))
-				}
-			}
-			if err == nil {
-				fmt.Fprintln(cmd.OutOrStdout(), "No promise was broken.")
-			}
-			if temporary && (report == nil || len(report.Broken()) == 0) {
-				err = errors.Join(err, os.RemoveAll(config.Dir))
+			err = runChaos(cmd.Context(), config, jsonFile, cmd.OutOrStdout())
+			if temporary && err == nil {
+				return os.RemoveAll(config.Dir)
+			} else if temporary {
+				_ = os.Remove(config.Dir) // It goes only if the run left nothing to read.
 			}
 			return err
 		},
@@ -57,7 +52,7 @@ func newChaosCommand() *cobra.Command {
 	flags.Uint64Var(&config.Seed, "seed", 1, "decides the data, the traffic and the faults")
 	flags.DurationVar(&config.Length, "for", 10*time.Minute, "how long the load lasts")
 	flags.StringSliceVar(&config.Faults, "fault", nil, "draw only from these faults (default all)")
-	flags.StringVar(&config.Dir, "dir", "", "new `DIR` for the data and the logs (default a temporary one, kept if a promise is broken)")
+	flags.StringVar(&config.Dir, "dir", "", "new `DIR` for the data and the logs (default a temporary one, kept if the run fails)")
 	flags.IntVar(&config.Regions, "regions", 5, "regions, from 3 to 5")
 	flags.IntVar(&config.Nodes, "nodes", 3, "nodes in each region")
 	flags.IntVar(&config.Cells, "cells", 2, "whole copies in each region")
@@ -69,6 +64,27 @@ func newChaosCommand() *cobra.Command {
 	flags.BoolVar(&config.Proxied, "proxied", false, "send single checks through a proxy in each region")
 	flags.StringVar(&jsonFile, "json", "", "also write the report, with every episode, to this `FILE`")
 	return cmd
+}
+
+// runChaos leaves the report of a run that fails, for any reason, beside the processes' logs.
+func runChaos(ctx context.Context, config chaos.Config, jsonFile string, out io.Writer) error {
+	report, err := chaos.Run(ctx, config)
+	if report != nil {
+		report.Print(out)
+		err = errors.Join(err, saveChaosReport(report, jsonFile))
+		if len(report.Broken()) > 0 {
+			err = errors.Join(err, fmt.Errorf("seed %d broke a promise", config.Seed))
+		}
+		if err != nil {
+			err = errors.Join(err, saveChaosReport(report, filepath.Join(config.Dir, "report.json")))
+		}
+	}
+	if err == nil {
+		fmt.Fprintln(out, "No promise was broken.")
+	} else if logs, _ := filepath.Glob(filepath.Join(config.Dir, "*.log")); len(logs) > 0 {
+		err = errors.Join(err, fmt.Errorf("the logs and any report are in %s", config.Dir))
+	}
+	return err
 }
 
 func saveChaosReport(report *chaos.Report, path string) error {

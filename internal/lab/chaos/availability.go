@@ -3,10 +3,12 @@ package chaos
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/lab/bench/history"
+	"quillhouse.example/pemba/internal/lab/chaos/nemesis"
 	"quillhouse.example/pemba/internal/lab/chaos/witness"
 )
 
@@ -35,14 +37,40 @@ func (r *Report) judgeAvailability() {
 			e.Broken = append(e.Broken, fmt.Sprintf("writes paused for %s (%s)", seconds(e.WritePause), cmp.Or(e.Slowness, fmt.Sprint(e.Victims))))
 		}
 	}
-	for _, refusal := range r.refusals {
-		if slices.ContainsFunc(r.Episodes, func(e Episode) bool { return e.excuses(refusal) }) {
-			continue
-		}
-		if r.Unexcused++; r.Unexcused <= maxRefusalsShown {
-			r.UnexcusedExamples = append(r.UnexcusedExamples, refusal.String())
+	r.Unexcused = r.unexcused(r.refusals)
+}
+
+func (r *Report) unexcused(refusals []witness.Refusal) (found []string) {
+	for _, refusal := range refusals {
+		if !slices.ContainsFunc(r.Episodes, func(e Episode) bool { return e.excuses(refusal) }) {
+			found = append(found, refusal.String())
 		}
 	}
+	return found
+}
+
+// announceRefusals returns what prints, after each episode, the new refusals that no fault excuses.
+// It leaves a call that ended after the episode for the next time, since the next may excuse it.
+func announceRefusals(refusals func() []witness.Refusal, out io.Writer) func([]nemesis.Episode) {
+	judged := 0
+	return func(episodes []nemesis.Episode) {
+		fresh, end := refusals()[judged:], episodes[len(episodes)-1].Converged
+		if i := slices.IndexFunc(fresh, func(r witness.Refusal) bool { return r.Done > end }); i >= 0 {
+			fresh = fresh[:i]
+		}
+		judged += len(fresh)
+		for _, line := range describeRefusals(newReport(0, episodes).unexcused(fresh)) {
+			fmt.Fprintln(out, "        BROKEN:", line)
+		}
+	}
+}
+
+func describeRefusals(unexcused []string) []string {
+	if len(unexcused) == 0 {
+		return nil
+	}
+	count := fmt.Sprintf("no fault excuses %d refusals", len(unexcused))
+	return append([]string{count}, unexcused[:min(len(unexcused), maxRefusalsShown)]...)
 }
 
 // excuses reports whether the fault may have cost a call. Outside the regions that it struck, it may cost only

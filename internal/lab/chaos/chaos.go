@@ -134,9 +134,13 @@ func Run(ctx context.Context, c Config) (_ *Report, err error) {
 	}
 	defer retrier.Close()
 	trial.Witness.Further = &witness.Further{Client: retrier, AssumingKey: assumingKey}
-	faults, err := nemesis.Open(ctx, nemesis.Config{
+	schedule := nemesis.Config{
 		Cluster: cluster, Target: trial.Target, Writer: trial.Witness, Dir: c.Dir, Seed: c.Seed, Faults: c.Faults, Progress: c.Progress,
-	})
+	}
+	if !c.SafetyOnly {
+		schedule.Played = announceRefusals(trial.Witness.Refusals, c.Progress)
+	}
+	faults, err := nemesis.Open(ctx, schedule)
 	if err != nil {
 		return nil, err
 	}

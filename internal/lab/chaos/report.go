@@ -27,9 +27,9 @@ type Report struct {
 	Witness  *witness.Result `json:"witness"`
 	// WrongErrors counts the benchmark's calls that failed in a way that no fault excuses.
 	WrongErrors map[string]uint64 `json:"wrong_errors,omitempty"`
-	// Unexcused counts the refusals that the promises do not allow. The benchmark's count once for each region and second.
-	Unexcused         int      `json:"unexcused,omitempty"`
-	UnexcusedExamples []string `json:"unexcused_examples,omitempty"`
+	// Unexcused lists the refusals that the promises do not allow. The benchmark's count once for
+	// each region and second.
+	Unexcused []string `json:"unexcused,omitempty"`
 
 	refusals []witness.Refusal
 }
@@ -119,9 +119,7 @@ func (r *Report) Broken() (all []string) {
 	for _, kind := range slices.Sorted(maps.Keys(r.WrongErrors)) {
 		all = append(all, fmt.Sprintf("%s: %d %s", witness.WrongError, r.WrongErrors[kind], kind))
 	}
-	if r.Unexcused > 0 {
-		all = append(append(all, fmt.Sprintf("no fault excuses %d refusals", r.Unexcused)), r.UnexcusedExamples...)
-	}
+	all = append(all, describeRefusals(r.Unexcused)...)
 	if r.Bench != nil && len(r.Bench.Violations) > 0 {
 		all = append(append(all, fmt.Sprint("the benchmark's verifier found ", r.Bench.Violations)), r.Bench.Examples...)
 	}

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,5 +60,32 @@ func TestAFaultExcusesOnlyWhatThePromisesAllow(t *testing.T) {
 		if r.judgeAvailability(); len(r.Broken()) == 0 != c.excused {
 			t.Errorf("%s: found %q", name, r.Broken())
 		}
+	}
+}
+
+func TestARefusalIsAnnouncedOnceNoLaterFaultCanExcuseIt(t *testing.T) {
+	const s = time.Second
+	refusals := []witness.Refusal{
+		{What: "early", Region: "spared", Sent: 11 * s, Done: 12 * s},
+		{What: "struck next", Region: "spared", Sent: 20 * s, Done: 23 * s},
+	}
+	episodes := []nemesis.Episode{
+		{Spared: []string{"spared"}, Struck: 10 * s, Converged: 21 * s},
+		{Struck: 22 * s, Converged: 30 * s},
+	}
+	var out strings.Builder
+	played := announceRefusals(func() []witness.Refusal { return refusals }, &out)
+	played(episodes[:1])
+	played(episodes)
+	want := "        BROKEN: no fault excuses 1 refusals\n        BROKEN: from 11.00s to 12.00s, early\n"
+	if out.String() != want {
+		t.Errorf("got %q", out.String())
+	}
+}
+
+func TestTheReportKeepsEveryUnexcusedRefusal(t *testing.T) {
+	r := Report{refusals: make([]witness.Refusal, 3*maxRefusalsShown)}
+	if r.judgeAvailability(); len(r.Unexcused) != len(r.refusals) || len(r.Broken()) != 1+maxRefusalsShown {
+		t.Errorf("it keeps %d, and prints %d lines", len(r.Unexcused), len(r.Broken()))
 	}
 }

@@ -42,6 +42,8 @@ type Config struct {
 	Faults []string
 	// Progress gets a line for each episode.
 	Progress io.Writer
+	// Played, if it is set, is shown the episodes so far as each one ends.
+	Played func([]Episode)
 }
 
 // Writer makes the changes that some faults need. It is the caller's, who must be able to account for the log.
@@ -140,13 +142,16 @@ func (n *Nemesis) Run(ctx context.Context, origin time.Time, length time.Duratio
 	if !n.converge(ctx) || len(n.episode.Broken) > 0 {
 		return nil, errors.Join(n.err, fmt.Errorf("the cluster was unsound before any fault: %v", n.episode.Broken))
 	}
+	fmt.Fprintln(n.Progress, "times count from", origin.Format(time.RFC3339Nano))
 	var deck []int
 	for converged := true; converged && (len(episodes) < max(1, len(n.Faults)) || n.now() < length); deck = deck[1:] {
 		if len(deck) == 0 {
 			deck = n.random.Perm(len(n.faults))
 		}
 		converged = n.play(ctx, n.faults[deck[0]])
-		episodes = append(episodes, *n.episode)
+		if episodes = append(episodes, *n.episode); n.Played != nil {
+			n.Played(episodes)
+		}
 	}
 	return episodes, n.err
 }

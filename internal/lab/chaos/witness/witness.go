@@ -236,8 +236,12 @@ var plainCalls = slices.Concat(usualReads, furtherReads, []string{leaseCall, str
 
 const leaseCall, strangersCall = "lease check", "check of strangers"
 
-// Refusals may be called once every call has ended.
-func (w *Witness) Refusals() []Refusal { return w.refusals }
+// Refusals returns those so far, in the order of their ends. Later ones are only ever added.
+func (w *Witness) Refusals() []Refusal {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Clip(w.refusals)
+}
 
 // Excusable reports whether a fault may make a valid call end with the code.
 func Excusable(code codes.Code) bool {
