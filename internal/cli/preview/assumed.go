@@ -208,3 +208,12 @@ func (r *reach) compareAssumer(q reference.Query, e *Effect) error {
 	}
 	return nil
 }
+
+func arrowsOf(r *schema.Relation) (arrows []*schema.Expr) {
+	r.Expr.Walk(func(e *schema.Expr) {
+		if e.Op == schema.OpArrow || e.Op == schema.OpArrowAll {
+			arrows = append(arrows, e)
+		}
+	})
+	return arrows
+}

@@ -1,8 +1,8 @@
 // Package preview works out what a change of schema would do to a running cluster's answers.
 //
 // It reads one snapshot through the ordinary API, and has the reference evaluator answer under both schemas. A
-// permission that no changed part of the schema leads to is known to be the same, and is not evaluated. The data can
-// only show that an answer would change. That none would is shown from the schemas, in alike.go.
+// permission that both define alike is known to be the same (see alike.go), and is not evaluated. The data can only
+// show that an answer would change.
 package preview
 
 import (
@@ -75,7 +75,7 @@ func planChange(ctx context.Context, conn grpc.ClientConnInterface, limits Limit
 		isUnalike := unalike(old, next)
 		r.Redefined = dependents(old, next, func(m schema.Member) bool { return isUnalike[m] })
 		if r.Blockers, err = findBlockers(ctx, data, strands); err == nil {
-			r.Effects, err = compareAll(ctx, data, affected(old, next, r.Blockers), limits)
+			r.Effects, err = compareAll(ctx, data, affected(old, next, isUnalike, r.Blockers), limits)
 		}
 	}
 	return r, err
@@ -184,37 +184,23 @@ func onlyIn(s, other *schema.Schema) []schema.Member {
 	return slices.DeleteFunc(append(names, membersOf(s)...), func(m schema.Member) bool { return other.CheckName(m.Type, m.Name) == nil })
 }
 
-func arrowsOf(r *schema.Relation) (arrows []*schema.Expr) {
-	r.Expr.Walk(func(e *schema.Expr) {
-		if e.Op == schema.OpArrow || e.Op == schema.OpArrowAll {
-			arrows = append(arrows, e)
-		}
+// affected returns the members of both schemas whose answers the data may show to change.
+func affected(old, next *schema.Schema, isUnalike map[schema.Member]bool, blockers []Blocker) []schema.Member {
+	return dependents(old, next, func(m schema.Member) bool {
+		losesRows := func(b Blocker) bool { return b.Filter.ResourceType == m.Type && b.Filter.Relation == m.Name }
+		return isUnalike[m] || slices.ContainsFunc(blockers, losesRows)
 	})
-	return arrows
-}
-
-// affected returns the members of both schemas that depend, in either, on something that differs.
-func affected(old, next *schema.Schema, blockers []Blocker) []schema.Member {
-	var differs func(schema.Member) bool
-	differs = func(m schema.Member) bool {
-		before, after := old.Member(m), next.Member(m)
-		switch {
-		case before == nil || after == nil, (before.Expr == nil) != (after.Expr == nil):
-			return true
-		case before.Expr != nil:
-			return !before.Expr.Equal(after.Expr) || slices.ContainsFunc(arrowsOf(before), func(arrow *schema.Expr) bool {
-				return differs(schema.Member{Type: m.Type, Name: arrow.Name})
-			})
-		}
-		losesRows := slices.ContainsFunc(blockers, func(b Blocker) bool { return b.Filter.ResourceType == m.Type && b.Filter.Relation == m.Name })
-		return losesRows || changesCaveat(old, next, before)
-	}
-	return dependents(old, next, differs)
 }
 
 // dependents returns the members of both schemas that are, or in either depend on, one that is chosen.
 func dependents(old, next *schema.Schema, isChosen func(schema.Member) bool) []schema.Member {
+	// Sources leaves out the relations that arrows follow.
+	isOrFollowsChosen := func(m schema.Member) bool {
+		return isChosen(m) || old.Member(m) != nil && slices.ContainsFunc(arrowsOf(old.Member(m)), func(arrow *schema.Expr) bool {
+			return isChosen(schema.Member{Type: m.Type, Name: arrow.Name})
+		})
+	}
 	return slices.DeleteFunc(membersOf(next), func(m schema.Member) bool {
-		return old.Member(m) == nil || !slices.ContainsFunc(slices.Concat(old.Sources(m), next.Sources(m)), isChosen)
+		return old.Member(m) == nil || !slices.ContainsFunc(slices.Concat(old.Sources(m), next.Sources(m)), isOrFollowsChosen)
 	})
 }

@@ -37,6 +37,9 @@ definition doc {
 	permission audit = banned
 }`
 
+// sameButUnproved changes no answer of these tests, which only their data can show.
+const sameButUnproved = "viewer + parent->view + (viewer & parent->view)"
+
 func TestAReportSaysWhatWouldChangeAndHowSurely(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Nodes: 2}, func(t *testing.T, cluster *testcluster.Cluster) {
 		c := cluster.StartProxy("proxy", cluster.Nodes[0], "").Client(testcluster.Key)
@@ -60,8 +63,9 @@ func TestAReportSaysWhatWouldChangeAndHowSurely(t *testing.T) {
     user:bob on 1, such as doc:a
 Answers`)
 		expect("banned\n}", "banned // A comment.\n}", 1, preview.NoChange, ":\nNo answer")
-		expect("viewer + parent->view", "parent->view + viewer", 4, preview.NoChange, "doc#view, on all 4 objects, is the same.\nNo answer")
-		expect("viewer + parent->view", "parent->view + viewer", 3, preview.Unproved, "doc#view, on a sample of 3 objects, is the same.")
+		expect("viewer + parent->view", "parent->view + viewer", 3, preview.NoChange, ":\nNo answer")
+		expect("viewer + parent->view", sameButUnproved, 4, preview.Unproved, "doc#view, on all 4 objects, is the same.")
+		expect("viewer + parent->view", sameButUnproved, 3, preview.Unproved, "doc#view, on a sample of 3 objects, is the same.")
 		expect("floor == 3", "floor == 4", 0, preview.Changes, "user:otto on 1, such as doc:c")
 		expect("edit = nil", "edit = self", 0, preview.Changes, "These gain it: 1 subject, on 1 object.\n    user:(any other) on 1")
 		expect("permission audit", "permission review", 0, preview.Changes, "doc#review is new.\ndoc#audit is removed")
@@ -253,12 +257,12 @@ definition doc {
 		}{
 			{" - banned", "", preview.Changes, "may gain it, such as:\n    service:* on doc:a, if assumed in [group:eng#member group:temps#member]\nAnswers"},
 			{"viewer - banned", "reader - banned", preview.Unproved, "doc#view, on all 2 objects, is the same.\ndoc#view means something else"},
-			{"team->admin", "team->admin + team->admin", preview.NoChange, "doc#manage, on all 2 objects, is the same.\nNo answer"},
+			{"team->admin", "team->admin + team->admin", preview.NoChange, ":\nNo answer"},
 			{"viewer - banned", "seer - banned\n permission seer = viewer + guest\n relation guest: user", preview.NoChange, "doc#guest is new."},
 			{"viewer - banned", "seer - banned\n permission seer = viewer + seer", preview.Unproved, "doc#view means something else"},
 			{"viewer - banned", "viewer - (banned - (banned - banned))", preview.Unproved, "doc#view means something else"},
 			{"viewer - banned", "viewer + (viewer & reader) - banned", preview.Unproved, "doc#view means something else"},
-			{"viewer - banned", "(viewer - nil) - (banned + nil)", preview.NoChange, "is the same"},
+			{"viewer - banned", "(viewer - nil) - (banned + nil)", preview.NoChange, ":\nNo answer"},
 			{"admin: user", "admin: user | service", preview.NoChange, "group#admin now takes service, so calls that assume that would no longer fail."},
 			{">= 3", ">= 1", preview.Changes, "doc#manage, on all 2 objects, changes.\n  These gain it: 1 subject, on 1 object.\n    user:ana"},
 			{"definition robot {}", "", preview.Changes, "robot is removed"},
@@ -281,7 +285,7 @@ func (c slowConn) NewStream(ctx context.Context, d *grpc.StreamDesc, method stri
 	return c.ClientConnInterface.NewStream(ctx, d, method, options...)
 }
 
-// shareWithTeams gives each of some documents many teams, and returns a schema that means the same as the one that it writes.
+// shareWithTeams gives each of some documents many teams, and returns another schema that gives the same answers.
 func shareWithTeams(c *testcluster.Client, docs, teams int) *schema.Schema {
 	c.MustWriteSchema(documents)
 	var rows []string
@@ -289,7 +293,7 @@ func shareWithTeams(c *testcluster.Client, docs, teams int) *schema.Schema {
 		rows = append(rows, fmt.Sprintf("doc:%d#viewer@team:%d#member", i/teams, i))
 	}
 	c.MustWrite(testcluster.Touch(rows...))
-	return must.Get(schema.Compile(strings.Replace(documents, "viewer + parent->view", "parent->view + viewer", 1)))
+	return must.Get(schema.Compile(strings.Replace(documents, "viewer + parent->view", sameButUnproved, 1)))
 }
 
 func TestAPlanKeepsToItsTimeInsideOneObject(t *testing.T) {
@@ -298,7 +302,7 @@ func TestAPlanKeepsToItsTimeInsideOneObject(t *testing.T) {
 		c := cluster.Nodes[0].Client()
 		next, began := shareWithTeams(c, 1, 30), time.Now()
 		report := must.Get(preview.Plan(t.Context(), slowConn{c.Conn}, next, preview.Limits{Time: limit}))
-		if took := time.Since(began); took > limit+time.Second/10 || report.Verdict() != preview.Unproved {
+		if took := time.Since(began); took > limit+time.Second/10 || report.Verdict() != preview.Unproved || !report.Effects[0].Sampled {
 			t.Errorf("after %v: %v", took, report.Verdict())
 		}
 	})
@@ -311,8 +315,21 @@ func TestAPlanWaitsOutAQuota(t *testing.T) {
 	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
 		node := cluster.Nodes[0]
 		next, limited := shareWithTeams(node.Client(), 100, 1), testcluster.Connect(t, node.API, "limited", grpc.WithContextDialer(node.Dial))
-		if report, err := preview.Plan(t.Context(), limited.Conn, next, preview.Limits{}); err != nil || report.Verdict() != preview.NoChange {
-			t.Errorf("the plan gave %+v and %v", report, err)
+		report, out := must.Get(preview.Plan(t.Context(), limited.Conn, next, preview.Limits{})), new(strings.Builder)
+		if report.Print(out); !strings.Contains(out.String(), "doc#view, on all 100 objects, is the same.") {
+			t.Errorf("the plan gave:\n%s", out)
+		}
+	})
+}
+
+func TestAReorderingChangesNoConditionalAnswer(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(documents)
+		c.MustWrite(testcluster.Touch("doc:a#viewer@user:otto[office]"))
+		reordered := must.Get(schema.Compile(strings.Replace(documents, "viewer + parent->view", "parent->view + viewer", 1)))
+		if verdict := must.Get(preview.Plan(t.Context(), c.Conn, reordered, preview.Limits{})).Verdict(); verdict != preview.NoChange {
+			t.Errorf("a reordering gave %q", verdict)
 		}
 	})
 }

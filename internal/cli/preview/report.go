@@ -194,7 +194,7 @@ func (r *Report) Verdict() Verdict {
 		return Blocked
 	case len(r.Removed)+len(r.Unassumable) > 0 || slices.ContainsFunc(r.Effects, (*Effect).changes):
 		return Changes
-	case len(r.Redefined) > 0 || slices.ContainsFunc(r.Effects, func(e *Effect) bool { return e.Sampled || e.Intricate }):
+	case len(r.Redefined) > 0:
 		return Unproved
 	}
 	return NoChange
