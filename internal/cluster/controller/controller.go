@@ -65,6 +65,8 @@ type Config struct {
 	Version string
 	// Load returns how busy the node is, for Status.
 	Load func() meter.Load
+	// NoteBackup makes Load report that a continuous backup is so far behind.
+	NoteBackup func(behind time.Duration)
 	// Cold returns the slots that it has on disk and has yet to read into memory.
 	Cold func() ident.SlotSet
 	// KeyErrors says what is wrong with its key file, if anything, for Status.
@@ -91,6 +93,7 @@ type Controller struct {
 	tail    tail
 
 	complaints complaints
+	backup     backupTracker
 
 	mu sync.Mutex // guards deferredAt and remote
 	// deferredAt is when a controller ahead of this one last surveyed this node.
@@ -184,10 +187,11 @@ func (s *Controller) surveyAndDecide(ctx context.Context) error {
 		return nil
 	}
 	s.mu.Lock()
-	advice := &advice{From: routes.Self.Name, Retention: s.retention.Merge(s.remote)}
+	advice := &advice{From: routes.Self.Name, Retention: s.retention.Merge(s.remote), Backup: s.backup.latest()}
 	s.mu.Unlock()
 	survey := s.survey(ctx, routes, routes.Self.Region, advice)
 	s.retention = survey.retention()
+	s.inheritBackup(routes.Placement)
 
 	var next *placement.Placement
 	var err error

@@ -32,6 +32,8 @@ const (
 type advice struct {
 	From      string
 	Retention replica.Retention
+	// Backup is passed on, since any node may be the next controller.
+	Backup backupReport
 }
 
 // report is one node's state.
@@ -70,6 +72,7 @@ func (s *Controller) report(_ context.Context, advice *advice) (*report, error) 
 	routes := s.replica.Routes()
 	if advice != nil {
 		s.replica.Retain(advice.Retention)
+		s.backup.hear(advice.Backup)
 		if rank := rankOf(routes, advice.From); rank >= 0 && rank < rankOf(routes, routes.Self.Name) {
 			s.mu.Lock()
 			s.deferredAt = time.Now()
@@ -102,6 +105,7 @@ func (s *Controller) ask(ctx context.Context, m *placement.Member, a *advice) (*
 		return nil, mesh.Stranger(err)
 	}
 	r.heardAt = time.Now()
+	s.backup.hear(backupReport{r.Name, r.Load.BackupAge()})
 	return r, nil
 }
 

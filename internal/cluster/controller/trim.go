@@ -37,6 +37,7 @@ func (s *Controller) tendLog(ctx context.Context) {
 	for _, region := range status.Regions {
 		if region.Name != routes.Self.Region {
 			remote = remote.Merge(replica.Retention{Pinned: region.Retention.Pinned})
+			s.backup.hearOf(region.Nodes)
 		}
 	}
 	s.mu.Lock()

@@ -21,6 +21,10 @@ func diagnoseBackup(r *Report) []string {
 	if ages := r.backupAges(); len(ages) == 0 || slices.Min(ages) < lateBackupAge {
 		return nil
 	}
+	var knowing []Node
+	for _, region := range r.Regions {
+		knowing = append(knowing, slices.DeleteFunc(slices.Clone(region.Nodes), func(n Node) bool { return n.BackupAge() == 0 })...)
+	}
 	return []string{"The continuous backup is over 3 minutes behind, so a restore would lose every later write. See whether `pemba backup --follow` runs, and what it logs. " +
-		"If you have ended it for good, restart the nodes that it called. Within a day, first delete the file " + meter.BackupFile + " in their directories."}
+		"If you have ended it for good, restart the nodes that know of it: " + listNodes(knowing) + ". Within a day, first delete the file " + meter.BackupFile + " in their directories."}
 }

@@ -136,9 +136,9 @@ func diagnose(r *Report) []string {
 	if !r.farFromLog() || q.answers() {
 		problems = append(problems, diagnoseLog(r)...)
 	}
-	if isOutage := q.answers() && !q.works() && !r.logMoves; r.farFromLog() && isOutage {
+	if isOutage := q.answers() && !q.works() && !r.logMoves; r.hasSlowLinks() && isOutage {
 		problems = append(problems, r.describeDistance())
-	} else if r.farFromLog() {
+	} else if r.hasSlowLinks() {
 		problems = slices.Insert(problems, 0, r.describeDistance())
 	}
 	problems = append(problems, slices.Concat(diagnoseStrangers(r), diagnoseSchema(r.schema), diagnoseKeys(r))...)
@@ -182,7 +182,7 @@ func diagnose(r *Report) []string {
 func diagnoseSilentRegions(r *Report, silent []Region) (problems []string) {
 	var names []string
 	for _, region := range silent {
-		finding, v := ": the region is down or cut off. Send its clients to another.", region.Voter
+		finding, v := ": the region is down, cut off or slow to reach. Send its clients to another, unless its nodes serve when you ask them.", region.Voter
 		switch {
 		case v != nil && v.Reachable:
 			finding = ", but its voter does. They are down, or slow to reach. Ask one of them, and if it does not serve, send its clients to another region."
@@ -199,7 +199,8 @@ func diagnoseSilentRegions(r *Report, silent []Region) (problems []string) {
 }
 
 func diagnoseLog(r *Report) []string {
-	q, problems := r.quorum(), diagnoseSlowVoters(r)
+	q := r.quorum()
+	problems := slices.Concat(diagnoseLinks(q), diagnoseSlowVoters(r))
 	var idle groups
 	for _, v := range r.voters() {
 		if v.changeObstacle != "" {
@@ -251,7 +252,9 @@ func diagnoseLog(r *Report) []string {
 		summary = "The log has no leader. Writes wait for the election, which takes a second or two. Checks go on meanwhile."
 	case !q.works():
 		summary = fmt.Sprintf("%s, and the log needs %d. Unless %s is the one cut off, "+
-			"writes fail and every node refuses checks. %s", working(q.serving(), len(q)), q.majority(), r.SeenFrom, q.remedy())
+			"writes fail and every node refuses checks. %s", q.describeShortfall(), q.majority(), r.SeenFrom, q.remedy())
+	case slices.ContainsFunc(q, q.isBeyondBadLink): // The others count on it.
+		return problems
 	case q.serving() == q.majority() && q.demoted() != "":
 		summary = fmt.Sprintf("Only %d voters of %d work: losing one more stops writes and checks until it is back.", q.serving(), len(q)+1)
 	case q.serving() == q.majority() && q.serving() < len(q):
@@ -262,11 +265,13 @@ func diagnoseLog(r *Report) []string {
 	return slices.Insert(problems, 0, summary)
 }
 
-func working(voters, of int) string {
-	if voters == 1 {
-		return fmt.Sprintf("1 voter of %d works", of)
+// describeShortfall counts the voters that work. While too few answer to elect a leader, lacking one is no fault of theirs.
+func (q quorum) describeShortfall() string {
+	working := len(q.names(func(v *Voter) bool { return v.Works() || (v.leaderless && !q.answers()) }))
+	if working == 1 {
+		return fmt.Sprintf("1 voter of %d works", len(q))
 	}
-	return fmt.Sprintf("%d voters of %d work", voters, of)
+	return fmt.Sprintf("%d voters of %d work", working, len(q))
 }
 
 // diagnoseSchema names the bans that match nothing. WriteSchema refuses them, but an old or a restored schema may have some.

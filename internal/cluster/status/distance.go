@@ -28,8 +28,7 @@ func (r *Report) markUnknown() {
 		if !r.farFromLog() && !r.isSlowToReach(region) {
 			continue
 		}
-		v := region.Voter
-		near := (v != nil && v.prompt) || slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable && n.Name != r.SeenFrom })
+		v, near := region.Voter, r.isNear(region)
 		if v != nil && !v.Reachable && (r.majorityAfter == 0 || !r.farFromLog()) {
 			v.Condition = unknown
 		}
@@ -39,6 +38,17 @@ func (r *Report) markUnknown() {
 			}
 		}
 	}
+}
+
+// isNear reports whether some other process of a region answered the asking node promptly.
+func (r *Report) isNear(region Region) bool {
+	return (region.Voter != nil && region.Voter.prompt) ||
+		slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Reachable && n.Name != r.SeenFrom })
+}
+
+// hasSlowLinks reports whether the node that asks is far from the log, and no voter's own links explain that.
+func (r *Report) hasSlowLinks() bool {
+	return r.farFromLog() && !slices.ContainsFunc(r.quorum(), func(v *Voter) bool { return v.isFar })
 }
 
 // isSlowToReach reports whether a region's voter did not answer in time, although other voters hear from it.
@@ -55,11 +65,13 @@ func (r *Report) hearersOf(v *Voter) []string {
 // diagnoseSlowRegions names those whose nodes are unknown for their own slow links.
 func diagnoseSlowRegions(r *Report) (problems []string) {
 	for _, region := range r.Regions {
-		if r.farFromLog() || !slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Condition == unknown }) {
+		if r.hasSlowLinks() || region.Voter == nil || !slices.ContainsFunc(region.Nodes, func(n Node) bool { return n.Condition == unknown }) {
 			continue
 		}
 		cause := "and its voter answers the others late, so the region is slow to reach"
-		if r.quorum().weaknessOf(region.Voter) != fitness.SlowTrips {
+		if r.quorum().weaknessOf(region.Voter) != fitness.SlowTrips && r.farFromLog() {
+			cause = "and neither did a voter there, so the region is down or slow to reach"
+		} else if r.quorum().weaknessOf(region.Voter) != fitness.SlowTrips {
 			cause = fmt.Sprintf("but its voter answers %s, so the link between %s and %s is slow or cut", list(r.hearersOf(region.Voter)), r.region, region.Name)
 		}
 		problems = append(problems, fmt.Sprintf("No node of %s answered %s within %v, %s. It may still serve, and its lag is unknown. To find out, ask one of its nodes.",
@@ -68,7 +80,7 @@ func diagnoseSlowRegions(r *Report) (problems []string) {
 	return problems
 }
 
-// describeDistance explains farFromLog.
+// describeDistance explains hasSlowLinks.
 func (r *Report) describeDistance() string {
 	delay := fmt.Sprintf("over %.0f s", majorityTimeout.Seconds())
 	if r.majorityAfter > 0 {

@@ -126,6 +126,7 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 		}
 	}
 	report.Regions = slices.SortedFunc(maps.Values(regions), func(a, b Region) int { return cmp.Compare(a.Name, b.Name) })
+	report.blameFarVoters()
 	report.markUnknown()
 	report.measureLags()
 	report.judgeStops()
@@ -342,7 +343,7 @@ func (v *Voter) describe(s *voter.Status, heardAt time.Time) {
 	v.wrongTime, v.wrongClock, v.awaiting = s.Offset.Problem(), s.ClockError.OfOneClock(), s.Awaiting
 	v.displaced, v.doubtsAddress, v.amongCopies = s.Displaced, s.DoubtsAddress, s.AmongCopies
 	v.leaderless = !s.Recovering && s.Leader == "" && slices.ContainsFunc(s.Peers, func(p voter.Peer) bool { return p.Name == s.Name })
-	v.slowness, v.NoWatermark = slownessOf(s), s.NoWatermark
+	v.slowness, v.links, v.NoWatermark = slownessOf(s), linksOf(s), s.NoWatermark
 	for _, peer := range s.Peers {
 		if peer.Demoted {
 			v.knownDemoted = peer.Name

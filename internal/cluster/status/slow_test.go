@@ -109,7 +109,7 @@ func TestARegionThatServesIsNeverCalledDown(t *testing.T) {
 					}
 				}
 				for range 6 {
-					report(t, cluster.Nodes[1], "!down or cut off")
+					report(t, cluster.Nodes[1], "!region is down")
 				}
 				report(t, cluster.Nodes[1], c.want)
 			})

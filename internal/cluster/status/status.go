@@ -144,6 +144,9 @@ type Voter struct {
 	starting  bool
 	testimony recovery.Report
 	slowness  slowness
+	links     map[string]link
+	// isFar says that it answered late for its own slow links.
+	isFar bool
 	// awaiting says that it waits for a voter that is no member.
 	awaiting bool
 	// doubtsAddress says that it waits because a voter is at an unexpected address.

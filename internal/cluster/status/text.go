@@ -82,7 +82,7 @@ func (r *Report) backupAges() (ages []time.Duration) {
 	for _, region := range r.Regions {
 		for _, n := range region.Nodes {
 			if n.BackupAgeSeconds > 0 {
-				ages = append(ages, time.Duration(n.BackupAgeSeconds*float64(time.Second)))
+				ages = append(ages, n.BackupAge())
 			}
 		}
 	}

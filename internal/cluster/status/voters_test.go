@@ -47,7 +47,7 @@ func TestRemovedVotersAreNotCountedInAnOutage(t *testing.T) {
 		voters[1].Crash()
 		voters[2].Crash()
 		time.Sleep(10 * time.Second)
-		report(t, cluster.Nodes[0], "0 voters of 3 work")
+		report(t, cluster.Nodes[0], "1 voter of 3 works")
 		voters[0].Crash()
 		report(t, cluster.Nodes[1], "0 voters of 3 work")
 	})
@@ -67,7 +67,7 @@ func TestAJoinedNodeNamesTheDeadVoters(t *testing.T) {
 					v.Crash()
 				}
 				time.Sleep(10 * time.Second)
-				r := report(t, cluster.Nodes[4], "0 voters of 5 work", "start or reconnect", "Voter us-east-log does not answer")
+				r := report(t, cluster.Nodes[4], fmt.Sprintf("%d voters of 5 work", 5-dead), "start or reconnect", "Voter us-east-log does not answer")
 				if dead < 5 && len(r.Regions) != 5 {
 					t.Errorf("the voters were not placed in their regions: %+v", r.Regions)
 				}

@@ -19,6 +19,11 @@ type Load struct {
 	BackupAgeSeconds float64 `json:"backup_age_seconds,omitempty"`
 }
 
+// BackupAge is BackupAgeSeconds as a duration.
+func (l Load) BackupAge() time.Duration {
+	return time.Duration(l.BackupAgeSeconds * float64(time.Second))
+}
+
 // Load returns the load between the last two samples, or zero before there are two.
 func (m *Meter) Load() Load {
 	if last := m.load.Load(); last != nil {

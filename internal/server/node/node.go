@@ -177,7 +177,7 @@ func (n *Node) assemble(c Config) error {
 	n.lookout.expiries = c.expiries()
 	n.Controller = controller.New(controller.Config{
 		Replica: n.Replica, Endpoint: endpoint, Log: n.Feed, Self: c.Self, Rejoin: c.Rejoin, Format: c.Format, Load: n.Meter.Load,
-		Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
+		NoteBackup: n.Meter.NoteBackup, Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
 		Complaints: n.complaints, SyncTime: timedFS.SyncTime, Resuming: func() bool { return n.readySeconds.Load() < resumingSeconds },
 		Warnings:  func() []string { return append(n.lookout.warnings(), c.Decisions.Warnings()...) },
 		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,

@@ -37,7 +37,7 @@ export function chart(report) {
     region.name, charts.map((c) => ofKnown(c.combine, region.nodes.map((node) => figure(node, c.field)))),
   ]));
   samples = [...samples.filter((s) => now - s.at < spanMillis), { at: now, regions }];
-  const partial = report.regions.some((region) => region.nodes.some((node) => !node.reachable));
+  const partial = report.regions.filter((region) => region.nodes.some((node) => !node.reachable)).map((region) => region.name);
   const names = [...regions.keys()];
   fill("charts", charts.map((c, i) => draw(c, i, names, now, partial)));
   fill("legend", names.map((name, i) => element("span", `series${i % 6}`, name)));
@@ -58,7 +58,7 @@ function draw({ title, combine }, index, names, now, partial) {
   })));
   const latest = ofKnown(combine, values(samples.at(-1)));
   return element("figure", "",
-    element("figcaption", "", title, element("strong", "", latest == null ? "unknown" : number(latest) + (partial ? " (partial)" : ""))),
+    element("figcaption", "", title, element("strong", "", latest == null ? "unknown" : number(latest) + (partial.length ? `, but unknown in ${partial.join(", ")}` : ""))),
     shape("svg", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": title }, ...grid, ...lines,
       shape("text", { x: left, y: height - 4 }, "2 min ago"),
       shape("text", { x: width, y: height - 4, "text-anchor": "end" }, "now")));

@@ -18,6 +18,11 @@ export function fill(id, children) {
   document.getElementById(id).replaceChildren(...children);
 }
 
+// Returns an element for one of the report's sentences, whose commands stand between backticks.
+export function sentence(tag, className, text) {
+  return element(tag, className, ...text.split(/`([^`]*)`/).map((part, i) => element(i % 2 ? "code" : "span", "", part)));
+}
+
 // Changes only the text that differs, so that a selection elsewhere stays.
 export function update(parent, children) {
   if (parent.children.length !== children.length || children.length === 0) return parent.replaceChildren(...children);

@@ -1,7 +1,7 @@
 // Shows the cluster's report, again and again.
 
 import { breakLines, chart } from "./charts.js";
-import { element, fill, number, update } from "./dom.js";
+import { element, fill, number, sentence, update } from "./dom.js";
 import { request } from "./request.js";
 
 const pauseMillis = 1000;
@@ -39,11 +39,11 @@ function showAge() {
   document.body.className = stale ? "stale" : "";
   if (failure || millis > staleMillis + maxWaitMillis) breakLines();
   if (latest) fill("age", [`Updated ${seconds} s ago.`]);
-  // The list is read aloud whenever it is filled.
+  // The list is read aloud whenever it changes.
   if (`${problems}${warnings}` !== listed && (stale || latest)) {
     listed = `${problems}${warnings}`;
-    const items = [...problems.map((p) => element("li", "bad", p)), ...warnings.map((w) => element("li", "unsure", w))];
-    fill("problems", items.length ? items : [element("li", "good", "Nothing is wrong.")]);
+    const items = [...problems.map((p) => sentence("li", "bad", p)), ...warnings.map((w) => sentence("li", "unsure", w))];
+    update(document.getElementById("problems"), items.length ? items : [sentence("li", "good", "Nothing is wrong.")]);
   }
 }
 
@@ -55,7 +55,8 @@ async function refresh() {
     [latest, latestAt, failure] = [report, Date.now(), ""];
     waitedMillis = Math.min(latestAt - askedAt, maxWaitMillis);
     fill("summary", [`Revision ${number(report.revision)}, led by ${report.leader || "no known voter"}, as seen from ${report.seen_from}.`]);
-    fill("stops", [...(report.stops ?? []), report.layout, report.upgrade].filter(Boolean).map((sentence) => element("p", "", sentence)));
+    const notes = [...(report.stops ?? []), report.layout, report.upgrade].filter(Boolean);
+    update(document.getElementById("stops"), notes.map((note) => sentence("p", "", note)));
     update(document.getElementById("processes"), report.regions.flatMap((region) => rows(region, report.lag_unknown)));
     chart(report);
   } catch (error) {

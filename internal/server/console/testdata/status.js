@@ -48,7 +48,7 @@ for (let i = 0; i < 3; i++) {
 const lines = (figure) => figure.children[1].children.filter((shape) => shape.attributes.points).map((shape) => shape.attributes.class);
 assert.deepEqual(lines(byId.charts.children[0]), ["series0"]);
 assert.match(`${byId.charts.children[3]}`, /^Lag of the last node, msunknown/);
-assert.match(`${byId.charts.children[2]}`, /^Refusals a second0 \(partial\)/);
+assert.match(`${byId.charts.children[2]}`, /^Refusals a second0, but unknown in west/);
 assert.equal(`${byId.processes.children[0].children[6]}`, "");
 await answer();
 assert.deepEqual(lines(byId.charts.children[3]), ["series0", "series0"]);
@@ -64,6 +64,15 @@ assert.match(`${byId.processes}`, /westold.*westnew/);
 
 await answer({ warnings: ["The disk is filling."] });
 assert.equal(`${byId.problems}`, "The disk is filling.");
+
+const advice = { problems: ["Run `pemba promote`."], stops: ["Not safe without `pemba voter override`."] };
+await answer(advice);
+assert.equal(`${byId.problems} ${byId.stops}`, "Run pemba promote. Not safe without pemba voter override.");
+const selectable = () => [byId.problems, byId.stops].map((list) => list.children[0].children[0].children);
+const [problem, stop] = selectable();
+await answer({ ...advice, problems: ["Run `pemba status`."] });
+assert.equal(`${byId.problems}`, "Run pemba status.");
+assert.ok(selectable()[0] === problem && selectable()[1] === stop, "text that has not changed was replaced");
 
 waiting.pop()({ ok: false, status: 401 });
 await new Promise(setImmediate);
