@@ -33,6 +33,8 @@ const (
 	routingKeyVariable = "PEMBA_ROUTING_KEY"
 	// maxReplyBytes has room for the largest schema as JSON, in which a byte may take six.
 	maxReplyBytes = 32 << 20
+	// tlsAdvice is all that can be said of a hang-up, which is how a node with TLS answers plaintext.
+	tlsAdvice = "The node hung up without a word. If it uses TLS, pass --tls, or --tls-ca with its authority"
 )
 
 // clientFlags are the flags of every command that calls a running service.

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"io"
+	"net"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +16,25 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/loading"
 )
+
+func TestACommandWithoutTLSNamesTheFlagsIfItsNodeHangsUp(t *testing.T) {
+	// That is all that a node with TLS does about plaintext.
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			_ = conn.(*net.TCPConn).CloseWrite()
+			_, _ = io.Copy(io.Discard, conn)
+			_ = conn.Close()
+		}
+	}()
+	for _, command := range []string{"status", "schema read"} {
+		var out strings.Builder
+		if Main(strings.Fields(command+" --key secret --endpoint "+listener.Addr().String()), &out, &out); !strings.Contains(out.String(), "If it uses TLS") {
+			t.Errorf("pemba %s said %q", command, &out)
+		}
+	}
+}
 
 func TestACommandLeavesANodeThatFreezes(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Nodes: 2}, func(t *testing.T, cluster *testcluster.Cluster) {

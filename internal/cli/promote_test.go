@@ -46,6 +46,7 @@ func TestARestoreEndsWithTheCommandThatPromotesIt(t *testing.T) {
 	report := expect("restore "+backup+" --plaintext --endpoint "+endpoint, "pemba promote --endpoint "+endpoint+" --plaintext\n")
 	command := strings.TrimPrefix(report[strings.LastIndex(report, "\n")+1:], "  pemba ")
 
+	expect("status --endpoint "+endpoint, "awaits a promotion")
 	expect(command+" --key "+readersKey, "403")
 	expect(command+" --replaces production", "is not a cluster's ID")
 	expect(command+" --replaces=", "--replaces is empty")
@@ -55,7 +56,9 @@ func TestARestoreEndsWithTheCommandThatPromotesIt(t *testing.T) {
 	outcome := expect(command, "The cluster is promoted")
 	expect(command, outcome)
 	expect(command, string(restored.ClusterID()))
-	expect("status --endpoint "+endpoint, "The cluster's ID is "+string(restored.ClusterID()))
+	if report := expect("status --endpoint "+endpoint, "The cluster's ID is "+string(restored.ClusterID())); strings.Contains(report, "awaits") {
+		t.Errorf("after the promotion, status says:\n%s", report)
+	}
 	expect("status --endpoint "+old, "The cluster's ID is "+string(original.ClusterID()))
 }
 

@@ -95,7 +95,11 @@ func explain(err error) string {
 		GRPCStatus() *status.Status
 	}
 	if cause, ok := errors.AsType[refusal](err); ok && cause.Error() == cause.GRPCStatus().String() {
-		return strings.Replace(err.Error(), cause.Error(), cause.GRPCStatus().Message(), 1)
+		text := strings.Replace(err.Error(), cause.Error(), cause.GRPCStatus().Message(), 1)
+		if strings.Contains(text, "error reading server preface") { // gRPC keeps only the text of a connection's error.
+			text += ". " + tlsAdvice
+		}
+		return text
 	}
 	return err.Error()
 }

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -101,6 +103,9 @@ func callConsole(ctx context.Context, client *clientFlags, method, path string, 
 	}
 	request.Header.Set("Authorization", "Bearer "+key)
 	response, err := (&http.Client{Transport: transport, Timeout: statusTimeout}).Do(request)
+	if !client.usesTLS(client.endpoint) && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+		return nil, fmt.Errorf("%w. %s", err, tlsAdvice)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("no node answers at %s (see --endpoint and --tls-ca): %w", client.endpoint, err)
 	}

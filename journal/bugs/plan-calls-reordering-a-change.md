@@ -1,13 +1,14 @@
-# `pemba schema plan` takes a reordered union for a change
+# `pemba schema plan` took a reordered union for a change
 
-State: open.
+State: fixed.
 
 Found by an independent tester (a model), working on the operator's tools and connectors.
 
-**How it showed.** It exits with 3 if a relationship's caveat lacks its context, and with 2 past 100,000 objects. The manual promises 0.
+**How it showed.** It exited with 3 if a relationship's caveat lacked its context, and with 2 past 100,000 objects. The manual promises 0.
 
-**Cause.** A permission is evaluated if its text differs, though its normal form has proved it the same. Two conditional answers then count as a possible change.
+**Cause.** A permission was evaluated if its text differed, though its normal form had proved it the same. Two conditional answers then counted as a possible change.
 
-**What is left to try.** Leaving out what the normal form has proved is one line, and mends both. It was tried and taken out: five cases of three tests use a reordering to reach sampling and the time limit, and need other triggers first.
+**Fix.** Only what the normal form leaves in doubt is evaluated, and the second comparison of the schemas is gone.
+That showed a gap which the second had covered: a permission did not count as redefined when the relation that its arrow follows was. The relation itself did, so no exit status was wrong. Both count now.
 
-**Test.** `TestAReorderingChangesNoConditionalAnswer` is an expected failure.
+**Tests.** `TestAReorderingChangesNoConditionalAnswer`. Tests that used a reordering to reach sampling, the time limit and quotas now use `a + b + (a & b)`, which only the data can show to be the same.

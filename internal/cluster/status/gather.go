@@ -46,6 +46,8 @@ type Config struct {
 	Followed func() []string
 	// ClusterID is as in Report.
 	ClusterID func() succession.ID
+	// AwaitsPromotion is as in succession.Cluster.
+	AwaitsPromotion func() bool
 }
 
 // Gatherer makes reports on request. Requests share only a report that has not begun, since operators act on them.
@@ -133,6 +135,10 @@ func (g *Gatherer) gather(ctx context.Context) *Report {
 	report.Problems, report.Stops, report.Upgrade = diagnose(report), report.describeStops(), report.describeUpgrade()
 	report.Stops = append(report.Stops, describeWatermarks(report)...)
 	report.Warnings = gatherWarnings(report)
+	if !head.Restoring && g.config.AwaitsPromotion() { // It is no problem, since a drill stays so.
+		report.Warnings = append(report.Warnings, "The cluster awaits a promotion, so proxies and Go clients refuse it unless they are pinned to its ID. "+
+			"Run `pemba promote` if it is to replace the cluster that its data came from. Never promote a drill.")
+	}
 	if nodes != nil {
 		report.judgeCopies(nodes)
 	}

@@ -172,6 +172,8 @@ func TestACopyOfTheClusterIsToldTheCommand(t *testing.T) {
 		must.Get(staging.Admin().Move(t.Context()))
 		staging.AwaitSettled()
 		time.Sleep(10 * time.Second)
+		report(t, staging.Nodes[0], "awaits a promotion", "!What is wrong")
+		must.Get(staging.Nodes[0].Node.Promote(t.Context(), nil))
 		report(t, staging.Nodes[0], "Nothing is wrong")
 		report(t, cluster.Nodes[0], "Nothing is wrong")
 	})

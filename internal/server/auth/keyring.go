@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -197,12 +198,18 @@ func (r *Keyring) addIssuerLine(to map[string]*issuerSettings, words []string, u
 	return err
 }
 
+// word is text without spaces, but for a value in double quotes that follows its first =.
+var word = regexp.MustCompile(`[^=\s\v\pZ\x{85}]+="[^"]*"[^\s\v\pZ\x{85}]*|[^\s\v\pZ\x{85}]+`)
+
+// wordsOf splits a key's line, or the end of one.
+func wordsOf(line string) []string { return word.FindAllString(line, -1) }
+
 // addLine adds a line's key. The secret comes last, so that a cut anywhere else leaves no key at all.
 func (r *Keyring) addLine(to *table, settings map[string]*issuerSettings, line string, unended bool) (err error) {
 	if strings.ContainsRune(line, 0) { // What is left of a secret that a crash has zeroed can be guessed.
 		return errors.New("the line has a zero byte, so the file is damaged, or is not in UTF-8")
 	}
-	fields := strings.Fields(line)
+	fields := wordsOf(line)
 	indirect := len(fields) >= 3 && (fields[2] == "sha256" || fields[2] == "oidc")
 	if len(fields) < 3 || indirect != (len(fields) > 3) {
 		return errors.New(`expected "NAME ACCESS SECRET", with no space in the access, such as read-only, read-write or check,lookup:doc. ` +
@@ -224,7 +231,7 @@ func (r *Keyring) addLine(to *table, settings map[string]*issuerSettings, line s
 }
 
 func (r *Keyring) addKey(to *table, settings map[string]*issuerSettings, key *Key) error {
-	switch words := strings.Fields(key.secret); {
+	switch words := wordsOf(key.secret); {
 	case !key.indirect:
 		if err := to.take(sha256.Sum256([]byte(key.secret))); err != nil {
 			return err

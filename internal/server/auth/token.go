@@ -44,8 +44,14 @@ func parseTokenRule(key *Key, words []string) (tokenRule, error) {
 	rule := tokenRule{key, words[0], map[string]string{}}
 	for _, word := range words[1:] {
 		name, value, _ := strings.Cut(word, "=")
+		if quoted, opens := strings.CutPrefix(value, `"`); opens {
+			var closes bool
+			if value, closes = strings.CutSuffix(quoted, `"`); !closes {
+				return rule, errors.New("a value that begins with a double quote must end with one")
+			}
+		}
 		if name == "" || value == "" || rule.claims[name] != "" || strings.Contains(strings.TrimSuffix(value, "*"), "*") {
-			return rule, errors.New("expected CLAIM=VALUE after the issuer, each claim once, with a * only at the end of a value")
+			return rule, errors.New("expected CLAIM=VALUE after the issuer, each claim once, with a * only at the end of a value, and double quotes round one that has spaces")
 		}
 		rule.claims[name] = value
 	}

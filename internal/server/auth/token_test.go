@@ -88,6 +88,20 @@ func TestATokenGetsTheKeyOfItsClaimsOnlyIfItIsSound(t *testing.T) {
 	}
 }
 
+func TestAClaimInQuotesMayHoldSpaces(t *testing.T) {
+	signer := testissuer.NewKey("1")
+	r := keyringWith("ops check oidc "+issuerURL+` aud=pemba groups="Platform  Team" name="Ana L*" note=a"b`+"\n"+`odd check x="y`+"\n", signer)
+	for groups, want := range map[string]string{"Platform  Team": "ops", "Platform Team": "PermissionDenied", "Platform": "PermissionDenied"} {
+		token := signer.Sign(claimsWith(map[string]any{"groups": []string{groups}, "name": "Ana Lima", "note": `a"b`}))
+		if got := nameOrError(r, token); !strings.HasPrefix(got, want) {
+			t.Errorf("a member of %q got %q, want %q", groups, got, want)
+		}
+	}
+	if got := nameOrError(r, `x="y`); got != "odd" {
+		t.Errorf("a secret with a quote got %q", got)
+	}
+}
+
 func TestBadTokensDoNotShutOutAKnownOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		signer := testissuer.NewKey("1")
@@ -117,6 +131,7 @@ func TestALineThatCouldLetInTooManyGivesNoKey(t *testing.T) {
 		"web check sha256 abcd\n", "web check oidc http://issuer.test aud=pemba sub=web\n",
 		start + " aud=pemba sub=web\nissuer " + issuerURL + " jwks=http://issuer.test/keys\n", start + " aud=pemba sub=web\nissuer " + issuerURL + " cert=x\n",
 		start + " aud=pemba sub=web\nissuer " + issuerURL + " ca=cut",
+		start + " aud=pemba sub=\"*\"\n", start + " aud=pemba sub=\"\"\n", start + " aud=pemba sub=\"a b=c\n", start + " aud=pemba sub=\"a\"b=c\n",
 	} {
 		if r := FixedKeyring(text); len(r.Names()) > 0 || r.FileErrors().Count == 0 {
 			t.Errorf("%q gives %v, and the errors %q", text, r.Names(), r.FileErrors().Summary)

@@ -185,7 +185,7 @@ func (n *Node) assemble(c Config) error {
 	n.Engine.FindStandInsWith(n.findStandIn)
 	n.Status = status.NewGatherer(status.Config{
 		Name: c.Self.Name, Region: c.Self.Region, Endpoint: endpoint, Controller: n.Controller, Head: n.Replica.Head, Voters: c.Voters, Followed: n.Feed.Voters,
-		ClusterID: n.ClusterID,
+		ClusterID: n.ClusterID, AwaitsPromotion: n.awaitsPromotion,
 	})
 	admin := func() voter.Admin { return voter.Admin{Endpoint: endpoint, Addrs: n.Feed.Voters()} }
 	n.HTTP = console.New(console.Config{
@@ -220,6 +220,10 @@ func (n *Node) ClusterID() succession.ID {
 		return ""
 	}
 	return n.Replica.Succession(n.Feed.Epochs()).Identity().ID
+}
+
+func (n *Node) awaitsPromotion() bool {
+	return n.Replica.Cluster() != nil && n.Replica.Succession(n.Feed.Epochs()).AwaitsPromotion()
 }
 
 // leastSortBytes sorts about 130,000 relationships at a time. A sort is brief, so its memory is beside that of the caches.
