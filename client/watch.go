@@ -67,6 +67,7 @@ func (w *Watcher) receive() {
 		w.end(status.Errorf(codes.Unavailable, "the node has not confirmed the watched checks for %v", watching.MaxSilence))
 	})
 	defer silence.Stop()
+	var delays checkpointDelays
 	for {
 		response, err := w.stream.Recv()
 		if err != nil {
@@ -74,7 +75,7 @@ func (w *Watcher) receive() {
 			return
 		}
 		if len(response.GetChanges()) == 0 {
-			silence.Reset(watching.MaxSilence)
+			silence.Reset(watching.MaxSilence - delays.add(response.GetSecondsOpen()))
 			continue
 		}
 		w.mu.Lock()
@@ -93,9 +94,29 @@ func (w *Watcher) receive() {
 	}
 }
 
+// checkpointDelays works out how much longer each checkpoint took to arrive than the quickest did.
+type checkpointDelays struct {
+	arrivedAt   time.Time
+	secondsOpen float64
+	delay       time.Duration
+}
+
+// maxDrift is the share of the time by which the node's clock may be slower than the client's.
+const maxDrift = 0.001
+
+// add returns the delay of a checkpoint that has just arrived. Those of version 7 bear no time.
+func (d *checkpointDelays) add(secondsOpen float64) time.Duration {
+	if d.secondsOpen > 0 {
+		gained := time.Since(d.arrivedAt).Seconds()*(1-maxDrift) - (secondsOpen - d.secondsOpen)
+		d.delay = max(0, d.delay+time.Duration(gained*float64(time.Second)))
+	}
+	d.arrivedAt, d.secondsOpen = time.Now(), secondsOpen
+	return d.delay
+}
+
 // Next waits for answers that are new or have changed, and returns them in the order of their indexes.
 // After an error no earlier answer may be trusted, and the watcher has ended. It gives one after 5 s
-// without word from its node, or without the first answer of a check.
+// without recent word from its node, or without the first answer of a check.
 func (w *Watcher) Next() ([]Answer, error) {
 	for w.ctx.Err() == nil {
 		w.mu.Lock()

@@ -84,13 +84,14 @@ export const OneToken = message<{ token?: v1.ZedToken }>("OneToken", { token });
 
 export interface WatchChecksRequest { consistency?: v1.Consistency; items: v1.CheckBulkPermissionsRequestItem[]; reserved: boolean; remove: number[] }
 export interface CheckChange { index: number; permissionship: v1.CheckPermissionResponse_Permissionship; error?: { code: number; message: string }; missing: string[] }
-export interface WatchChecksResponse { checkedAt?: v1.ZedToken; changes: CheckChange[] }
+export interface WatchChecksResponse { checkedAt?: v1.ZedToken; changes: CheckChange[]; secondsOpen: number }
 export const WatchChecksRequest = message<WatchChecksRequest>("WatchChecksRequest", { consistency: nested(v1.Consistency), items: checks, reserved: flag, remove: list(number) });
 export const WatchChecksResponse = message<WatchChecksResponse>("WatchChecksResponse", {
   checkedAt: token,
   changes: list(nested(message<CheckChange>("CheckChange", {
     index: number, permissionship: number, error: nested(message("Failure", { code: number, message: text })), missing: list(text),
   }))),
+  secondsOpen: scalar(ScalarType.DOUBLE),
 });
 
 export const Status = message<{ code: number; message: string; details: { typeUrl: string; value: Uint8Array }[] }>("Status", {

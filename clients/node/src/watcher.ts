@@ -8,6 +8,8 @@ import { atLeast, latest, newer } from "./tokens.js";
 import { type Check, checkFields, requireNoMore, requireRead, type Result } from "./types.js";
 
 const maxSilenceMs = 5000;
+/** The share of the time by which the node's clock may be slower than the client's. */
+const maxDrift = 0.001;
 const checksPerRequest = 1000;
 
 /** The new answer of a watched check. With an error, it is not allowed. */
@@ -17,12 +19,14 @@ export interface Answer extends Result {
 }
 
 /**
- * Yields the answers that are new or have changed. It throws after 5 s without word from its node,
+ * Yields the answers that are new or have changed. It throws after 5 s without recent word from its node,
  * or without the first answer of a check. No answer may be trusted after that.
  */
 export class Watcher implements AsyncIterable<Answer[]> {
   readonly #stream;
-  readonly #silence;
+  #silence?: NodeJS.Timeout;
+  /** The last checkpoint, and how much longer it took to arrive than the quickest did. Those of version 7 bear no time. */
+  #checkpoint = { arrivedAtMs: 0, secondsOpen: 0, delayMs: 0 };
   /** The checks that were added and not removed, and whether each has had an answer. The node may answer others until it reads their removal. */
   readonly #watched = new Map<number, boolean>();
   /** Each check's newest answer, so that a slow reader is never given old news. */
@@ -33,11 +37,11 @@ export class Watcher implements AsyncIterable<Answer[]> {
 
   constructor(connection: Connection) {
     this.#stream = connection.stream("/pemba.v1.WatchedCheckService/WatchChecksBidi", WatchChecksResponse);
-    this.#silence = setTimeout(() => this.#end(failure(grpc.status.UNAVAILABLE, "the node has not confirmed the watched checks for 5 s")), maxSilenceMs);
+    this.#awaitCheckpoint(0);
     this.#stream.on("error", (error) => this.#end(error));
     this.#stream.on("status", ({ code, details }) => this.#end(failure(code || grpc.status.UNAVAILABLE, details)));
-    this.#stream.on("data", ({ checkedAt, changes }: WatchChecksResponse) => {
-      if (changes.length === 0 && !this.#ended) this.#silence.refresh();
+    this.#stream.on("data", ({ checkedAt, changes, secondsOpen }: WatchChecksResponse) => {
+      if (changes.length === 0 && !this.#ended) this.#awaitCheckpoint(secondsOpen);
       for (const { index, permissionship, error, missing } of changes) {
         if (!this.#watched.has(index)) continue;
         this.#watched.set(index, true);
@@ -47,6 +51,16 @@ export class Watcher implements AsyncIterable<Answer[]> {
       this.#wake();
     });
     this.#stream.write(encode(WatchChecksRequest, {})); // The node's checkpoints begin with this.
+  }
+
+  #awaitCheckpoint(secondsOpen: number): void {
+    const last = this.#checkpoint, arrivedAtMs = performance.now();
+    const gainedMs = (arrivedAtMs - last.arrivedAtMs) * (1 - maxDrift) - (secondsOpen - last.secondsOpen) * 1000;
+    const delayMs = last.secondsOpen > 0 ? Math.max(0, last.delayMs + gainedMs) : 0;
+    this.#checkpoint = { arrivedAtMs, secondsOpen, delayMs };
+    clearTimeout(this.#silence);
+    const giveUp = () => this.#end(failure(grpc.status.UNAVAILABLE, "the node has not confirmed the watched checks for 5 s"));
+    this.#silence = setTimeout(giveUp, Math.max(0, maxSilenceMs - delayMs));
   }
 
   /** Begins to watch some checks, and returns the index of the first. The others follow it. If it throws, it has added none. */

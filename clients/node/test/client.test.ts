@@ -336,6 +336,19 @@ test("open streams leave room for a write, and a Watch has no deadline", async (
   }
 });
 
+test("a watcher fails when its checkpoints arrive ever later", { timeout: 60_000 }, async () => {
+  const client = await clientOfStandIn((stream) => {
+    let secondsOpen = 0;
+    const ticks = setInterval(() => {
+      const stamped = Buffer.from("000000000e" + "0a030a0174" + "19" + "00".repeat(8), "hex");
+      stamped.writeDoubleLE((secondsOpen += 0.02), stamped.length - 8);
+      stream.write(stamped);
+    }, 200);
+    stream.on("close", () => clearInterval(ticks));
+  });
+  await assert.rejects(client.watchChecks()[Symbol.asyncIterator]().next(), { code: 14, message: /not confirmed/ });
+});
+
 test("a watcher asks for full consistency, drops a removed check's answer, and fails a check that stays unanswered", { timeout: 60_000 }, async () => {
   let heard = Buffer.alloc(0);
   const client = await clientOfStandIn((stream) => {

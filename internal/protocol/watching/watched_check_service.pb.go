@@ -92,7 +92,10 @@ type WatchChecksResponse struct {
 	CheckedAt *v1.ZedToken           `protobuf:"bytes,1,opt,name=checked_at,json=checkedAt,proto3" json:"checked_at,omitempty"`
 	// A check's first answer is a change too. A response with no changes is a checkpoint: it says that every answer that
 	// has been sent, and not changed since, holds at checked_at.
-	Changes       []*CheckChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	Changes []*CheckChange `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
+	// A checkpoint says how long the stream had been open when it was sent. If this grows more slowly than the client's clock,
+	// checkpoints are held up on their way. Count the 5 s from when one would have arrived without that delay.
+	SecondsOpen   float64 `protobuf:"fixed64,3,opt,name=seconds_open,json=secondsOpen,proto3" json:"seconds_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +142,13 @@ func (x *WatchChecksResponse) GetChanges() []*CheckChange {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *WatchChecksResponse) GetSecondsOpen() float64 {
+	if x != nil {
+		return x.SecondsOpen
+	}
+	return 0
 }
 
 type CheckChange struct {
@@ -248,11 +258,12 @@ const file_pemba_v1_watched_check_service_proto_rawDesc = "" +
 	"\x12WatchChecksRequest\x12=\n" +
 	"\vconsistency\x18\x01 \x01(\v2\x1b.authzed.api.v1.ConsistencyR\vconsistency\x12E\n" +
 	"\x05items\x18\x02 \x03(\v2/.authzed.api.v1.CheckBulkPermissionsRequestItemR\x05items\x12\x16\n" +
-	"\x06remove\x18\x04 \x03(\rR\x06removeJ\x04\b\x03\x10\x04\"\x7f\n" +
+	"\x06remove\x18\x04 \x03(\rR\x06removeJ\x04\b\x03\x10\x04\"\xa2\x01\n" +
 	"\x13WatchChecksResponse\x127\n" +
 	"\n" +
 	"checked_at\x18\x01 \x01(\v2\x18.authzed.api.v1.ZedTokenR\tcheckedAt\x12/\n" +
-	"\achanges\x18\x02 \x03(\v2\x15.pemba.v1.CheckChangeR\achanges\"\xf5\x01\n" +
+	"\achanges\x18\x02 \x03(\v2\x15.pemba.v1.CheckChangeR\achanges\x12!\n" +
+	"\fseconds_open\x18\x03 \x01(\x01R\vsecondsOpen\"\xf5\x01\n" +
 	"\vCheckChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12`\n" +
 	"\x0epermissionship\x18\x02 \x01(\x0e26.authzed.api.v1.CheckPermissionResponse.PermissionshipH\x00R\x0epermissionship\x12*\n" +

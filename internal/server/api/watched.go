@@ -68,6 +68,7 @@ type watchStream struct {
 	caller *caller
 	quota  *watchQuota
 	edits  *watchEdits
+	opened time.Time
 	// next rings when a round is due.
 	next *time.Timer
 	// least is the oldest revision at which a new round may be made.
@@ -94,7 +95,7 @@ func (s *watchedService) watch(stream grpc.ServerStream, receive func() (*watchi
 	ctx, end := context.WithCancelCause(stream.Context())
 	defer end(nil)
 	defer context.AfterFunc(s.node.draining, func() { end(errStopping()) })()
-	w := &watchStream{watchedService: s, stream: stream, caller: callerOf(ctx), edits: newWatchEdits(ctx, s.gate)}
+	w := &watchStream{watchedService: s, stream: stream, caller: callerOf(ctx), edits: newWatchEdits(ctx, s.gate), opened: time.Now()}
 	w.grant, w.quota = budget.FromContext(ctx), w.caller.newWatchQuota()
 	defer w.quota.release()
 	endOn := func(err error) {
@@ -252,7 +253,7 @@ func (w *watchStream) conclude(r *watchRound, due int) error {
 	if !r.changed && w.hasVouched && time.Since(w.vouched) <= roundInterval*3/2 {
 		return nil
 	}
-	err := w.stream.SendMsg(&watching.WatchChecksResponse{CheckedAt: r.at})
+	err := w.stream.SendMsg(&watching.WatchChecksResponse{CheckedAt: r.at, SecondsOpen: time.Since(w.opened).Seconds()})
 	w.vouched, w.hasVouched, w.trouble = time.Now(), true, nil
 	w.work.Reset()
 	return err

@@ -15,6 +15,7 @@ import (
 
 	"quillhouse.example/pemba/client"
 	"quillhouse.example/pemba/internal/lab/must"
+	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/randomcase"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -233,6 +234,30 @@ func TestTheGoClientsWatcherFailsWhenItsNodeFallsSilent(t *testing.T) {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestTheGoClientsWatcherFailsWhenCheckpointsArriveEverLater(t *testing.T) {
+	for delay, wantFailure := range map[time.Duration]bool{2 * time.Second: false, 20 * time.Second: true} {
+		t.Run(delay.String(), func(t *testing.T) {
+			simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+				c.MustWrite(testcluster.Touch(anaViews))
+				w := must.Get(goClientOf(t, cluster.Nodes[0], testcluster.Key).WatchChecks(t.Context()))
+				defer w.Close()
+				must.Get(w.Add(client.Check{Resource: client.Object{Type: "doc", ID: "plan"}, Permission: "view", Subject: client.Object{Type: "user", ID: "ana"}}))
+				must.Get(w.Next())
+				const ramp = 2 * time.Minute
+				defer cluster.SlowLinks(testcluster.Names(cluster.Nodes[0]), []string{testcluster.ClientHost}, netem.Slowness{Delay: delay, Ramp: ramp})()
+				if time.Sleep(ramp / 3); !wantFailure {
+					time.Sleep(ramp)
+				}
+				go func() { _, _ = c.Write(t.Context(), testcluster.Delete(anaViews)) }() // Its reply is as late.
+				began := time.Now()
+				if _, err := w.Next(); (status.Code(err) == codes.Unavailable) != wantFailure || time.Since(began) > watching.MaxSilence {
+					t.Errorf("as the delay rose to %v, the watcher gave %v after %v", delay, err, time.Since(began))
+				}
+			})
+		})
+	}
 }
 
 func TestTheGoClientsWatcherGivesNoAnswerForARemovedCheck(t *testing.T) {
