@@ -21,7 +21,7 @@ import (
 
 // TestUpgradeEndsWithoutADeadNode upgrades the nodes first, all but one that never comes back in time.
 func TestUpgradeEndsWithoutADeadNode(t *testing.T) {
-	u := startRelease(t, sixthRelease, "--nodes", "2", "--cells", "1")
+	u := startRelease(t, lastRelease, "--nodes", "2", "--cells", "1")
 	nodes := u.nodes()
 	upgraded, dead := nodes[0], nodes[3]
 	u.clients[0].MustWriteSchema(smallSchema)
@@ -147,4 +147,82 @@ func refuseOlderProcesses(t *testing.T, from oldRelease) {
 	u.start(self(t), voters[2])
 	u.restart(oldNode)
 	u.awaitFormat(format.Newest)
+}
+
+// The sixth release greets its peers as the seventh does, so only the cluster's format tells them apart.
+func TestUpgradeRefusesTheSixthRelease(t *testing.T) {
+	const refusal = "too old: a rolling upgrade starts only from version 7"
+	u := startRelease(t, sixthRelease, "--nodes", "1", "--cells", "1")
+	nodes, voters := u.nodes(), u.voters()
+	u.clients[0].MustWriteSchema(smallSchema)
+	granted := u.clients[0].MustWrite(testcluster.Touch(viewer(1, 1)))
+	for _, client := range u.clients {
+		client.MustAllow(wire.AtLeast(granted), viewer(1, 1))
+	}
+
+	// A rolling upgrade that is begun by mistake leaves the old processes to themselves.
+	mistaken := []local.Process{nodes[2], voters[2]}
+	for _, p := range mistaken {
+		u.stop(p)
+		u.start(self(t), p)
+		u.await(p.Name+" to log the refusal", func() bool { return strings.Contains(u.running[p.Name].output.String(), refusal) })
+	}
+	if _, err := u.clients[2].Write(t.Context(), testcluster.Touch(viewer(2, 2))); !refused(err) {
+		t.Errorf("a write through the upgraded node gave %v", err)
+	}
+	u.await("a write through an old node", func() bool {
+		_, err := u.clients[0].Write(t.Context(), testcluster.Delete(viewer(1, 1)))
+		return err == nil
+	})
+	if got := u.status().Format; got != sixthRelease.format {
+		t.Errorf("the old processes have format %d", got)
+	}
+	if output, code := start(t, "voter", "override", "--config", nodes[0].Command[3]).wait(); code == 0 || !strings.Contains(output, "too old") {
+		t.Errorf("the new override ended with %d:\n%s", code, output)
+	}
+	proxy := loopback(freePorts(t))
+	proxying := start(t, "proxy", "--listen", proxy, "--endpoint", nodes[0].API)
+	through := testcluster.Connect(t, proxy, testcluster.Key)
+	u.await("the new proxy to refuse an old node", func() bool {
+		_, err := through.Write(t.Context(), testcluster.Touch(viewer(2, 2)))
+		return err != nil && strings.Contains(err.Error(), "runs version 6 or earlier")
+	})
+	proxying.signal(syscall.SIGTERM)
+
+	// A full stop mends that. A node that has been forgotten stops as soon as it hears from the log.
+	u.stop(u.Nodes...)
+	u.start(self(t), slices.Concat(voters, nodes[1:])...)
+	u.running[nodes[1].Name].awaitServing(u.clients[1])
+	u.start(u.old, nodes[0])
+	if output, code := u.running[nodes[0].Name].wait(); code != 1 || !strings.Contains(output, "upgrade it") {
+		t.Errorf("the old node ended with %d:\n%s", code, output)
+	}
+	u.start(self(t), nodes[0])
+	u.awaitCleanStatus("the full stop")
+	u.awaitFormat(format.Newest)
+	if rows := export(t, nodes[2].API, wire.Latest()); len(rows) > 0 || !u.clients[2].MustAllow(wire.Exactly(granted), viewer(1, 1)) {
+		t.Errorf("the grant has left the history, or these are stored: %q", rows)
+	}
+}
+
+// A disk that the sixth release began must not make its member take the seventh's processes for the sixth's.
+func TestUpgradeOfAClusterThatTheSixthReleaseFounded(t *testing.T) {
+	u := startRelease(t, sixthRelease, "--nodes", "1", "--cells", "1")
+	u.clients[0].MustWriteSchema(smallSchema)
+	granted := u.clients[0].MustWrite(testcluster.Touch(viewer(1, 1)))
+	u.stop(u.Nodes...)
+	u.start(lastRelease.binary(t), u.Nodes...)
+	u.awaitCleanStatus("the upgrade to the last release")
+	u.awaitFormat(lastRelease.format)
+	for _, client := range u.clients {
+		client.MustAllow(wire.Latest(), viewer(1, 1))
+	}
+	u.restart(u.voters()[0], u.nodes()[0])
+	u.refill(self(t), u.voters()[0])
+	u.refill(self(t), u.nodes()[0])
+	u.restart(u.Nodes...)
+	u.awaitFormat(format.Newest)
+	if !u.clients[0].MustAllow(wire.Exactly(granted), viewer(1, 1)) {
+		t.Error("the grant has left the history")
+	}
 }

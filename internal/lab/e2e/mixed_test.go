@@ -36,8 +36,8 @@ type oldRelease struct {
 
 var (
 	firstRelease = oldRelease{"96acf78", format.Level1}
-	// A rolling upgrade may start only from these two.
-	sixthRelease  = oldRelease{"179c1c54", format.Level5}
+	sixthRelease = oldRelease{"179c1c54", format.Level5}
+	// A rolling upgrade may start only from this one.
 	lastRelease   = oldRelease{"b3cafb46", format.Level6}
 	olderReleases = []oldRelease{firstRelease, {"4706286", format.Level1}, {"0d57b4c", format.Level2}, {"0388a78", format.Level3}, {"de224f49", format.Level4}}
 	allReleases   = append(slices.Clone(olderReleases), sixthRelease, lastRelease)

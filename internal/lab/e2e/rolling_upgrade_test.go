@@ -30,17 +30,10 @@ import (
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
+// TestRollingUpgrade replaces the last release's processes in several orders, under the load and the judges of
+// pemba chaos. Cells are two nodes wide, and each order has some in which the two differ.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
-	// The releases take turns, since each load needs its cores.
-	for _, from := range []oldRelease{lastRelease, sixthRelease} {
-		t.Run(from.commit, func(t *testing.T) { upgradeInEachOrder(t, from) })
-	}
-}
-
-// upgradeInEachOrder replaces a release's processes in several orders, under the load and the judges of
-// pemba chaos. Cells are two nodes wide, and each order has some in which the two differ.
-func upgradeInEachOrder(t *testing.T, from oldRelease) {
 	for name, order := range map[string]func(*loadedUpgrade){
 		"one node and the leader first": func(u *loadedUpgrade) {
 			cells := u.cells()
@@ -79,7 +72,7 @@ func upgradeInEachOrder(t *testing.T, from oldRelease) {
 			u.restart(last[1])
 		},
 	} {
-		t.Run(name, func(t *testing.T) { upgradeUnderLoad(t, from, order) })
+		t.Run(name, func(t *testing.T) { upgradeUnderLoad(t, order) })
 	}
 }
 
@@ -93,8 +86,8 @@ type loadedUpgrade struct {
 	steady atomic.Int64
 }
 
-func upgradeUnderLoad(t *testing.T, from oldRelease, order func(*loadedUpgrade)) {
-	u := &loadedUpgrade{upgrade: startRelease(t, from, "--nodes", "4", "--cells", "2")}
+func upgradeUnderLoad(t *testing.T, order func(*loadedUpgrade)) {
+	u := &loadedUpgrade{upgrade: startRelease(t, lastRelease, "--nodes", "4", "--cells", "2")}
 	var err error
 	u.trial, err = chaos.Open(t.Context(), chaos.Config{
 		Seed: 1, Length: 90 * time.Second, Tuples: 100_000, Rate: 200, WriteRate: 20, Progress: t.Output(),
@@ -191,8 +184,7 @@ func (u *loadedUpgrade) steadily(do func()) {
 func (u *loadedUpgrade) exercise() {
 	u.steadily(u.useEveryNode)
 	r := u.status()
-	saysSo := u.from.format == format.Newest || strings.Contains(r.Upgrade, fmt.Sprint("keeps format ", u.from.format))
-	if r.Format != u.from.format || !saysSo {
+	if r.Format != u.from.format || !strings.Contains(r.Upgrade, fmt.Sprint("keeps format ", u.from.format)) {
 		u.Errorf("a mixed cluster has format %d, and says %q", r.Format, r.Upgrade)
 	}
 }

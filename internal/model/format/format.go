@@ -4,7 +4,7 @@
 // changes at one revision for everybody, only upwards, and only once every voter and node has said that it reads
 // the new one. So whatever belongs to a level may be written or sent as soon as that level is in force, and not before.
 //
-// No program older than the sixth release can be a peer of this one, so every member reads Oldest, and what belongs
+// No program older than the seventh release can be a peer of this one, so every member reads Oldest, and what belongs
 // to that level or a lower one needs no gate. The lower levels remain only in old data. The first leader that finds such a log
 // raises it to Oldest, and no node serves until then.
 //
@@ -84,7 +84,7 @@ const (
 	Level7
 
 	// Oldest is the lowest level at which this program serves.
-	Oldest = Level5
+	Oldest = Level6
 	// Newest is the highest level that this program reads.
 	Newest = Level7
 )

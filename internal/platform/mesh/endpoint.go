@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/config"
 )
 
@@ -44,6 +45,7 @@ type Endpoint struct {
 	cancel      context.CancelCauseFunc
 	running     sync.WaitGroup
 	oldPeerLog  rate.Sometimes
+	format      atomic.Pointer[func() format.Level]
 	// arriving counts the connections in either direction that have been made, and have yet to agree on a service.
 	arriving atomic.Int64
 	// favored is the service whose streams take no turns, or nil if no stream takes any.
@@ -159,7 +161,7 @@ func (e *Endpoint) OpenStream(ctx context.Context, addr, service string) (*Strea
 
 func (e *Endpoint) tlsConfig() *tls.Config {
 	config := e.credentials.TLS().Clone()
-	config.NextProtos = append([]string{protocol}, oldProtocols...)
+	config.NextProtos = append([]string{protocol, lastProtocol}, oldProtocols...)
 	return config
 }
 

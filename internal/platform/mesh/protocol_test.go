@@ -4,6 +4,8 @@ import (
 	"crypto/tls"
 	"strings"
 	"testing"
+
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 func TestAnOldProcessIsNotCalled(t *testing.T) {
@@ -46,6 +48,28 @@ func TestAnOldProcessThatCallsIsToldWhyItIsRefused(t *testing.T) {
 		_ = s.Send([]byte("regardless")) // It may be buffered or fail.
 		if frame, err := s.Recv(); err == nil {
 			t.Errorf("a caller that offers %q was served: %q", offered, frame)
+		}
+	}
+}
+
+func TestTheLastProtocolIsSpokenOnlyWhereTheSixthReleaseCannotBe(t *testing.T) {
+	current := newCredentials(t)
+	last := current.TLS().Clone()
+	last.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		config := current.TLS().Clone()
+		config.NextProtos = append([]string{lastProtocol}, oldProtocols...)
+		return config, nil
+	}
+	at := func(level format.Level) func() format.Level { return func() format.Level { return level } }
+	caller, server := listen(t, TCP{}, "127.0.0.1:0", current), listen(t, TCP{}, "127.0.0.1:0", fixed{last})
+	for level, spoken := range map[format.Level]bool{0: true, format.Level1: false, format.Level5: false, format.Level6: true, format.Level7: true} {
+		for _, judge := range []*Endpoint{caller, server} {
+			caller.SetFormat(at(format.Level6))
+			server.SetFormat(at(format.Level6))
+			judge.SetFormat(at(level))
+			if _, err := caller.OpenStream(t.Context(), server.Addr(), "echo"); spoken != (err == nil) || (!spoken && !strings.Contains(err.Error(), "too old")) {
+				t.Errorf("at format %d: %v", level, err)
+			}
 		}
 	}
 }

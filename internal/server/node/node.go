@@ -24,6 +24,7 @@ import (
 	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/placement"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/succession"
 	"quillhouse.example/pemba/internal/mutation/bulk"
 	"quillhouse.example/pemba/internal/mutation/write"
@@ -156,6 +157,7 @@ func (n *Node) assemble(c Config) error {
 	}
 	n.own(n.Replica.Close)
 	onDisk := n.Replica.Store().Checkpoint()
+	endpoint.SetFormat(func() format.Level { return max(onDisk.Format(), n.Replica.Head().Format) }) // There is no head at first.
 	n.Feed.SetDisk(feed.Disk{FS: c.FS, Dir: c.Dir, HasRecords: onDisk.Revision > 0, LastEpoch: onDisk.Epochs().Last().ID})
 	n.Feed.SetProgress(n.Replica.Store().Applied)
 	n.Feed.SetWriteLimit(n.Replica.Store().WriteLimit)

@@ -100,6 +100,10 @@ func (v *Voter) assemble(c VoterConfig) error {
 		return err
 	}
 	v.closeAtEnd(v.Log.Close)
+	endpoint.SetFormat(func() format.Level {
+		checkpoint := v.Log.Checkpoint()
+		return checkpoint.Format()
+	})
 	v.closeAtEnd(publisher.Serve(endpoint, v.Log, placement.Count).Close)
 	v.failWith(v.Log.Done(), v.Log.Err)
 	region := v.Log.Status().Region
