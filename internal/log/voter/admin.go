@@ -13,7 +13,6 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
 
@@ -28,8 +27,6 @@ const (
 	acceptCopyMethod    = "voter.acceptCopy"
 	clockMethod         = "voter.acceptClock"
 	skipCopyMethod      = "voter.skipCopy"
-	// earlierOverrideMethod is that of version 6, whose command does not wait for watermarks to lapse.
-	earlierOverrideMethod = "voter.override"
 )
 
 const (
@@ -65,14 +62,10 @@ func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 	mesh.Handle(e, foundMethod, func(ctx context.Context, _ struct{}) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.ask(life.Override{NewCluster: true}) })
 	})
-	override := func(ctx context.Context, acceptLoss bool) (struct{}, error) {
+	mesh.Handle(e, overrideMethod, func(ctx context.Context, acceptLoss bool) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.ask(life.Override{AcceptLoss: acceptLoss}) })
-	}
-	mesh.Handle(e, overrideMethod, override)
-	mesh.Handle(e, earlierOverrideMethod, func(ctx context.Context, acceptLoss bool) (struct{}, error) {
-		if v.config.Format.Reads() < format.Level6 {
-			return override(ctx, acceptLoss)
-		}
+	})
+	mesh.Handle(e, "voter.override", func(context.Context, bool) (struct{}, error) { // Version 6's command calls this.
 		return struct{}{}, fault.New(codes.FailedPrecondition, "", "this voter is of a later version: run the override with that version's program")
 	})
 }

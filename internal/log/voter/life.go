@@ -12,7 +12,6 @@ import (
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 )
 
 // complainTicks is how often a voter that cannot recover says so.
@@ -33,7 +32,6 @@ func (c *core) ask(e life.Event) (refusal error) {
 		AnswerIsDue: c.answerIsDue(), OthersListen: c.othersListen(),
 		Term: max(c.term, c.log.HardState().GetTerm()), Leader: c.leader, Last: c.lastPosition(),
 		History: historyOf(&c.machine.Checkpoint), AppliedIndex: c.appliedIndex, Members: c.members, Unapplied: c.unapplied,
-		EarlyFormat: c.machine.Format() < format.Level6,
 	}
 	for _, action := range c.life.Step(view, e) {
 		switch a := action.(type) {

@@ -39,11 +39,7 @@ func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, er
 		return leader, err
 	}
 	for _, s := range voters {
-		method := overrideMethod
-		if s.Format < format.Level6 {
-			method = earlierOverrideMethod
-		}
-		if _, err := adminCall[struct{}](ctx, a, s.Addr, method, acceptLoss); err != nil {
+		if _, err := adminCall[struct{}](ctx, a, s.Addr, overrideMethod, acceptLoss); err != nil {
 			return leader, err
 		}
 	}
@@ -57,6 +53,9 @@ func (a Admin) surveyForOverride(ctx context.Context, acceptLoss bool) ([]Status
 	voters := a.Survey(ctx)
 	if len(voters) == 0 {
 		return nil, a.errNoVoter()
+	}
+	if i := slices.IndexFunc(voters, func(s Status) bool { return s.Format < format.Oldest }); i >= 0 {
+		return nil, fault.New(codes.FailedPrecondition, "", "voter %s runs a version that is too old for this command: upgrade it", voters[i].Name)
 	}
 	if !slices.ContainsFunc(voters, func(s Status) bool { return !s.Unfounded }) {
 		return nil, fault.New(codes.FailedPrecondition, "", "%s", life.NewClusterAdvice)

@@ -9,7 +9,6 @@ import (
 
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/watermark"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
@@ -147,8 +146,6 @@ func (c *core) whyNoWatermark() string {
 		return "it has not heard from a leader since it was paused, or since a clock jumped"
 	case c.life.Note().Whole:
 		return ""
-	case c.life.Warm() && c.machine.Format() < format.Level6:
-		return "the cluster does not have format 6 yet"
 	}
 	return "it has not caught up with a leader since it started"
 }

@@ -34,11 +34,6 @@ func (m *sharedMemory) Store(data []byte) error {
 // withWatermarks is withGroup, on machines that have shared memory.
 func withWatermarks(t *testing.T, n int, test func(*group)) {
 	t.Helper()
-	withWatermarksAt(t, n, format.Newest, test)
-}
-
-func withWatermarksAt(t *testing.T, n int, level format.Level, test func(*group)) {
-	t.Helper()
 	withHosts(t, n, func(g *group) {
 		booted := time.Now()
 		for _, h := range g.hosts {
@@ -46,7 +41,7 @@ func withWatermarksAt(t *testing.T, n int, level format.Level, test func(*group)
 		}
 		g.start(g.hosts...)
 		g.awaitServing(g.hosts...)
-		g.raiseFormat(level)
+		g.raiseFormat(format.Newest)
 		time.Sleep(6 * time.Second)
 		test(g)
 	})
@@ -169,14 +164,6 @@ func TestTheOverrideOfAnEarlierReleaseIsRefused(t *testing.T) {
 		if _, err := adminCall[struct{}](g.Context(), g.admin(), g.hosts[0].member.Addr, "voter.override", false); !refused(err) {
 			g.Errorf("an override that does not wait got %v", err)
 		}
-	})
-}
-
-func TestNoVoterResumesWhileAnEarlierReleaseCouldRun(t *testing.T) {
-	withWatermarksAt(t, 3, format.Level5, func(g *group) {
-		g.crash(g.hosts...)
-		g.start(g.hosts[:2]...)
-		g.mustStayDown(g.hosts[:2]...)
 	})
 }
 

@@ -64,8 +64,6 @@ type View struct {
 	Members      Membership
 	// Unapplied holds the changes of members on the disk that a restart would not apply.
 	Unapplied []Membership
-	// EarlyFormat is set while a release that keeps no watermark could still run in this cluster.
-	EarlyFormat bool
 }
 
 // Machine is the life of one process. Its first event must be Started. Its other methods answer as of the last Step.

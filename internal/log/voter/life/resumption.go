@@ -26,11 +26,11 @@ func (m *Machine) resume() {
 func (m *Machine) Resumed() bool { return m.note.Whole && !m.Sound() }
 
 // settleWhole calls the disk whole once a leader has confirmed the members that vouched for it. A voter that owes the
-// log a break would forget that in a restart. And the run of an earlier release on another folder would not end the proof.
+// log a break would forget that in a restart.
 func (m *Machine) settleWhole() {
 	if m.loss != nil {
 		m.setWhole(false)
-	} else if m.Sound() && m.warm && !m.view.EarlyFormat {
+	} else if m.Sound() && m.warm {
 		m.setWhole(true)
 	}
 }
