@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/succession"
 	"quillhouse.example/pemba/internal/model/token"
@@ -24,9 +23,8 @@ func (s *Controller) Promote(ctx context.Context, epochs func() token.Epochs, na
 			return nil, fault.Unavailable("the cluster has not been founded yet")
 		case s.replica.Head().Restoring:
 			return nil, fault.New(codes.FailedPrecondition, "", "the restore is unfinished; finish it with `pemba restore --resume`")
-		case routes.Placement.Format() < format.Level6:
-			return nil, fault.New(codes.FailedPrecondition, "", "a promotion needs format %d, and the cluster has format %d; "+
-				"finish the upgrade, as `pemba status` says, or restart the proxies and Go clients", format.Level6, routes.Placement.Format())
+		case s.replica.Head().AwaitsUpgrade:
+			return nil, s.replica.Head().Usable()
 		}
 		after := max(s.replica.Head().Revision, routes.Revision)
 		promotion, isNews := s.replica.Succession(epochs()).Promote(1+rand.Uint32N(math.MaxUint32), after, named)

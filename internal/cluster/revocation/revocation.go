@@ -24,7 +24,6 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -149,10 +148,6 @@ func (c *Confirmer) survey(ctx context.Context, state *Confirmation) error {
 	routes := c.replica.Routes()
 	if routes.Placement == nil {
 		state.Waiting = []string{logIsSilent}
-		return nil
-	}
-	if routes.Placement.Format() < format.Level6 { // A node of version 6 would pass for one that does not answer.
-		state.Waiting = []string{"the cluster's upgrade has not ended; see `pemba status`"}
 		return nil
 	}
 	for _, name := range state.Stopped {

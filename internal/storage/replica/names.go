@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -44,11 +43,10 @@ func (r *Replica) serveNames(ctx context.Context, q namesRequest) (page namesPag
 }
 
 // MergeLoadNames must succeed before this node says that a load has never been committed: see store.HasMergedLoads.
-// It takes the names of every other member, unless it finds one that has done so. Until the cluster's upgrade has
-// ended it does nothing, since a node of version 6 cannot be asked.
+// It takes the names of every other member, unless it finds one that has done so.
 func (r *Replica) MergeLoadNames(ctx context.Context) error {
 	routes, head := r.Routes(), r.Head()
-	if head.Format < format.Level6 || routes.Placement == nil || r.store.HasMergedLoads() {
+	if routes.Placement == nil || r.store.HasMergedLoads() {
 		return nil
 	}
 	if err := r.AwaitDisk(ctx, head.Revision); err != nil {

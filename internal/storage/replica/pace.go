@@ -36,7 +36,6 @@ func (r *Replica) linkTo(addr string) *pace.Link {
 
 // recipient is the part of a request for rows that says who asks.
 type recipient struct {
-	// Addr is empty in the request of the previous release, whose link therefore stays at its least rate.
 	Addr string
 	// Busy says that it is answering checks.
 	Busy bool

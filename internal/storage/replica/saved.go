@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/platform/mesh"
 )
@@ -59,7 +58,7 @@ func (r *Replica) ShareSaved(name string, write func(context.Context, SavedWish,
 // CopySaved gives read what one peer after another writes for ShareSaved, this region's first, until it succeeds.
 func (r *Replica) CopySaved(ctx context.Context, name string, wish SavedWish, read func(io.Reader) error) error {
 	routes, failure := r.Routes(), errors.New("no other node could have it")
-	if routes.Placement == nil || r.Head().Format < format.Level6 {
+	if routes.Placement == nil {
 		return failure
 	}
 	peers := routes.others()

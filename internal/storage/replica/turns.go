@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -38,7 +37,7 @@ func (r *Replica) ShowTurn(name string, turn func() Turn) {
 func (r *Replica) MayTakeTurn(ctx context.Context, name string) bool {
 	routes, head := r.Routes(), r.Head()
 	slots := slices.Collect(routes.Served().All())
-	if len(slots) == 0 || head.Format < format.Level6 {
+	if len(slots) == 0 {
 		return true
 	}
 	return !slices.ContainsFunc(routes.Owners(slots[0]), func(peer *placement.Member) bool {
