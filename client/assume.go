@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -39,17 +38,12 @@ func Assume(ctx context.Context, relationships ...Relationship) (context.Context
 		return ctx, nil
 	}
 	md, _ := metadata.FromOutgoingContext(ctx)
-	md = metadata.Join(md, metadata.Pairs(wire.AssumeHeader, wire.FormatAssumed(keys), wire.PlainAssumeHeader, wire.FormatPlainAssumed(keys)))
-	// The plain header is for nodes of version 6, during an upgrade. It lists every relationship or is left out.
-	encoded, plain := md[wire.AssumeHeader], md[wire.PlainAssumeHeader]
-	if len(plain) < len(encoded) || len(strings.Join(encoded, ""))+len(strings.Join(plain, "")) > bothHeadersBytes {
-		md.Delete(wire.PlainAssumeHeader)
+	added := metadata.Pairs(wire.AssumeHeader, wire.FormatAssumed(keys))
+	if len(md[wire.PlainAssumeHeader]) > 0 { // If the caller has set that header, it must list them all.
+		added.Set(wire.PlainAssumeHeader, wire.FormatPlainAssumed(keys))
 	}
-	return metadata.NewOutgoingContext(ctx, md), nil
+	return metadata.NewOutgoingContext(ctx, metadata.Join(md, added)), nil
 }
-
-// bothHeadersBytes leaves room for a call's other headers, in the 64 KiB that a node takes.
-const bothHeadersBytes = 56 << 10
 
 // request returns the check as a standard call, which can have headers of its own.
 func (check *Check) request() (request *v1.CheckPermissionRequest, err error) {

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -13,15 +12,12 @@ import (
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"github.com/cenkalti/backoff/v7"
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/cli/preview"
-	"quillhouse.example/pemba/internal/client/outcome"
-	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -159,29 +155,6 @@ only the declarations of those types, and all others stay as they are.`,
 	client.register(cmd)
 	cmd.Flags().StringVar(&readAt, "read-at", "", "fail if the schema has been written since this `TOKEN`")
 	return cmd
-}
-
-// schemaTries is how often a write of the schema is sent. Nodes may seem down while they prepare other teams' large schemas.
-const schemaTries = 6
-
-// sendSchema repeats a write that no node was available for, under one idempotency key.
-func sendSchema(ctx context.Context, conn grpc.ClientConnInterface, text string) (*v1.WriteSchemaResponse, error) {
-	ctx = metadata.AppendToOutgoingContext(ctx, wire.IdempotencyKey, rand.Text())
-	var sent outcome.Tries
-	written, err := backoff.Retry(ctx, func() (written *v1.WriteSchemaResponse, err error) {
-		if err = router.ConfirmSchemaCondition(ctx, conn, v1.SchemaService_WriteSchema_FullMethodName); err == nil {
-			written, err = v1.NewSchemaServiceClient(conn).WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: text})
-			sent.Note(err)
-		}
-		if err != nil && !outcome.MayPass(err) {
-			err = backoff.Permanent(err)
-		}
-		return written, err
-	}, backoff.WithMaxTries(schemaTries))
-	if err != nil {
-		err = backoff.AsRetryError(err).LastErr
-	}
-	return written, sent.Report(err)
 }
 
 // locateRefusal gives a node's refusal of a text its place in the files, if they show the same mistake by themselves.

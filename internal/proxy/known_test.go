@@ -7,16 +7,11 @@ import (
 	"testing"
 	"time"
 
-	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
-	"google.golang.org/grpc/metadata"
-
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 func TestChecksThatHaveExpiredDoNotHoldUpLaterOnes(t *testing.T) {
@@ -41,19 +36,5 @@ func TestChecksThatHaveExpiredDoNotHoldUpLaterOnes(t *testing.T) {
 		if err := check(0, time.Second); err != nil {
 			w.Errorf("10 s after the burst, a check gave %v", err)
 		}
-	})
-}
-
-func TestAConditionalWriteOfTheSchemaFitsAnyRate(t *testing.T) {
-	knownbug.Expect(t, "conditional-write-never-fits-rate", "ResourceExhausted", func(t *testing.T) {
-		simulate(t, testcluster.Options{}, "", func(w *world) {
-			w.saveKeys("deploy write-schema,rate=1 limited\n")
-			time.Sleep(2 * time.Second)
-			read := must.Get(w.client.ReadSchema(w.Context(), &v1.ReadSchemaRequest{}))
-			ctx := metadata.AppendToOutgoingContext(w.Context(), wire.SchemaReadAtHeader, read.ReadAt.Token)
-			if _, err := w.proxy.Client("limited").WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: read.SchemaText}); err != nil {
-				w.Errorf("the key's first call gave %v", err)
-			}
-		})
 	})
 }

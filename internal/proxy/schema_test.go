@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/metadata"
@@ -35,6 +36,34 @@ func TestASchemasConditionIsPassedOn(t *testing.T) {
 			text := string(must.Get(io.ReadAll(reply.Body)))
 			if must.Do(reply.Body.Close()); !strings.Contains(text, refusal) {
 				w.Errorf("with %s, HTTP gives %d %s", name, reply.StatusCode, text)
+			}
+		}
+	})
+}
+
+func TestAConditionalWriteOfTheSchemaFitsAnyRate(t *testing.T) {
+	simulate(t, testcluster.Options{}, "", func(w *world) {
+		w.saveKeys("deploy write-schema,rate=1 limited\n")
+		time.Sleep(2 * time.Second)
+		read := must.Get(w.client.ReadSchema(w.Context(), &v1.ReadSchemaRequest{}))
+		ctx := metadata.AppendToOutgoingContext(w.Context(), wire.SchemaReadAtHeader, read.ReadAt.Token)
+		if _, err := w.proxy.Client("limited").WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: read.SchemaText}); err != nil {
+			w.Errorf("the key's first call gave %v", err)
+		}
+	})
+}
+
+func TestAConditionalWriteOfTheSchemaSucceedsOverHTTP(t *testing.T) {
+	simulate(t, testcluster.Options{}, "", func(w *world) {
+		read := must.Get(w.client.ReadSchema(w.Context(), &v1.ReadSchemaRequest{}))
+		transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return w.proxy.Dial(ctx, addr) }}
+		for range 2 { // The second is a retry.
+			request := must.Get(http.NewRequestWithContext(w.Context(), http.MethodPost, "http://pemba/v1/schema/write", strings.NewReader(`{"schema": "definition robot {}"}`)))
+			request.Header = http.Header{"Authorization": {"Bearer " + testcluster.Key}, "Pemba-Schema-Read-At": {read.ReadAt.Token}, "Idempotency-Key": {"k"}}
+			reply := must.Get(transport.RoundTrip(request))
+			text := must.Get(io.ReadAll(reply.Body))
+			if must.Do(reply.Body.Close()); reply.StatusCode != http.StatusOK {
+				w.Errorf("got %d %s", reply.StatusCode, text)
 			}
 		}
 	})

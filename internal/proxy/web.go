@@ -93,9 +93,6 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 		return true, err
 	}
 	method := gateway.MethodOf(r.URL.Path)
-	if err := k.ConfirmSchemaConditionOverHTTP(method, r); err != nil {
-		return account == callers, err
-	}
 	grant := p.memory.Open(account, methods.Of(method).Memory)
 	defer grant.Close()
 	if err := prepareBody(r, method, grant); err != nil {
@@ -113,7 +110,7 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 				// The relay would flush such a response from a timer that is due at once, which can crash the race detector (see pause.For).
 				response.ContentLength, response.Body = 0, flushingBody{response.Body, http.NewResponseController(w)}
 			}
-			return router.ConfirmAssumed(method, r, response)
+			return router.ConfirmHeeded(method, r, response)
 		},
 	}
 	relay.ServeHTTP(w, r)

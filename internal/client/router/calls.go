@@ -33,9 +33,6 @@ const (
 // Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
 // refused or its node goes down. So is a write, under an idempotency key.
 func (r *Router) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	if err := ConfirmSchemaCondition(ctx, r, method); err != nil {
-		return err
-	}
 	send := func(ctx context.Context, l *link) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
@@ -52,9 +49,6 @@ func (r *Router) Invoke(ctx context.Context, method string, request, reply any, 
 // than read only if that has certainly changed nothing. Any other resend would be one more chance for a pause here
 // to pass on a write whose caller has gone.
 func (r *Router) Relay(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	if err := ConfirmSchemaCondition(ctx, r, method); err != nil {
-		return err
-	}
 	return r.call(ctx, request, methods.Of(method).Effect == methods.OnlyReads, func(ctx context.Context, l *link) error {
 		return l.invoke(ctx, method, request, reply, options)
 	})

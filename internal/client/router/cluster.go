@@ -14,7 +14,9 @@ var (
 	// errOtherCluster is wrapped by every refusal of a node's history.
 	errOtherCluster = fault.Unavailable("it is not of the cluster that this client uses")
 	errOldAnswers   = refuseCluster("that cluster still answers, so this may be a copy of it")
-	errUndecided    = refuseCluster("it may be that cluster after a restart, which the client has yet to make sure of")
+	// errTooOld is for a node that would ignore assumed relationships and a schema's condition.
+	errTooOld    = refuseCluster("it runs version 6 or earlier, which is too old for this client or proxy; upgrade the cluster first")
+	errUndecided = refuseCluster("it may be that cluster after a restart, which the client has yet to make sure of")
 )
 
 func refuseCluster(format string, args ...any) error {
@@ -27,6 +29,9 @@ func wrongCluster(err error) bool { return errors.Is(err, errOtherCluster) }
 // admit keeps all of a group's links in one history. When the group moves to another, it closes all that it had with
 // the old. The caller holds g.mu.
 func (g *Group) admit(l *link) error {
+	if l.identity.ID == "" {
+		return errTooOld
+	}
 	d := &g.directory
 	if err := g.checkFirst(l); err != nil {
 		// The group's own cluster has been restored into, unless this node only trails a promotion.
@@ -52,9 +57,9 @@ func (g *Group) admit(l *link) error {
 		d.takenOnTrust = onTrust
 	}
 	d.cluster, d.history, d.secret = l.cluster, l.history, cmp.Or(l.secret, d.secret)
-	// A node that trails the log may not have heard of a promotion, and one of version 6 knows of none.
-	if d.identity.ID == "" || (l.identity.ID != "" && l.headRevision() >= d.identifiedAt) {
-		d.identity, d.idSince, d.identifiedAt = l.identityOrFirst(), l.idSince, l.headRevision()
+	// A node that trails the log may not have heard of a promotion.
+	if d.identity.ID == "" || l.headRevision() >= d.identifiedAt {
+		d.identity, d.idSince, d.identifiedAt = l.identity, l.idSince, l.headRevision()
 	}
 	d.hasher, d.routingRefusal = cmp.Or(d.hasher, l.hasher), cmp.Or(l.routingRefusal, d.routingRefusal)
 	g.links[l], l.newest = struct{}{}, d.newest
@@ -79,9 +84,6 @@ func (g *Group) leaveFor(l *link) error {
 	switch {
 	case !l.node.endpoint && !g.hasAdmitted(l.node.addr): // A node's old address may have been given to anyone.
 		return errOtherCluster
-	case l.identity.ID == "":
-		return refuseCluster("it runs version 6 or earlier, so it cannot show that it has all that this client has seen; " +
-			"upgrade it, or restart this client or proxy")
 	case l.asked.History != d.history || l.asked.IDSince != d.idSince:
 		return errUndecided
 	case isPromoted:
@@ -113,7 +115,7 @@ func (g *Group) errUnpromoted(l *link) error {
 // checkFirst judges the first history that a group meets. It judges that again if it comes to
 // await a promotion, as an empty cluster does when a backup is restored into it.
 func (g *Group) checkFirst(l *link) error {
-	d, pin, met := &g.directory, succession.ID(g.config.Cluster), l.identityOrFirst()
+	d, pin, met := &g.directory, succession.ID(g.config.Cluster), l.identity
 	switch isFirst := d.history == ""; {
 	case isFirst && pin != "" && !met.Satisfies(pin):
 		return refuseCluster("it is cluster %s, and this client is pinned to %s. If clients are to move there, "+

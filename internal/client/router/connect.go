@@ -51,7 +51,7 @@ type greeting struct {
 	stopping, level2         bool
 	// takesTimeouts is as checkstream.TimeoutsHeader says.
 	takesTimeouts bool
-	// These are empty from a node of version 6. idSince and head are tokens, and relation is the verdict on the client's position.
+	// idSince and head are tokens, and relation is the verdict on the client's position.
 	identity      succession.Identity
 	idSince, head string
 	relation      succession.Relation
@@ -70,13 +70,6 @@ type greeting struct {
 }
 
 func (g *greeting) headRevision() tuple.Revision { return token.RevisionOf(g.head) }
-
-func (g *greeting) identityOrFirst() succession.Identity {
-	if g.identity.ID == "" {
-		return succession.Identity{ID: succession.FirstID(g.cluster)}
-	}
-	return g.identity
-}
 
 // clockAt returns the least that the node's clock should show at a time.
 func (g *greeting) clockAt(now time.Time) checkstream.Clock { return g.clock.Add(now.Sub(g.greeted)) }

@@ -75,7 +75,7 @@ func (l *link) limitLife(ctx context.Context) (_ context.Context, added bool) {
 	if l.logTime == 0 || (callers != 0 && callers <= notAfter) {
 		return ctx, false
 	}
-	md.Set(wire.NotAfterHeader, append([]string{wire.AtLogTime(notAfter)}, md.Get(wire.NotAfterHeader)...)...) // Version 6 reads only the first.
+	md.Set(wire.NotAfterHeader, append([]string{wire.AtLogTime(notAfter)}, md.Get(wire.NotAfterHeader)...)...)
 	return metadata.NewOutgoingContext(ctx, md), true
 }
 

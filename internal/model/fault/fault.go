@@ -6,7 +6,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
@@ -99,6 +101,12 @@ func ReasonOf(s *status.Status) string {
 
 // MetadataOf returns its Metadata.
 func MetadataOf(s *status.Status) map[string]string { return infoOf(s).GetMetadata() }
+
+// RetryAfter returns how long a call that was refused for its key's quota should wait, if its error tells.
+func RetryAfter(refusal error) (wait time.Duration, told bool) {
+	millis, err := strconv.Atoi(MetadataOf(status.Convert(refusal))[RetryAfterMillis])
+	return time.Duration(millis+1) * time.Millisecond, err == nil // The node rounds down.
+}
 
 func infoOf(s *status.Status) *errdetails.ErrorInfo {
 	for _, detail := range s.Details() {

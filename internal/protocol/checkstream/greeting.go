@@ -106,7 +106,7 @@ var (
 	ErrOtherHistory error = fault.Unavailable("this node is not of the cluster that greeted the client, or that has restarted since" + greetAgain)
 	ErrClockStopped error = fault.Unavailable("this node's clock has stood still, so its data may be older than it seems" + greetAgain)
 	ErrUnproved     error = fault.Unavailable("the connection on which the node proved itself has ended" + greetAgain)
-	// ErrLate refuses a change whose timeout has run out, counted from its ClockHeader. It is also how a node of version 6 says wire.TooLate.
+	// ErrLate refuses a change whose timeout has run out, counted from its ClockHeader.
 	ErrLate error = fault.Unavailable("this try of a write has arrived too late" + greetAgain)
 )
 

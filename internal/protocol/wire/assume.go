@@ -15,7 +15,7 @@ const (
 	// in their resources' ids may be written as one. Each id is a ^ and its base64, so no id can pass for syntax or for
 	// a wildcard, and no valid id passes unencoded: group:^ZW5n,^b3Bz#member@user:^YW5h.
 	AssumeHeader = "pemba-assume-base64"
-	// PlainAssumeHeader is the same list with its ids as they are, which is all that version 6 reads. It counts for
+	// PlainAssumeHeader is the same list with its ids as they are, which callers may still send. It counts for
 	// nothing by itself, since a node cannot tell the ids x and admins from the one id "x,admins".
 	PlainAssumeHeader = "pemba-assume"
 	// AssumedHeader is in the response of a node that has read a call's relationships.

@@ -6,11 +6,8 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 
-	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -55,23 +52,9 @@ func (s *gate) withAssumed(ctx context.Context, m methods.Method) (context.Conte
 	if err := s.admitAssumed(ctx, keys); err != nil {
 		return nil, err
 	}
-	if len(plain) == 0 {
-		if err := s.proved.Judge(ctx, requireEncodedRead); err != nil {
-			return nil, err
-		}
-	}
 	slices.SortFunc(keys, compareKeys)
 	keys = slices.Compact(keys)
 	return s.assuming(ctx, keys), grpc.SetHeader(ctx, metadata.Pairs(wire.AssumedHeader, "true"))
-}
-
-// requireEncodedRead refuses a call without the plain header while the caller's next one could reach a node that reads no other.
-func requireEncodedRead(at *replica.Snapshot) error {
-	if at.Format < format.Level6 {
-		return fault.New(codes.FailedPrecondition, "", "nodes of version 6 ignore the header Pemba-Assume-Base64; "+
-			"send the same relationships in Pemba-Assume too, or finish the upgrade")
-	}
-	return nil
 }
 
 // prefer returns where a check had best be answered, given a proved head that holds the revision of its token.

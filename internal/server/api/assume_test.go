@@ -79,17 +79,23 @@ func TestAHeaderThatJoinsOutsideIDsUncheckedGrantsNoMore(t *testing.T) {
 	})
 }
 
-func TestUntilAnUpgradeEndsACallAssumesInBothHeaders(t *testing.T) {
-	withKeys(t, testcluster.Options{Format: format.Level5}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
-		sso, alone := connectAs(t, cluster.Nodes[0], "sso"), assuming(t, testcluster.Assumed(boInEng))
-		wantError(t, errorOf(sso.CheckPermission(alone, checkRequest(nil, boMayView))), codes.FailedPrecondition, "", "in Pemba-Assume too")
-		both := must.Get(client.Assume(t.Context(), client.Relationship{
-			Resource: client.Object{Type: "people/team", ID: "eng"}, Relation: "member", Subject: client.Object{Type: "user", ID: "bo"},
-		}))
-		if reply := must.Get(sso.CheckPermission(both, checkRequest(nil, boMayView))); reply.Permissionship != v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
-			t.Errorf("got %v", reply)
-		}
-	})
+// The manual of version 7 advises both headers, and its Go client sends them.
+func TestACallMayAssumeInBothHeaders(t *testing.T) {
+	for _, level := range []format.Level{format.Oldest, format.Newest} {
+		withKeys(t, testcluster.Options{Format: level}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+			alone := assuming(t, testcluster.Assumed(boInEng))
+			both := metadata.AppendToOutgoingContext(alone, wire.PlainAssumeHeader, boInEng)
+			more := must.Get(client.Assume(both, client.Relationship{
+				Resource: client.Object{Type: "people/team", ID: "ops"}, Relation: "member", Subject: client.Object{Type: "user", ID: "bo"},
+			}))
+			for name, ctx := range map[string]context.Context{"one header": alone, "both": both, "both, and the Go client's": more} {
+				reply, err := connectAs(t, cluster.Nodes[0], "sso").CheckPermission(ctx, checkRequest(nil, boMayView))
+				if reply.GetPermissionship() != v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
+					t.Errorf("at format %d, %s gave %v, %v", level, name, reply, err)
+				}
+			}
+		})
+	}
 }
 
 func TestAssumedRelationshipsOverHTTPCountInTracesTreesAndAuthZEN(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/methods"
@@ -28,15 +27,6 @@ func (s *gate) admitSchemaCondition(ctx context.Context, m methods.Method) error
 		return invalidf("this call does not take the header Pemba-Schema-Read-At; send that only with WriteSchema")
 	case len(readAt) > 1 || readAt[0] == "" || strings.Contains(readAt[0], token.Separator):
 		return invalidf("the header Pemba-Schema-Read-At must have exactly one token, such as the read_at of ReadSchema")
-	}
-	err := s.proved.Judge(ctx, func(at *replica.Snapshot) error {
-		if at.Format < format.Level6 {
-			return fault.New(codes.Unimplemented, "", "nothing was written: nodes of version 6 ignore the header Pemba-Schema-Read-At; finish the upgrade")
-		}
-		return nil
-	})
-	if err != nil {
-		return err
 	}
 	return grpc.SetHeader(ctx, metadata.Pairs(wire.SchemaCheckedHeader, "true"))
 }

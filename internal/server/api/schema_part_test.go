@@ -20,7 +20,6 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/testcluster"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -173,12 +172,10 @@ func TestOneOfManyConditionalWritesCommits(t *testing.T) {
 }
 
 func TestTheSchemaConditionIsNeverIgnored(t *testing.T) {
-	withTeams(t, testcluster.Options{Format: format.Level5}, func(t *testing.T, cluster *testcluster.Cluster, admin *testcluster.Client, _ string) {
+	withTeams(t, testcluster.Options{}, func(t *testing.T, _ *testcluster.Cluster, admin *testcluster.Client, _ string) {
 		_, readAt := readSchema(t, admin)
 		const header = wire.SchemaReadAtHeader
-		_, err := writeSchema(t.Context(), admin, documents, header, readAt)
-		wantError(t, err, codes.Unimplemented, "", "finish the upgrade")
-		cluster.RaiseFormat()
+		var err error
 		for _, bad := range [][]string{{""}, {"nonsense"}, {readAt, readAt}} {
 			var headers []string
 			for _, value := range bad {

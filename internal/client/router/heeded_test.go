@@ -30,10 +30,10 @@ func TestTheAnswerOfANodeThatIgnoredAssumedRelationshipsIsRefused(t *testing.T) 
 	answer := func(context.Context, string, any, any, *grpc.ClientConn, ...grpc.CallOption) error { return nil }
 	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/v1/permissions/resources", nil)
 	request.Header.Set(wire.AssumeHeader, "doc:^YQ==#banned@user:^YW5h")
-	failures := []error{confirmUnary(ctx, method, nil, nil, nil, answer), ConfirmAssumed(method, request, &http.Response{StatusCode: http.StatusOK, Body: http.NoBody})}
+	failures := []error{confirmUnary(ctx, method, nil, nil, nil, answer), ConfirmHeeded(method, request, &http.Response{StatusCode: http.StatusOK, Body: http.NoBody})}
 	evaluation := httptest.NewRequestWithContext(ctx, http.MethodPost, "/access/v1/evaluation", nil)
 	evaluation.Header = request.Header
-	failures = append(failures, ConfirmAssumed(method, evaluation, &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}))
+	failures = append(failures, ConfirmHeeded(method, evaluation, &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}))
 	for _, end := range []error{nil, io.EOF} {
 		s, _ := confirmStream(ctx, nil, nil, method, func(context.Context, *grpc.StreamDesc, *grpc.ClientConn, string, ...grpc.CallOption) (grpc.ClientStream, error) {
 			return earlierStream{end: end}, nil
@@ -41,7 +41,24 @@ func TestTheAnswerOfANodeThatIgnoredAssumedRelationshipsIsRefused(t *testing.T) 
 		failures = append(failures, s.RecvMsg(nil))
 	}
 	for i, err := range failures {
-		if !errors.Is(err, errAssumedIgnored) {
+		if !errors.Is(err, assumed.ignored) {
+			t.Errorf("call %d gives %v", i, err)
+		}
+	}
+}
+
+func TestAWriteOfTheSchemaThatIgnoredItsConditionIsNoSuccess(t *testing.T) {
+	const method = v1.SchemaService_WriteSchema_FullMethodName
+	answer := func(context.Context, string, any, any, *grpc.ClientConn, ...grpc.CallOption) error { return nil }
+	request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/schema/write", nil)
+	response := &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}
+	if err := errors.Join(confirmUnary(t.Context(), method, nil, nil, nil, answer), ConfirmHeeded(method, request, response)); err != nil {
+		t.Errorf("without a condition: %v", err)
+	}
+	request.Header.Set(wire.SchemaReadAtHeader, "token")
+	ctx := metadata.AppendToOutgoingContext(t.Context(), wire.SchemaReadAtHeader, "token")
+	for i, err := range []error{confirmUnary(ctx, method, nil, nil, nil, answer), ConfirmHeeded(method, request, response)} {
+		if !errors.Is(err, schemaCondition.ignored) {
 			t.Errorf("call %d gives %v", i, err)
 		}
 	}
