@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -58,7 +59,7 @@ func TestAConditionalWriteOfTheSchemaSucceedsOverHTTP(t *testing.T) {
 		read := must.Get(w.client.ReadSchema(w.Context(), &v1.ReadSchemaRequest{}))
 		transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return w.proxy.Dial(ctx, addr) }}
 		for range 2 { // The second is a retry.
-			request := must.Get(http.NewRequestWithContext(w.Context(), http.MethodPost, "http://pemba/v1/schema/write", strings.NewReader(`{"schema": "definition robot {}"}`)))
+			request := must.Get(http.NewRequestWithContext(w.Context(), http.MethodPost, "http://pemba/v1/schema/write", strings.NewReader(`{"schema": `+strconv.Quote(read.SchemaText+"\ndefinition robot {}")+`}`)))
 			request.Header = http.Header{"Authorization": {"Bearer " + testcluster.Key}, "Pemba-Schema-Read-At": {read.ReadAt.Token}, "Idempotency-Key": {"k"}}
 			reply := must.Get(transport.RoundTrip(request))
 			text := must.Get(io.ReadAll(reply.Body))

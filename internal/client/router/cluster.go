@@ -29,9 +29,6 @@ func wrongCluster(err error) bool { return errors.Is(err, errOtherCluster) }
 // admit keeps all of a group's links in one history. When the group moves to another, it closes all that it had with
 // the old. The caller holds g.mu.
 func (g *Group) admit(l *link) error {
-	if l.identity.ID == "" {
-		return errTooOld
-	}
 	d := &g.directory
 	if err := g.checkFirst(l); err != nil {
 		// The group's own cluster has been restored into, unless this node only trails a promotion.

@@ -141,7 +141,9 @@ func (l *link) greet() (grpc.ClientStream, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.greeting = greetingOf(header, message.Directory.Cluster)
+	if l.greeting = greetingOf(header, message.Directory.Cluster); l.identity.ID == "" {
+		return nil, errTooOld
+	}
 	l.web = newWebConn(l.life, l.node, l.history)
 	return stream, r.learn(l, message.Directory)
 }

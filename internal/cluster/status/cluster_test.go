@@ -268,7 +268,7 @@ func TestVersionsShowAndSoDoesWhoHoldsTheFormatBack(t *testing.T) {
 			p.Outdated.Store(p == oldVoter || p == oldNode)
 		}
 		time.Sleep(time.Second)
-		r := report(t, cluster.Nodes[0], "keeps format 5", "removed: "+oldVoter.Name+", "+oldNode.Name+".", "Nothing is wrong")
+		r := report(t, cluster.Nodes[0], "keeps format 6", "removed: "+oldVoter.Name+", "+oldNode.Name+".", "Nothing is wrong")
 		for _, region := range r.Regions {
 			if region.Voter.Version != "0.0.0-test" || region.Nodes[0].Version != "0.0.0-test" {
 				t.Errorf("the versions in %s are %q and %q", region.Name, region.Voter.Version, region.Nodes[0].Version)

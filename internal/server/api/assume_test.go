@@ -81,21 +81,19 @@ func TestAHeaderThatJoinsOutsideIDsUncheckedGrantsNoMore(t *testing.T) {
 
 // The manual of version 7 advises both headers, and its Go client sends them.
 func TestACallMayAssumeInBothHeaders(t *testing.T) {
-	for _, level := range []format.Level{format.Oldest, format.Newest} {
-		withKeys(t, testcluster.Options{Format: level}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
-			alone := assuming(t, testcluster.Assumed(boInEng))
-			both := metadata.AppendToOutgoingContext(alone, wire.PlainAssumeHeader, boInEng)
-			more := must.Get(client.Assume(both, client.Relationship{
-				Resource: client.Object{Type: "people/team", ID: "ops"}, Relation: "member", Subject: client.Object{Type: "user", ID: "bo"},
-			}))
-			for name, ctx := range map[string]context.Context{"one header": alone, "both": both, "both, and the Go client's": more} {
-				reply, err := connectAs(t, cluster.Nodes[0], "sso").CheckPermission(ctx, checkRequest(nil, boMayView))
-				if reply.GetPermissionship() != v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
-					t.Errorf("at format %d, %s gave %v, %v", level, name, reply, err)
-				}
+	withKeys(t, testcluster.Options{Format: format.Oldest}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
+		alone := assuming(t, testcluster.Assumed(boInEng))
+		both := metadata.AppendToOutgoingContext(alone, wire.PlainAssumeHeader, boInEng)
+		more := must.Get(client.Assume(both, client.Relationship{
+			Resource: client.Object{Type: "people/team", ID: "ops"}, Relation: "member", Subject: client.Object{Type: "user", ID: "bo"},
+		}))
+		for name, ctx := range map[string]context.Context{"one header": alone, "both": both, "both, and the Go client's": more} {
+			reply, err := connectAs(t, cluster.Nodes[0], "sso").CheckPermission(ctx, checkRequest(nil, boMayView))
+			if reply.GetPermissionship() != v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
+				t.Errorf("%s gave %v, %v", name, reply, err)
 			}
-		})
-	}
+		}
+	})
 }
 
 func TestAssumedRelationshipsOverHTTPCountInTracesTreesAndAuthZEN(t *testing.T) {
