@@ -61,7 +61,8 @@ func TestAConditionalWriteOfTheSchemaSucceedsOverHTTP(t *testing.T) {
 		for range 2 { // The second is a retry.
 			request := must.Get(http.NewRequestWithContext(w.Context(), http.MethodPost, "http://pemba/v1/schema/write", strings.NewReader(`{"schema": `+strconv.Quote(read.SchemaText+"\ndefinition robot {}")+`}`)))
 			request.Header = http.Header{"Authorization": {"Bearer " + testcluster.Key}, "Pemba-Schema-Read-At": {read.ReadAt.Token}, "Idempotency-Key": {"k"}}
-			reply := must.Get(transport.RoundTrip(request))
+			reply, err := transport.RoundTrip(request)
+			must.Do(err)
 			text := must.Get(io.ReadAll(reply.Body))
 			if must.Do(reply.Body.Close()); reply.StatusCode != http.StatusOK {
 				w.Errorf("got %d %s", reply.StatusCode, text)
