@@ -93,6 +93,9 @@ type Proposal struct {
 	// Until, if set, is the earliest expiry among Present. No record marks an expiry, so the proposal
 	// conflicts with any record of that time or later. It is Forever if only what has already expired matters.
 	Until tuple.Time
+	// OnlyDeadline says that Until is only when the caller gives up, and that nothing here depends on
+	// an expiry. It needs format.Level7.
+	OnlyDeadline bool
 	// Creates holds the sorted fingerprints of an import's relationships. They conflict with any update,
 	// and once committed they count as updates themselves. Only the leader sees them. An import without
 	// them conflicts with any other, and once committed counts as an update of every relationship.
@@ -122,7 +125,7 @@ func (p *Proposal) CommitBefore(limit tuple.Time) {
 // DependsOnExpiry reports whether the proposal also conflicts with a log whose time is in doubt. An import's Until only
 // says for how long its rows are kept, which goes by the log's time, right or wrong.
 func (p *Proposal) DependsOnExpiry() bool {
-	return p.Until != 0 && (p.Kind == Write || p.Kind == Schema) && len(p.Reads)+len(p.Absent)+len(p.Present) > 0
+	return p.Until != 0 && !p.OnlyDeadline && (p.Kind == Write || p.Kind == Schema) && len(p.Reads)+len(p.Absent)+len(p.Present) > 0
 }
 
 // ResultAt returns the Result of a proposal whose record has the given time, by which it counts nothing that has expired.

@@ -16,6 +16,7 @@ import (
 // Earlier releases send a placement with gatedVersion, which is read as version is.
 // A record with an Author has authoredVersion, and a proposal with an Author, a Ticket or an OldKey has fullVersion.
 // One that sends Expiries has expiringVersion. A record with Terms, which has no Author, has termsVersion.
+// A proposal with OnlyDeadline has deadlineVersion before its other version.
 // A Genesis with a slot key has slotKeyVersion and that key before its other version.
 // Any other record that has a Latest has doubtedVersion and that time there.
 const (
@@ -24,6 +25,7 @@ const (
 	gatedVersion    = 3
 	fullVersion     = 4
 	expiringVersion = 5
+	deadlineVersion = 6
 	authoredVersion = 2
 	termsVersion    = 3
 	slotKeyVersion  = 4
@@ -215,6 +217,9 @@ func AppendProposal(b []byte, p *Proposal) []byte {
 // AppendProposalWithID also returns the id's place in the result, so that it can be chosen later.
 func AppendProposalWithID(b []byte, p *Proposal) (_ []byte, idAt int) {
 	b = slices.Grow(b, p.SizeBytes())
+	if p.OnlyDeadline {
+		b = append(b, deadlineVersion)
+	}
 	switch {
 	case p.Keyed() && len(p.Expiries) > 0:
 		b = appendFull(appendList(append(b, expiringVersion), p.Expiries, appendTime), p)
@@ -270,7 +275,10 @@ type ProposalDecoder struct {
 func (into *ProposalDecoder) Decode(b []byte) (*Proposal, error) {
 	p, d := &into.proposal, inPlace(b, into.updates[:])
 	*p = Proposal{}
-	v, err := d.version(expiringVersion)
+	v, err := d.version(deadlineVersion)
+	if p.OnlyDeadline = v == deadlineVersion; p.OnlyDeadline {
+		v, err = d.version(expiringVersion)
+	}
 	if err != nil {
 		return p, err
 	}

@@ -56,7 +56,7 @@ func proposal(body Body) *Proposal {
 		p.Idempotency, p.Result = Idempotency{Key: IdempotencyKey{11: 1}, Digest: [8]byte{7: 2}}, 1<<31+5
 	}
 	if body.Author == "billing" {
-		p.Ticket, p.OldKey = 1<<63, IdempotencyKey{3}
+		p.Ticket, p.OldKey, p.OnlyDeadline = 1<<63, IdempotencyKey{3}, true
 	}
 	if body.Author == "sessions" {
 		p.Expiries = []tuple.Time{1 << 50, 12}

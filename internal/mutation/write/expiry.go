@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -20,12 +21,15 @@ func (w *Writer) judgeByTime(a *attempt) error {
 
 // waiveTime lets an attempt commit while the log's time is in doubt, unless it has judged anything by that.
 // So access can still be revoked, though a deletion may then count a match that expires meanwhile.
-// The leader then cannot refuse the call for being late, so the node must know that it is not.
+// Below format.Level7 the leader then cannot refuse the call for being late, so the node must know
+// that it is not.
 func (w *Writer) waiveTime(a *attempt, lateAt tuple.Time) {
 	if !a.proposal.DependsOnExpiry() || a.judgesByTime || w.log.CheckTime(w.graph.Head().Time) == nil {
 		return
 	}
-	if latest, known := w.latestTime(); known && (lateAt == 0 || latest < lateAt) {
+	if a.snap.Format >= format.Level7 {
+		a.proposal.Until, a.proposal.OnlyDeadline = lateAt, true
+	} else if latest, known := w.latestTime(); known && (lateAt == 0 || latest < lateAt) {
 		a.proposal.Until = 0
 	}
 }

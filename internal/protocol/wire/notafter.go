@@ -3,6 +3,7 @@ package wire
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -36,8 +37,13 @@ func Until(values []string) (until tuple.Time, _ error) {
 }
 
 // AtLogTime returns the value of NotAfterHeader for a limit that was reckoned from the log's own time, as the Go client's is.
-// Its plus sign says that it holds even while that time is far from the true one.
+// Its plus sign says that it does not rest on the caller's clock.
 func AtLogTime(notAfter tuple.Time) string { return "+" + strconv.FormatInt(int64(notAfter), 10) }
+
+// AreAtLogTime reports whether every value of NotAfterHeader is from AtLogTime.
+func AreAtLogTime(values []string) bool {
+	return !slices.ContainsFunc(values, func(value string) bool { return !strings.HasPrefix(value, "+") })
+}
 
 // CheckInTime refuses a call with these values of NotAfterHeader if the log has reached a time that is too late for it.
 // It also does so if checkTime doubts the log's time, which may then be hours behind the caller's clock.
@@ -49,8 +55,6 @@ func CheckInTime(values []string, logTime tuple.Time, checkTime func(tuple.Time)
 	case logTime >= until:
 		return fault.New(codes.DeadlineExceeded, TooLate, "this try was not saved: its Pemba-Not-After is %s, and the log's time is %s",
 			(until - 1).UTC().Format(time.RFC3339Nano), logTime.UTC().Format(time.RFC3339Nano))
-	case !slices.ContainsFunc(values, func(value string) bool { return value[0] != '+' }):
-		return nil
 	}
 	if doubt := checkTime(logTime); doubt != nil {
 		return fault.Unavailable("this try was not saved, since it has a Pemba-Not-After and the log's time is in doubt: %v", doubt)

@@ -40,6 +40,8 @@ type caller struct {
 	keyName string
 	// notAfter holds the values of wire.NotAfterHeader.
 	notAfter []string
+	// sentAt is the value of checkstream.ClockHeader.
+	sentAt string
 	exchange
 	// deadline is when the caller gives up, or zero.
 	deadline time.Time
@@ -67,21 +69,35 @@ func (c *caller) context(ctx context.Context) context.Context {
 func (c *caller) KeyName() string { return c.keyName }
 
 // Until is the earlier of the call's Pemba-Not-After and its deadline. Permitted refuses a header that cannot be read.
-// The deadline is left out while the log's time is in doubt, since access must still be revoked then.
+// While the log's time is in doubt, the deadline counts from the head alone. The leader then judges
+// it by the age of the proposal's snapshot.
 func (c *caller) Until() tuple.Time {
 	stated, _ := wire.Until(c.notAfter)
-	headTime := c.Replica.Head().Time
-	if c.deadline.IsZero() || c.Feed.CheckTime(headTime) != nil {
+	if c.deadline.IsZero() {
 		return stated
 	}
 	// The head corrects a probe whose answer was read late, so that an attempt from a newer snapshot is not rejected again.
-	givesUp := max(c.Feed.LogTimeAt(c.deadline), headTime+tuple.Time(time.Until(c.deadline).Microseconds()), 1)
+	headTime := c.Replica.Head().Time
+	givesUp := max(headTime+tuple.Time(time.Until(c.deadline).Microseconds()), 1)
+	if c.Feed.CheckTime(headTime) == nil {
+		givesUp = max(givesUp, c.Feed.LogTimeAt(c.deadline))
+	}
 	return min(cmp.Or(stated, givesUp), givesUp)
 }
 
 // Permitted says whether the call may still make a change. The node's head may be old, so the leader judges Until too.
 func (c *caller) Permitted() error {
-	return cmp.Or(c.check(), c.Replica.CheckNotDeparted(), wire.CheckInTime(c.notAfter, c.Replica.Head().Time, c.Feed.CheckTime))
+	return cmp.Or(c.check(), c.Replica.CheckNotDeparted(), wire.CheckInTime(c.notAfter, c.Replica.Head().Time, c.checkTime))
+}
+
+// checkTime fails if the log's time is in doubt, and nothing else limits how late the call can be.
+// The Go client's tries have deadlines that count from their sending, by this node's clock.
+func (c *caller) checkTime(logTime tuple.Time) error {
+	doubt := c.Feed.CheckTime(logTime)
+	if doubt != nil && !c.deadline.IsZero() && wire.AreAtLogTime(c.notAfter) && c.node.isOwnClock(c.sentAt) {
+		return nil
+	}
+	return doubt
 }
 
 func callerOf(ctx context.Context) *caller { return ctx.Value(callerKey{}).(*caller) }

@@ -147,6 +147,11 @@ func (s *greeter) lostTime(value string) bool {
 	return expected.Incarnation == now.Incarnation && now.Trails(expected.Millis)
 }
 
+// isOwnClock reports whether a value of checkstream.ClockHeader is a reading of this node's clock.
+func (s *greeter) isOwnClock(value string) bool {
+	return checkstream.ParseClock(value).Incarnation == s.clock().Incarnation
+}
+
 // sentAgo returns the most that a call of the Go client or the proxy can have aged since it was made, or zero for any other.
 func (s *greeter) sentAgo(call *front.Call) time.Duration {
 	sent := checkstream.ParseClock(call.Header(checkstream.ClockHeader))

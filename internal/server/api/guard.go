@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/front"
 )
@@ -93,6 +94,9 @@ func (m *method) newCall(ctx context.Context) *call {
 	c := &call{headers: incoming{ctx}, began: time.Now()}
 	c.method, c.authorization, c.notAfter = m, c.headers.Header("authorization"), metadata.ValueFromIncomingContext(ctx, wire.NotAfterHeader)
 	c.deadline, _ = ctx.Deadline()
+	if c.notAfter != nil {
+		c.sentAt = c.headers.Header(checkstream.ClockHeader)
+	}
 	c.ctx, c.span = m.startSpan(ctx, c.headers, m.name, c.began)
 	return c
 }

@@ -14,6 +14,7 @@ import (
 	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/platform/prefetch"
 	"quillhouse.example/pemba/internal/platform/sized"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/front"
 )
@@ -71,7 +72,7 @@ func (m inlineWrites) start(port *front.Call, message string) bool {
 	w.writer, w.port, w.headers, w.began, w.hasHandler = m.service.writer, port, port, port.ReadAt(), true
 	w.method, w.authorization, w.notAfter = m.method, port.Authorization(), port.AppendValues(w.oneNotAfter[:0], wire.NotAfterHeader)
 	if deadline, bounded := port.Deadline(); bounded {
-		w.deadline = deadline
+		w.deadline, w.sentAt = deadline, port.Header(checkstream.ClockHeader)
 	}
 	scanned := w.scan(message)
 	reserved := scanned && len(w.updates) <= maxStartedUpdates && port.Reserve(startedBytes+cap(w.updates)*startedUpdateBytes)

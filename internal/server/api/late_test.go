@@ -18,6 +18,8 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -43,6 +45,54 @@ func TestALateTryIsRefusedByANodeThatTrailsTheLog(t *testing.T) {
 			}
 		}
 		wantSame(t, everything(t, c), []string{kept})
+	})
+}
+
+func TestAWriteWithADeadlineIsNotLateWhateverTheVotersClockDoes(t *testing.T) {
+	for _, step := range []time.Duration{-time.Hour, -3 * time.Second, time.Hour} {
+		for method, request := range map[string]any{
+			v1.PermissionsService_WriteRelationships_FullMethodName:  touchRequest(anaViews),
+			v1.PermissionsService_DeleteRelationships_FullMethodName: &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}},
+		} {
+			t.Run(step.String()+method, func(t *testing.T) {
+				simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+					const kept = "doc:plan#banned@user:bo"
+					c.MustWrite(testcluster.Touch(kept))
+					invoke := func() error {
+						ctx, cancel := context.WithTimeout(t.Context(), 400*time.Millisecond)
+						defer cancel()
+						return c.Conn.Invoke(ctx, method, request, new(v1.WriteRelationshipsResponse))
+					}
+					cluster.Voters[0].Skew.Store(int64(step))
+					time.Sleep(time.Second)
+					cluster.Network.Delay(cluster.Nodes[0].Name, cluster.Voters[0].Name, 510*time.Millisecond)
+					wantError(t, invoke(), codes.DeadlineExceeded, "", "")
+					cluster.Network.Delay(cluster.Nodes[0].Name, cluster.Voters[0].Name, 0)
+					time.Sleep(time.Second)
+					cluster.Voters[0].Skew.Store(0)
+					time.Sleep(time.Second)
+					wantSame(t, everything(t, c), []string{kept})
+					cluster.Voters[0].Skew.Store(int64(step))
+					time.Sleep(time.Second)
+					if err := invoke(); err != nil {
+						t.Errorf("%s gave %v with no delay", method, err)
+					}
+				})
+			})
+		}
+	}
+}
+
+// A balancer that chooses a node for each call gives a try to a node whose clock the client has not read.
+func TestWhileTheTimeIsInDoubtATryOfUnknownAgeIsRefused(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		limit := wire.AtLogTime(tuple.Time(time.Now().Add(time.Minute).UnixMicro()))
+		cluster.Voters[0].Skew.Store(int64(-time.Hour))
+		time.Sleep(2 * time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		ctx = metadata.AppendToOutgoingContext(ctx, wire.NotAfterHeader, limit, checkstream.ClockHeader, "another/1")
+		wantError(t, errorOf(c.Write(ctx, testcluster.Touch(anaViews))), codes.Unavailable, "", "not saved")
 	})
 }
 

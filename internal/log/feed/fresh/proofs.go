@@ -81,9 +81,10 @@ func (ps *Proofs) LogTimeAt(moment time.Time) tuple.Time {
 	return 0
 }
 
-func (ps *Proofs) noteReached(logTime tuple.Time) {
+// noteReached also takes an answer which shows that the log's clock has gone back.
+func (ps *Proofs) noteReached(asked time.Time, logTime tuple.Time) {
 	now, r := time.Now(), ps.reached.Load()
-	if logTime != 0 && (r == nil || logTime >= r.at(now) || now.Sub(r.answered) > lease) {
+	if logTime != 0 && (r == nil || logTime >= r.at(now) || logTime < r.at(asked) || now.Sub(r.answered) > lease) {
 		ps.reached.Store(&reachedTime{now, logTime})
 	}
 }
@@ -125,7 +126,7 @@ func (ps *Proofs) Accept(sent Moment, revision tuple.Revision, timing voter.Timi
 		ps.offsetAsked = asked
 		ps.noteOffset(timing)
 	}
-	ps.noteReached(timing.Now)
+	ps.noteReached(asked, timing.Now)
 	lost := ps.drift.note(reading{asked, timing.Now})
 	if old := ps.live.Load(); old != nil && lost > 0 {
 		older := slices.Clone(*old)

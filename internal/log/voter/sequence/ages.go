@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"sort"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -8,6 +9,10 @@ import (
 
 // markSpan is how exactly the age of a snapshot is known.
 const markSpan = 100 * time.Millisecond
+
+// maxDrift is how far the log's time may trail the leader's monotonic clock before it counts as
+// having stood still. Corrections from the other voters' clocks are far smaller.
+const maxDrift = 50 * time.Millisecond
 
 // ages says how old the snapshots from the horizon on can be, oldest first. A write that was given up must not land
 // long afterwards, when it could undo a later one.
@@ -49,6 +54,17 @@ func (a *ages) horizon(next mark) tuple.Revision {
 		return next.first
 	}
 	return (*a)[0].first
+}
+
+// steadyTime returns the least that the log's time would now be, had it never stood still since a
+// snapshot was made.
+func (a ages) steadyTime(snapshot tuple.Revision, now mark) tuple.Time {
+	after := sort.Search(len(a), func(i int) bool { return a[i].first > snapshot })
+	if after == 0 {
+		return now.time
+	}
+	m := a[after-1]
+	return m.time + tuple.Time(m.ageAt(now).Microseconds())
 }
 
 // markAfter returns the mark for a record that follows a revision. The empty log's snapshot is as old as its first record.

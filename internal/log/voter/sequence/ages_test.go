@@ -63,3 +63,39 @@ func TestASnapshotGrowsTooOldWhileTheLogsTimeStandsStill(t *testing.T) {
 		t.Error("it does not accept the next")
 	}
 }
+
+func TestALimitPassesWhileTheLogsTimeStandsStill(t *testing.T) {
+	const limit = 3 * time.Second
+	for _, inDoubt := range []bool{false, true} {
+		for waited := time.Second; waited < 2*limit; waited += time.Second {
+			l := newPipeline(t)
+			l.now, l.elapsed = tuple.Time(time.Hour.Microseconds()), time.Second
+			l.sequencer.DoubtTime(inDoubt)
+			l.accepts(0)
+			p := &change.Proposal{ID: change.RequestID{9}, ReadAt: 1, Until: l.now + tuple.Time(limit.Microseconds()), Body: change.Body{Kind: change.Write}}
+			l.elapsed = waited
+			if accepted := len(l.propose(p).Verdicts) == 0; accepted != (waited < limit) {
+				t.Errorf("in doubt %v, a write that waited %v is accepted: %v", inDoubt, waited, accepted)
+			}
+			l.applyAllBut(0)
+			l.sequencer, l.elapsed = NewSequencer(l.machine), 0
+			if len(l.propose(p).IDs) > 0 {
+				t.Errorf("in doubt %v, the next leader accepts a copy of the write that waited %v", inDoubt, waited)
+			}
+		}
+	}
+}
+
+// A machine that was paused with its clocks shows no time to have passed.
+func TestALimitFromBeforeADoubtIsNotTrusted(t *testing.T) {
+	l := newPipeline(t)
+	l.now = tuple.Time(time.Hour.Microseconds())
+	l.accepts(0)
+	l.sequencer.DoubtTime(true)
+	for id, want := range []bool{false, true} {
+		p := &change.Proposal{ID: change.RequestID{9, byte(id)}, ReadAt: l.sequencer.Revision(), Until: l.now + 1e6, Body: change.Body{Kind: change.Write}}
+		if accepted := len(l.propose(p).Verdicts) == 0; accepted != want {
+			t.Errorf("attempt %d is accepted: %v", id, accepted)
+		}
+	}
+}

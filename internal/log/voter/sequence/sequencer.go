@@ -38,6 +38,8 @@ type Sequencer struct {
 	begun bool
 	// timeInDoubt is set while that may be far from the true time.
 	timeInDoubt bool
+	// doubtedFrom is the first revision that this leader has made in its latest doubt, or zero.
+	doubtedFrom tuple.Revision
 	// latest is the records' change.Record.Latest.
 	latest tuple.Time
 	// owedEpoch, if set, is to begin with the next placement whose format allows it. It doubts so many records.
@@ -63,7 +65,12 @@ func NewSequencer(m *Machine) *Sequencer {
 func (s *Sequencer) Revision() tuple.Revision { return s.state.Revision }
 
 // DoubtTime says whether the time of the batches that follow may be wrong. They then commit nothing that depends on an expiry.
-func (s *Sequencer) DoubtTime(inDoubt bool) { s.timeInDoubt = inDoubt }
+func (s *Sequencer) DoubtTime(inDoubt bool) {
+	if inDoubt && !s.timeInDoubt {
+		s.doubtedFrom = s.state.Revision + 1
+	}
+	s.timeInDoubt = inDoubt
+}
 
 // BoundTime gives the records of the batches that follow their Latest, if the format allows it.
 func (s *Sequencer) BoundTime(latest tuple.Time) { s.latest = latest }
@@ -162,6 +169,8 @@ func (s *Sequencer) resolve(p waiting) {
 		verdict.Refusal = change.ErrTooOld
 	case p.IsInquiry() || s.conflicts(p.Prepared):
 		verdict.Refusal = change.ErrConflict
+	case s.mayBeLate(p.Proposal): // The horizon makes the refusal hold for its later copies too.
+		verdict.Refusal, s.state.Horizon = change.ErrTooOld, p.ReadAt+1
 	case p.Keyed() && s.machine.keys.count+len(s.keyOrder) >= maxKeys:
 		verdict.Refusal = change.ErrKeysFull
 	default:
@@ -176,6 +185,17 @@ func (s *Sequencer) resolve(p waiting) {
 	default:
 		s.release(p.Ticket)
 	}
+}
+
+// mayBeLate reports whether a proposal's limit may have passed though the log's time has not reached
+// it. That time may have stood still since the proposal's snapshot, or have come into doubt, as it
+// does when the leader's machine was paused with its clocks.
+func (s *Sequencer) mayBeLate(p *change.Proposal) bool {
+	if p.Until == 0 || p.Until == change.Forever {
+		return false
+	}
+	steady := s.ages.steadyTime(p.ReadAt, mark{time: s.now, led: s.led})
+	return p.ReadAt < s.doubtedFrom || (p.Until <= steady && elapsedTime(s.now, steady) > maxDrift)
 }
 
 // outdate makes every claim about a snapshot conflict, for good: a rejection must hold for a proposal's later copies too.
