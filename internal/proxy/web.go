@@ -95,11 +95,12 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 	method := gateway.MethodOf(r.URL.Path)
 	grant := p.memory.Open(account, methods.Of(method).Memory)
 	defer grant.Close()
-	if err := prepareBody(r, method, grant); err != nil {
+	transport, err := prepareBody(r, method, grant, k.Router)
+	if err != nil {
 		return account == callers, err
 	}
 	relay := httputil.ReverseProxy{
-		Rewrite: func(r *httputil.ProxyRequest) { rewrite(method, r) }, Transport: k, ErrorLog: errorLog,
+		Rewrite: func(r *httputil.ProxyRequest) { rewrite(method, r) }, Transport: transport, ErrorLog: errorLog,
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, failure error) { err = failure },
 		ModifyResponse: func(response *http.Response) error {
 			if err := outcome.ProveHTTP(method, response); err != nil {
@@ -179,25 +180,31 @@ func (b *patientBody) end() {
 	b.control = nil
 }
 
-// prepareBody keeps a small request that only reads, so that it can be sent again. Any other is passed on as it arrives.
-func prepareBody(r *http.Request, method string, grant *budget.Grant) error {
+// prepareBody keeps a small request, so that it can be sent again. Any other is passed on as it arrives.
+// It returns the way to the nodes.
+func prepareBody(r *http.Request, method string, grant *budget.Grant, nodes *router.Router) (http.RoundTripper, error) {
 	if methods.Of(method).Memory == budget.Imports && r.ContentLength > 0 {
 		r.ContentLength = -1 // Otherwise the node would take the last byte for the end.
 	}
-	sized := r.ContentLength >= 0
-	if !onlyReads(method) && r.ContentLength != 0 {
-		r.Body = confirmedBody{r.Body, r.Context(), sized}
-	}
-	if !sized || r.ContentLength > maxKeptBodyBytes || !onlyReads(method) {
-		return grant.Await(r.Context(), webCallBytes)
+	switch sized := r.ContentLength >= 0; {
+	case r.ContentLength == 0 && !onlyReads(method):
+		return nodes, grant.Await(r.Context(), webCallBytes)
+	case !sized || r.ContentLength > maxKeptBodyBytes:
+		if !onlyReads(method) {
+			r.Body = confirmedBody{r.Body, r.Context(), sized}
+		}
+		return nodes, grant.Await(r.Context(), webCallBytes)
 	}
 	if err := grant.Await(r.Context(), webCallBytes+int(r.ContentLength)); err != nil {
-		return err
+		return nil, err
 	}
 	body := make([]byte, r.ContentLength)
-	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	_, err := io.ReadFull(r.Body, body)
-	return err
+	if !onlyReads(method) {
+		return router.KeptChange{Router: nodes, Body: body}, err
+	}
+	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	return nodes, err
 }
 
 // confirmedBody is that of a change. It gives nothing once its caller has hung up. One of no stated size ends only if

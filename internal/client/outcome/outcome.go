@@ -53,7 +53,7 @@ type Tries struct{ inDoubt bool }
 func (t *Tries) Note(err error) (inDoubt bool) {
 	switch status.Code(err) {
 	case codes.Unavailable:
-		inDoubt = !checkstream.Outdated(err)
+		inDoubt = !checkstream.Outdated(err) && !checkstream.Is(err, checkstream.ErrHeldUp)
 	case codes.DeadlineExceeded:
 		inDoubt = !IsTooLate(err)
 	case codes.Canceled, codes.Unknown, codes.Internal:

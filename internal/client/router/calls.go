@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/model/fault"
-	"quillhouse.example/pemba/internal/platform/hangup"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/server/methods"
@@ -45,23 +44,14 @@ func (r *Router) Invoke(ctx context.Context, method string, request, reply any, 
 	return r.call(ctx, request, effect == methods.OnlyReads, send)
 }
 
-// Relay is Invoke for a caller that has its own deadline and its own retries. It repeats a call that does more
-// than read only if that has certainly changed nothing. Any other resend would be one more chance for a pause here
-// to pass on a write whose caller has gone.
-func (r *Router) Relay(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
-	return r.call(ctx, request, methods.Of(method).Effect == methods.OnlyReads, func(ctx context.Context, l *link) error {
-		return l.invoke(ctx, method, request, reply, options)
-	})
-}
-
 func (r *Router) call(ctx context.Context, request any, onlyReads bool, send func(context.Context, *link) error) error {
-	grace, hold := callTimeout, r.holdForChange
+	grace := callTimeout
 	if onlyReads {
-		grace, hold = 0, r.holdLink
+		grace = 0
 	}
 	var unreachable error
 	for refusals, tries := 0, ctx; ; refusals++ {
-		l, err := hold(tries, refusals)
+		l, err := r.holdLink(tries, refusals)
 		if err != nil {
 			return cmp.Or(unreachable, err)
 		}
@@ -89,8 +79,11 @@ func uploadGrace(request any, earlierTries int) time.Duration {
 	if !ok || earlierTries == 0 {
 		return 0
 	}
-	slowest := time.Duration(proto.Size(message)) * time.Second / slowestUplink
-	return min(slowest, time.Duration(earlierTries*earlierTries)*firstUploadGrace)
+	return min(slowestUpload(proto.Size(message)), time.Duration(earlierTries*earlierTries)*firstUploadGrace)
+}
+
+func slowestUpload(sizeBytes int) time.Duration {
+	return time.Duration(sizeBytes) * time.Second / slowestUplink
 }
 
 // try makes a call once, and releases the link. If its node goes down, it waits for the answer only a grace longer.
@@ -170,19 +163,6 @@ func (r *Router) holdLink(ctx context.Context, refusals int) (*link, error) {
 		r.awaitChange(ctx, changed, expires)
 	}
 	return nil, r.Explain(ctx.Err())
-}
-
-// holdForChange is holdLink, but fails if the caller has hung up by then. A node would hear of that only after the change.
-func (r *Router) holdForChange(ctx context.Context, refusals int) (*link, error) {
-	l, err := r.holdLink(ctx, refusals)
-	if err != nil {
-		return nil, err
-	}
-	if gone := hangup.Check(ctx); gone != nil {
-		l.release()
-		return nil, status.FromContextError(gone).Err()
-	}
-	return l, nil
 }
 
 // holdAny returns the best link that takes a call, or nil.

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
@@ -30,6 +32,11 @@ func (r *Router) AwaitVerdict(ctx context.Context) (refused bool, _ error) {
 // A request with GetBody is tried elsewhere if it is refused, or its node goes down before it has begun to answer.
 // Any other is only if none of its body was sent. The request's context must end once the response has been read.
 func (r *Router) RoundTrip(request *http.Request) (*http.Response, error) {
+	return r.roundTrip(request, func(*link, http.Header) error { return nil })
+}
+
+// roundTrip lets a function add to the headers of each try, or end the request.
+func (r *Router) roundTrip(request *http.Request, prepare func(*link, http.Header) error) (*http.Response, error) {
 	for tries := 1; ; tries++ {
 		l, err := r.holdLink(request.Context(), tries-1)
 		try, body := request.Clone(request.Context()), &lentBody{body: request.Body}
@@ -44,6 +51,10 @@ func (r *Router) RoundTrip(request *http.Request) (*http.Response, error) {
 			return newWebConn(request.Context(), r.outage.refuser(), "").roundTrip(try) // A node takes few such calls on one connection.
 		}
 		if err != nil {
+			return nil, err
+		}
+		if err := prepare(l, try.Header); err != nil {
+			l.release()
 			return nil, err
 		}
 		response, err := l.tryHTTP(try)
@@ -96,6 +107,9 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 	}
 	l.webClocks.addTo(request.Header)
 	sent := time.Now()
+	if deadline, bounded := try.Deadline(); bounded { // The node counts it from the clocks above.
+		request.Header.Set("Grpc-Timeout", timeoutHeader(deadline.Sub(sent)))
+	}
 	response, err := l.web.roundTrip(request.WithContext(try))
 	if err == nil {
 		l.webClocks.takeFrom(response.Header, sent)
@@ -112,7 +126,12 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 		_ = response.Body.Close()
 		return nil, status.Errorf(codes.Unavailable, "%s went down", l.node.addr)
 	}
-	if checkstream.Outdated(refusal) { // A balancer may have given this connection to another node than the stream's.
+	if err == nil && response.StatusCode == http.StatusGatewayTimeout {
+		refusal = status.Error(codes.DeadlineExceeded, response.Status)
+	}
+	if checkstream.Is(refusal, checkstream.ErrLate) || l.timedOutByGreeting(try, refusal) {
+		pause.Wake(l.renew)
+	} else if checkstream.Outdated(refusal) { // A balancer may have given this connection to another node than the stream's.
 		l.web.retire()
 		l.webClocks.forget()
 		l.ping(try) // If the greeting itself is out of date, this ends the link.
@@ -121,6 +140,14 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 		err = status.Errorf(codes.Unavailable, "%s did not answer: %v", l.node.addr, cmp.Or(context.Cause(try), err))
 	}
 	return response, err
+}
+
+// timeoutHeader spells a timeout as gRPC does, in eight digits at most.
+func timeoutHeader(left time.Duration) string {
+	if left < 24*time.Hour {
+		return strconv.FormatInt(max(left.Milliseconds(), 1), 10) + "m"
+	}
+	return strconv.Itoa(int(left.Seconds())) + "S"
 }
 
 // peekRefusal returns the error in a response of status 503, if that is short, and leaves the response whole.

@@ -47,3 +47,9 @@ func (c *webClocks) forget() {
 	defer c.mu.Unlock()
 	c.greetings = nil
 }
+
+func (c *webClocks) all() []greeting {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.greetings)
+}

@@ -37,7 +37,7 @@ func (r *Router) write(ctx context.Context, request any, send func(context.Conte
 	var doubter *link // that had the last try which may have been saved
 	began := time.Now()
 	for tries, bound := 0, firstWritePause; ; tries, bound = tries+1, min(2*bound, maxWritePause) {
-		l, err := r.holdForChange(ctx, tries)
+		l, err := r.holdLink(ctx, tries)
 		tooLate := tries > 0 && lapsed(began)
 		lacksKey := err == nil && doubter != nil && l.cluster != doubter.cluster
 		if tooLate || lacksKey {

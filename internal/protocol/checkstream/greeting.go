@@ -46,6 +46,9 @@ const (
 	TimeoutsHeader = "pemba-stream-timeouts"
 	// ClockHeader is the node's Clock at the greeting. On a standard call, it is what the client expects that to show.
 	ClockHeader = "pemba-clock"
+	// ArriveByHeader is on a change that a proxy passes on. It has readings of nodes' Clocks, with
+	// commas between them. A node refuses the change if its own has passed when it has the whole request.
+	ArriveByHeader = "pemba-arrive-by"
 	// CatchUpHeader asks a node to greet only once it holds every write that has been acknowledged.
 	// Over HTTP it asks that of a node whose clock the request does not have, which then gives that in its response.
 	CatchUpHeader = "pemba-catch-up"
@@ -110,7 +113,10 @@ var (
 	ErrLate error = fault.Unavailable("this try of a write has arrived too late" + greetAgain)
 )
 
-// Outdated reports whether a call got one of those. Such a call has changed nothing.
+// ErrHeldUp refuses a change for its ArriveByHeader. The call has changed nothing.
+var ErrHeldUp error = fault.Unavailable("this try of a write was not saved, since it was held up between the proxy and the node")
+
+// Outdated reports whether a call got a refusal of its greeting. Such a call has changed nothing.
 func Outdated(err error) bool {
 	return slices.ContainsFunc([]error{ErrOtherHistory, ErrClockStopped, ErrUnproved, ErrLate}, func(refusal error) bool { return Is(err, refusal) })
 }

@@ -41,7 +41,8 @@ type gate struct {
 	node    *greeter
 	version string
 	// checkedAt is the last that a fast path has answered with.
-	checkedAt atomic.Pointer[checkedAt]
+	checkedAt    atomic.Pointer[checkedAt]
+	attemptLives attemptLives
 }
 
 // method is a row of the table of methods, with all else that can be looked up before a call arrives.

@@ -55,6 +55,7 @@ type caller struct {
 	asked     []need
 	// streamed holds the resource types of a stream of relationships or checks.
 	streamed map[string]bool
+	attempts attempts
 }
 
 // need refuses a key that does not permit some part of a call.
@@ -68,19 +69,20 @@ func (c *caller) context(ctx context.Context) context.Context {
 
 func (c *caller) KeyName() string { return c.keyName }
 
-// Until is the earlier of the call's Pemba-Not-After and its deadline. Permitted refuses a header that cannot be read.
+// Until is the earlier of the call's Pemba-Not-After and its attempt's deadline. Permitted refuses a header that cannot be read.
 // While the log's time is in doubt, the deadline counts from the head alone. The leader then judges
 // it by the age of the proposal's snapshot.
 func (c *caller) Until() tuple.Time {
 	stated, _ := wire.Until(c.notAfter)
-	if c.deadline.IsZero() {
+	deadline := c.attemptDeadline()
+	if deadline.IsZero() {
 		return stated
 	}
 	// The head corrects a probe whose answer was read late, so that an attempt from a newer snapshot is not rejected again.
 	headTime := c.Replica.Head().Time
-	givesUp := max(headTime+tuple.Time(time.Until(c.deadline).Microseconds()), 1)
+	givesUp := max(headTime+tuple.Time(time.Until(deadline).Microseconds()), 1)
 	if c.Feed.CheckTime(headTime) == nil {
-		givesUp = max(givesUp, c.Feed.LogTimeAt(c.deadline))
+		givesUp = max(givesUp, c.Feed.LogTimeAt(deadline))
 	}
 	return min(cmp.Or(stated, givesUp), givesUp)
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -149,7 +150,17 @@ func (s *greeter) lostTime(value string) bool {
 
 // isOwnClock reports whether a value of checkstream.ClockHeader is a reading of this node's clock.
 func (s *greeter) isOwnClock(value string) bool {
-	return checkstream.ParseClock(value).Incarnation == s.clock().Incarnation
+	return value != "" && checkstream.ParseClock(value).Incarnation == s.clock().Incarnation
+}
+
+// checkArrival refuses a change, all of which has been read, if its checkstream.ArriveByHeader has passed.
+func (s *greeter) checkArrival(h headers) error {
+	for value := range strings.SplitSeq(h.Header(checkstream.ArriveByHeader), ",") {
+		if s.isOwnClock(value) && checkstream.ParseClock(value).Millis < s.clock().Millis {
+			return checkstream.ErrHeldUp
+		}
+	}
+	return nil
 }
 
 // sentAgo returns the most that a call of the Go client or the proxy can have aged since it was made, or zero for any other.

@@ -19,6 +19,7 @@ import (
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/front"
+	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // guard registers services with each handler wrapped, so that no call can skip admission, whichever
@@ -57,6 +58,9 @@ func (m *method) unary(handler grpc.MethodHandler) grpc.MethodHandler {
 				}
 				traceIfAsked(c.ctx, c.firstKey, request)
 				_, err := c.ask(request)
+				if err == nil && m.Effect != methods.OnlyReads {
+					err = m.node.checkArrival(c.headers)
+				}
 				if err == nil {
 					c.owe(request)
 				}

@@ -63,7 +63,7 @@ func (w *inlineWrite) recycle() {
 
 func (m inlineWrites) start(port *front.Call, message string) bool {
 	idempotencyKey, malformed := parseIdempotencyKey(port.AppendValues(make([]string, 0, 1), wire.IdempotencyKey))
-	if malformed != nil || len(message) > maxScannedBytes || needsHandler(port) {
+	if malformed != nil || len(message) > maxScannedBytes || needsHandler(port) || m.node.checkArrival(port) != nil {
 		return false
 	}
 	w := idleWrites.Get(len(message))
@@ -74,6 +74,7 @@ func (m inlineWrites) start(port *front.Call, message string) bool {
 	if deadline, bounded := port.Deadline(); bounded {
 		w.deadline, w.sentAt = deadline, port.Header(checkstream.ClockHeader)
 	}
+	w.attempts.lookedAt = w.began
 	scanned := w.scan(message)
 	reserved := scanned && len(w.updates) <= maxStartedUpdates && port.Reserve(startedBytes+cap(w.updates)*startedUpdateBytes)
 	started, err := false, errNeedsHandler

@@ -83,6 +83,30 @@ func TestAWriteWithADeadlineIsNotLateWhateverTheVotersClockDoes(t *testing.T) {
 	}
 }
 
+// A delay on the way to the log holds up a proposal as a pause of its node does.
+func TestAWriteWithNoDeadlineIsNotSavedLongAfterItsCallerHasHungUp(t *testing.T) {
+	for method, request := range map[string]any{
+		v1.PermissionsService_WriteRelationships_FullMethodName:  touchRequest(anaViews),
+		v1.PermissionsService_DeleteRelationships_FullMethodName: &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}},
+	} {
+		t.Run(method, func(t *testing.T) {
+			simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+				const kept = "doc:plan#banned@user:bo"
+				c.MustWrite(testcluster.Touch(kept))
+				cluster.Network.Delay(cluster.Nodes[0].Name, cluster.Voters[0].Name, 1100*time.Millisecond)
+				ctx, hangUp := context.WithCancel(context.Background())
+				time.AfterFunc(500*time.Millisecond, hangUp)
+				wantError(t, c.Conn.Invoke(ctx, method, request, new(v1.WriteRelationshipsResponse)), codes.Canceled, "", "")
+				time.Sleep(2 * time.Second)
+				wantSame(t, everything(t, c), []string{kept})
+				if err := c.Conn.Invoke(context.Background(), method, request, new(v1.WriteRelationshipsResponse)); err != nil {
+					t.Errorf("a caller that waited got %v", err)
+				}
+			})
+		})
+	}
+}
+
 // A balancer that chooses a node for each call gives a try to a node whose clock the client has not read.
 func TestWhileTheTimeIsInDoubtATryOfUnknownAgeIsRefused(t *testing.T) {
 	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {

@@ -199,6 +199,8 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	case refusal != nil:
 		http.Error(w, refusal.Message(), http.StatusServiceUnavailable)
 	default:
+		r, done := s.timeWeb(r, g.arrival)
+		defer done()
 		s.handleWeb(w, r)
 	}
 }

@@ -17,7 +17,7 @@ import (
 )
 
 func (s *Server) webMethod(path string) *method {
-	m := &method{web: true, kind: budget.Reads}
+	m := &method{web: true, kind: budget.Reads, changes: s.changesOverHTTP(path)}
 	if s.config.MethodOf != nil {
 		m.kind, _ = s.config.Describe(s.config.MethodOf(path))
 	}
@@ -82,7 +82,9 @@ func (s *stream) serveWeb(r *http.Request) (err error) {
 	r.Body, r.RemoteAddr = io.NopCloser(s), s.call.conn.socket.RemoteAddr().String()
 	server := s.call.conn.server
 	// httputil.ReverseProxy abandons a response that breaks off only if it finds a server in the context.
-	server.handleWeb(w, r.WithContext(context.WithValue(s.ctx, http.ServerContextKey, server.web)))
+	r, done := server.timeWeb(r.WithContext(context.WithValue(s.ctx, http.ServerContextKey, server.web)), s.call.arrival)
+	defer done()
+	server.handleWeb(w, r)
 	w.WriteHeader(http.StatusOK)
 	return nil
 }

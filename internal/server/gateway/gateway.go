@@ -177,7 +177,10 @@ func withStatus(err error) error {
 // that is not ASCII, and a write would then go unprotected.
 func passedHeaders(_ context.Context, r *http.Request) metadata.MD {
 	md := metadata.MD{}
-	for _, name := range []string{"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate", checkstream.HistoryHeader, checkstream.ClockHeader, wire.NotAfterHeader} {
+	for _, name := range []string{
+		"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate", wire.NotAfterHeader,
+		checkstream.HistoryHeader, checkstream.ClockHeader, checkstream.ArriveByHeader,
+	} {
 		md.Set(name, r.Header.Values(name)...)
 	}
 	// Responses name metadata in this way, so a client may too, and none of these is safe to ignore.
