@@ -15,6 +15,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/platform/hangup"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/front"
 	"quillhouse.example/pemba/internal/server/methods"
@@ -107,7 +108,7 @@ func isPrintable(text string) bool {
 // fromNode returns the metadata of a node's response, without what the proxy's own port adds.
 func fromNode(md metadata.MD) metadata.MD {
 	for name := range md {
-		if name == "content-type" || name == front.RequestID || strings.HasPrefix(name, "grpc-") {
+		if name == "content-type" || name == front.RequestID || name == checkstream.NewestHeader || strings.HasPrefix(name, "grpc-") {
 			delete(md, name)
 		}
 	}

@@ -103,6 +103,7 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 		Rewrite: func(r *httputil.ProxyRequest) { rewrite(method, r) }, Transport: transport, ErrorLog: errorLog,
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, failure error) { err = failure },
 		ModifyResponse: func(response *http.Response) error {
+			router.NoteTokens(method, response)
 			if err := outcome.ProveHTTP(method, response); err != nil {
 				return err
 			}

@@ -111,7 +111,11 @@ func (l *link) tie(ctx context.Context) context.Context {
 }
 
 func (l *link) ties(now time.Time) (namesAndValues []string) {
-	return []string{checkstream.HistoryHeader, l.history, checkstream.ClockHeader, l.clockAt(now).String()}
+	ties := []string{checkstream.HistoryHeader, l.history, checkstream.ClockHeader, l.clockAt(now).String(), checkstream.AwaitsPromotionHeader, "false"}
+	if l.awaitsPromotion || !l.tellsOfPromotion {
+		return ties[:len(ties)-2]
+	}
+	return ties
 }
 
 // failure returns the error of a standard call as its caller should see it, who has CANCELLED only by its own doing.

@@ -144,6 +144,9 @@ func (l *link) greet() (grpc.ClientStream, error) {
 	if l.greeting = greetingOf(header, message.Directory.Cluster); l.identity.ID == "" {
 		return nil, errTooOld
 	}
+	if err := l.survey(); err != nil {
+		return nil, err
+	}
 	l.web = newWebConn(l.life, l.node, l.history)
 	return stream, r.learn(l, message.Directory)
 }

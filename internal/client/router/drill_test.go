@@ -400,6 +400,23 @@ func TestACopyWithAllThatWasSeenIsNotFollowedWhileTheOriginalAnswers(t *testing.
 	})
 }
 
+// A proxy's group has no links once its keys have expired. The endpoint then comes to lead to a copy.
+func TestAGroupWithNoLinksFollowsNoCopyWhileANodeOfTheOriginalAnswers(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		a, live := newAddresses(t, "balancer:1"), named(cluster, "live")
+		a.nodes.Store("balancer:1", live)
+		a.nodes.Store(live.API, live)
+		r := a.open()
+		a.expect(r, "definition live")
+		time.Sleep(3 * time.Second)
+		r.Close()
+		a.nodes.Store("balancer:1", named(copyOf(t, cluster), "copy"))
+		r = a.open()
+		time.Sleep(5 * time.Second)
+		a.expect(r, "definition live")
+	})
+}
+
 // The router cannot tell this copy from the original after a power cut.
 func TestACopyWithAllThatWasSeenIsNotFollowedInAnOutage(t *testing.T) {
 	testcluster.SkipOnRealClock(t)

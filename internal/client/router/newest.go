@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -67,7 +68,7 @@ func (n *newestToken) leaveIf(passes func(newest string) bool) bool {
 
 // noteTrailer takes the token of a call whose messages have none.
 func (n *newestToken) noteTrailer(trailer metadata.MD) error {
-	return n.note(valueOf(trailer, wire.WrittenAtTrailer) + valueOf(trailer, wire.LookedUpAtTrailer)) // No call has both.
+	return n.note(cmp.Or(valueOf(trailer, checkstream.NewestHeader), valueOf(trailer, wire.WrittenAtTrailer), valueOf(trailer, wire.LookedUpAtTrailer)))
 }
 
 // noteResponse takes the token of a response over HTTP.

@@ -2,10 +2,13 @@ package router_test
 
 import (
 	"context"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -126,5 +129,60 @@ func TestAnUpgradeDoesNotEndAGroupsUseOfAClusterThatWasNeverPromoted(t *testing.
 			live.AwaitServing()
 			a.expect(r, "definition copied")
 		}
+	})
+}
+
+func TestNoCallOfAGroupThatMetAnEmptyClusterIsAnsweredFromARestore(t *testing.T) {
+	for name, call := range map[string]func(context.Context, *router.Router) (answered bool){
+		"gRPC": func(ctx context.Context, r *router.Router) bool {
+			_, err := v1.NewSchemaServiceClient(r).ReadSchema(ctx, new(v1.ReadSchemaRequest))
+			return err == nil
+		},
+		"HTTP": func(ctx context.Context, r *router.Router) bool {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			request := must.Get(http.NewRequestWithContext(ctx, http.MethodPost, "/v1/schema/read", strings.NewReader("{}")))
+			request.Header.Set("Authorization", "Bearer "+testcluster.Key)
+			response, err := r.RoundTrip(request)
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			return response.StatusCode == http.StatusOK
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, original *testcluster.Cluster) {
+				named(original, "copied")
+				drill := testcluster.Start(t, testcluster.Options{})
+				a, r := groupAt(t, drill, "")
+				a.expect(r, "no schema")
+				drill.RestoreFrom(original)
+				if call(t.Context(), r) {
+					t.Error("the restore has answered")
+				}
+				drill.Promote()
+				a.expect(r, "definition copied")
+				if !call(t.Context(), r) {
+					t.Error("the promoted restore has not answered")
+				}
+			})
+		})
+	}
+}
+
+func TestAPromotionOfAnEmptyClusterDoesNotCountForALaterRestore(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, original *testcluster.Cluster) {
+		named(original, "copied")
+		drill, pin := testcluster.Start(t, testcluster.Options{}), original.Nodes[0].Node.ClusterID()
+		drill.Promote(pin)
+		drill.RestoreFrom(original)
+		a, unpinned := groupAt(t, drill, "")
+		_, pinned := groupAt(t, drill, string(pin))
+		a.expect(unpinned, awaitsPromotion)
+		a.expect(pinned, "this client is pinned")
+		drill.Promote()
+		a.expect(unpinned, "definition copied")
+		a.expect(pinned, "definition copied")
 	})
 }

@@ -118,6 +118,9 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 			response, err = nil, moved
 		}
 	}
+	if err == nil {
+		response.Body = &streamedBody{ReadCloser: response.Body, newest: l.newest}
+	}
 	var refusal error
 	if err == nil && response.StatusCode == http.StatusServiceUnavailable {
 		refusal = peekRefusal(response)

@@ -85,6 +85,9 @@ func (c *core) start() {
 	c.clock.readClock()
 	config := life.Config{Self: c.self, Listed: c.config.Members, Reachable: c.config.isReachable(), Private: c.config.Private}
 	config.Lockset, config.Copied = c.config.lockset(bootName()), c.config.isCopy()
+	if config.Copied && config.Private {
+		c.config.Logger.Warn("the data folder is a copy, so proxies and Go clients refuse this server. If it is to take the original's place, run `pemba promote`")
+	}
 	c.tell(life.Started{Config: config, Note: c.recall(), DiskIsLatest: c.marking.diskIsLatest, Clock: c.config.Clock(), Seed: rand.Uint64()})
 	c.tickLife()
 	c.publishStatus()

@@ -15,6 +15,7 @@ package succession
 
 import (
 	"fmt"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"strings"
@@ -55,7 +56,7 @@ type Identity struct {
 	ID ID
 	// Since is the revision from which the cluster has had that ID, or zero for its first.
 	Since tuple.Revision
-	// Replaces is empty unless the cluster has been promoted since its last fork.
+	// Replaces is empty unless the cluster has been promoted since its last fork or restore.
 	Replaces []ID
 }
 
@@ -83,6 +84,8 @@ type Promotion struct {
 	After tuple.Revision `cbor:"2,keyasint"`
 	// Replaces has the newest first.
 	Replaces []ID `cbor:"3,keyasint"`
+	// Origin is a digest of the cluster's lineage at the time. A promotion by version 7 has none.
+	Origin uint32 `cbor:"4,keyasint,omitempty"`
 }
 
 // MaxReplaced keeps a greeting within the 4 KiB that some balancers allow for a response's headers.
@@ -97,18 +100,26 @@ type Cluster struct {
 }
 
 // Identity returns the cluster's. A fork ends the promotion before it, so a staging copy does not inherit one.
+// So does a restore into a cluster that was promoted while it was empty.
 func (c Cluster) Identity() Identity {
 	if forks := c.Epochs.ForksAfter(c.Promotion.After); len(forks) > 0 {
 		last := forks[len(forks)-1]
 		return Identity{ID: idOf(c.Name, uint32(last.ID)), Since: last.First}
 	}
-	return Identity{ID: idOf(c.Name, c.Promotion.Number), Since: c.Promotion.After, Replaces: c.Promotion.Replaces}
+	own := Identity{ID: idOf(c.Name, c.Promotion.Number), Since: c.Promotion.After}
+	if c.Promotion.Origin == 0 || c.Promotion.Origin == c.origin() {
+		own.Replaces = c.Promotion.Replaces
+	}
+	return own
 }
+
+// origin is never zero.
+func (c Cluster) origin() uint32 { return crc32.ChecksumIEEE([]byte(c.Lineage)) | 1 }
 
 // AwaitsPromotion reports whether the cluster has been restored or has forked, and has not been
 // promoted since. It may then lack writes, and only the operator knows whether it is a drill.
 func (c Cluster) AwaitsPromotion() bool {
-	return len(c.Epochs.ForksAfter(c.Promotion.After)) > 0 || (c.Lineage != "" && len(c.Promotion.Replaces) == 0)
+	return len(c.Epochs.ForksAfter(c.Promotion.After)) > 0 || (c.Lineage != "" && len(c.Identity().Replaces) == 0)
 }
 
 // Promote returns a promotion in place of the named clusters or, if none is named, of those that the data came from.
@@ -129,7 +140,7 @@ func (c Cluster) Promote(number uint32, after tuple.Revision, named []ID) (_ Pro
 			replaces = append(replaces, id)
 		}
 	}
-	return Promotion{Number: number, After: after, Replaces: replaces}, true
+	return Promotion{Number: number, After: after, Replaces: replaces, Origin: c.origin()}, true
 }
 
 // predecessors returns the IDs that the cluster has had or replaced, and the clusters that it was restored from.

@@ -28,12 +28,14 @@ const (
 	IDSinceHeader  = "pemba-id-since"
 	ReplacesHeader = "pemba-ancestors"
 	// AwaitsPromotionHeader is "true" or "false", as succession.Cluster says. A node of version 7 leaves it out.
+	// A client that was told "false" repeats that on its calls, since a restore keeps the History.
 	AwaitsPromotionHeader = "pemba-awaits-promotion"
 	// PositionHeader is a client's Position. A node of another history answers it with a succession.Relation in RelationHeader.
 	PositionHeader = "pemba-position"
 	RelationHeader = "pemba-relation"
 	// NewestHeader is the token of the node's head at the greeting. In the response to a request over HTTP that has
-	// HistoryHeader, it is the token of the reply, or of a stream's first reply.
+	// HistoryHeader, it is the token of the reply, or of a stream's first reply. A stream that has no reply
+	// gets the token of the node's head, in gRPC as a trailer.
 	NewestHeader = "pemba-newest"
 	// TimeHeader is the log's time at the greeting, in microseconds.
 	TimeHeader = "pemba-time"

@@ -22,20 +22,36 @@ func TokenFieldOf(method string) TokenField {
 	if field, known := tokenFields.Load(method); known {
 		return field.(TokenField)
 	}
-	name := protoreflect.FullName(strings.ReplaceAll(strings.TrimPrefix(method, "/"), "/", "."))
-	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(name) // It is nil for a method that this program lacks.
-	descriptor, isMethod := found.(protoreflect.MethodDescriptor)
-	if !isMethod {
+	reply := replyOf(method)
+	if reply == nil {
 		return 0
 	}
 	var field TokenField
-	for i, fields := 0, descriptor.Output().Fields(); i < fields.Len(); i++ {
+	for i, fields := 0, reply.Fields(); i < fields.Len(); i++ {
 		if m := fields.Get(i).Message(); m != nil && m.FullName() == proto.MessageName(new(v1.ZedToken)) {
 			field = TokenField(fields.Get(i).Number())
 		}
 	}
 	tokenFields.Store(method, field)
 	return field
+}
+
+// TokenKeyOf returns the name in JSON of a method's TokenField, or "".
+func TokenKeyOf(method string) string {
+	if field := TokenFieldOf(method); field != 0 {
+		return replyOf(method).Fields().ByNumber(protowire.Number(field)).JSONName()
+	}
+	return ""
+}
+
+// replyOf returns nil for a method that this program lacks.
+func replyOf(method string) protoreflect.MessageDescriptor {
+	name := protoreflect.FullName(strings.ReplaceAll(strings.TrimPrefix(method, "/"), "/", "."))
+	found, _ := protoregistry.GlobalFiles.FindDescriptorByName(name)
+	if descriptor, isMethod := found.(protoreflect.MethodDescriptor); isMethod {
+		return descriptor.Output()
+	}
+	return nil
 }
 
 // In returns a reply's token, or "". The reply may be of another type that keeps the field as an unknown one.

@@ -124,6 +124,7 @@ func (c *call) judge(g *group) (err error) {
 	}
 	c.firstKey, c.permitted = g.key, g.key
 	if c.namesHistory = c.headers != nil && c.headers.HasHeader(checkstream.HistoryHeader); c.namesHistory {
+		c.expectsNoRestore = expectsNoRestore(c.headers)
 		c.epochs = c.Feed.Epochs() // If they change before the comparison below, that fails.
 	}
 	if c.headers != nil {

@@ -55,8 +55,8 @@ func (a *attempts) next(lives *attemptLives, sizeBytes int) time.Time {
 
 // attemptDeadline returns the call's deadline, or else one for its next attempt, or zero. An import
 // gets none, since another attempt would check all its rows again.
-func (c *caller) attemptDeadline() time.Time {
-	if !c.deadline.IsZero() || c.Effect != methods.ChangesOnce || c.Replica.Head().Format < format.Level7 {
+func (c *caller) attemptDeadline(level format.Level) time.Time {
+	if !c.deadline.IsZero() || c.Effect != methods.ChangesOnce || level < format.Level7 {
 		return c.deadline
 	}
 	sizeBytes := 0

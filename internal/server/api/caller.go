@@ -48,6 +48,8 @@ type caller struct {
 	// namesHistory is set if the call has said which history it expects, and epochs are then that one's.
 	namesHistory bool
 	epochs       token.Epochs
+	// expectsNoRestore is as the function of that name says.
+	expectsNoRestore bool
 
 	mu sync.Mutex // guards the fields below
 	// permitted is the last key that was found to meet every need.
@@ -74,14 +76,14 @@ func (c *caller) KeyName() string { return c.keyName }
 // it by the age of the proposal's snapshot.
 func (c *caller) Until() tuple.Time {
 	stated, _ := wire.Until(c.notAfter)
-	deadline := c.attemptDeadline()
+	head := c.Replica.Head()
+	deadline := c.attemptDeadline(head.Format)
 	if deadline.IsZero() {
 		return stated
 	}
 	// The head corrects a probe whose answer was read late, so that an attempt from a newer snapshot is not rejected again.
-	headTime := c.Replica.Head().Time
-	givesUp := max(headTime+tuple.Time(time.Until(deadline).Microseconds()), 1)
-	if c.Feed.CheckTime(headTime) == nil {
+	givesUp := max(head.Time+tuple.Time(time.Until(deadline).Microseconds()), 1)
+	if c.Feed.CheckTime(head.Time) == nil {
 		givesUp = max(givesUp, c.Feed.LogTimeAt(deadline))
 	}
 	return min(cmp.Or(stated, givesUp), givesUp)
@@ -162,12 +164,18 @@ func (c *caller) check() error {
 	if now := c.Feed.Epochs(); len(now) != len(c.epochs) && len(now.ForksAfter(c.epochs.Last().First)) > 0 {
 		return errForked
 	}
+	if c.expectsNoRestore && c.node.holdsUnpromotedRestore() {
+		return errRestored
+	}
 	return nil
 }
 
 // errForked ends a call of a proxy or a Go client, which must not follow a fork. Unlike
 // checkstream.ErrOtherHistory, it does not say that the call has changed nothing.
 var errForked = fault.Unavailable("the cluster has been declared rolled back since this call began; the client must connect again")
+
+// errRestored does the same for a restore.
+var errRestored = fault.Unavailable("a backup has been restored into the cluster since this call began; the client must connect again")
 
 // mayHear returns the outcome of a call, or a refusal if its key no longer permits the call. One that makes changes is
 // still told that it has made them, or may have.
@@ -236,9 +244,10 @@ func noteTypes[T aboutResource](c *caller, items []T) {
 // keyedStream fails once its caller's key is withdrawn or no longer permits it.
 type keyedStream struct {
 	grpc.ServerStream
-	ctx    context.Context
-	caller *caller
-	desc   grpc.StreamDesc
+	ctx     context.Context
+	caller  *caller
+	desc    grpc.StreamDesc
+	hasSent bool
 }
 
 func (k *keyedStream) Context() context.Context { return k.ctx }
@@ -253,6 +262,7 @@ func (k *keyedStream) SendMsg(m any) error {
 		k.caller.results += resultsIn(m)
 		k.caller.watched.note(m)
 	}
+	k.hasSent = true
 	return k.ServerStream.SendMsg(m)
 }
 

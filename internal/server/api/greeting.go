@@ -56,10 +56,19 @@ func (s *greeter) checkExpected(h headers) error {
 		return errStarting
 	case h.HasHeader(checkstream.HistoryHeader) && h.Header(checkstream.HistoryHeader) != s.history():
 		return checkstream.ErrOtherHistory
+	case expectsNoRestore(h) && s.holdsUnpromotedRestore():
+		return checkstream.ErrOtherHistory
 	case s.lostTime(h.Header(checkstream.ClockHeader)):
 		return checkstream.ErrClockStopped
 	}
 	return nil
+}
+
+// expectsNoRestore reports whether a call's client was greeted by a cluster that awaited no promotion.
+func expectsNoRestore(h headers) bool { return h.Header(checkstream.AwaitsPromotionHeader) == "false" }
+
+func (s *greeter) holdsUnpromotedRestore() bool {
+	return s.Replica.Head().Lineage != "" && s.succession().AwaitsPromotion()
 }
 
 // proofSecret is the same on every node of a cluster, and reveals nothing of the key that signs tokens.

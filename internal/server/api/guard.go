@@ -84,7 +84,11 @@ func (m *method) stream(desc grpc.StreamDesc) grpc.StreamHandler {
 			c.watched = new(unanswered)
 		}
 		return c.serve(group{}, func() error {
-			err := desc.Handler(impl, &keyedStream{ServerStream: stream, ctx: c.ctx, caller: &c.caller, desc: desc})
+			keyed := &keyedStream{ServerStream: stream, ctx: c.ctx, caller: &c.caller, desc: desc}
+			err := desc.Handler(impl, keyed)
+			if err == nil && c.namesHistory && !keyed.hasSent { // To find nothing is an answer too.
+				stream.SetTrailer(metadata.Pairs(checkstream.NewestHeader, m.node.token(m.Replica.Head().Revision).GetToken()))
+			}
 			if m.name == v1.WatchService_Watch_FullMethodName && errors.Is(err, front.ErrIdle) {
 				return fault.New(codes.ResourceExhausted, "", "the watcher has stopped reading; resume from its last changes_through")
 			}

@@ -357,7 +357,9 @@ func TestAWriteThatIsWithTheLogIsNotSavedForARemovedKey(t *testing.T) {
 			must.Get(job.WriteRelationships(r.Context(), touchRequest("doc:plan#banned@user:bo")))
 			r.Network.Delay(r.Nodes[0].Name, r.Voters[0].Name, 3*time.Second)
 			var writing sync.WaitGroup
-			writing.Go(func() { _, _ = job.WriteRelationships(r.Context(), touchRequest(anaViews)) })
+			ctx, cancel := context.WithTimeout(r.Context(), time.Minute) // With none, an attempt has only a second.
+			defer cancel()
+			writing.Go(func() { _, _ = job.WriteRelationships(ctx, touchRequest(anaViews)) })
 			time.Sleep(100 * time.Millisecond)
 			r.change("")
 			r.Network.Delay(r.Nodes[0].Name, r.Voters[0].Name, 0)

@@ -68,7 +68,7 @@ type exchange struct {
 	unwritten    []byte
 	// withheldBytes of a stream are sent only with what follows them, or at its end.
 	withheldBytes int
-	// wantsToken is set for a proxy, which reads no bodies.
+	// wantsToken is set for a proxy, which reads only the bodies of watches.
 	wantsToken bool
 	// succeeded is set once the last call has streamed all its replies.
 	succeeded bool
@@ -78,17 +78,20 @@ type exchangeKey struct{}
 
 func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
 
-// open charges for the call, and waits if there is no room for it.
-// noteToken keeps the newest token of the replies in checkstream.NewestHeader.
-func (x *exchange) noteToken(method string, reply any) {
-	if !x.wantsToken {
-		return
+// noteReply keeps the newest token of the replies in checkstream.NewestHeader.
+func (x *exchange) noteReply(method string, reply any) {
+	if x.wantsToken {
+		x.noteToken(wire.TokenFieldOf(method).In(reply))
 	}
-	if text := wire.TokenFieldOf(method).In(reply); token.RevisionOf(text) > token.RevisionOf(x.Header().Get(checkstream.NewestHeader)) {
+}
+
+func (x *exchange) noteToken(text string) {
+	if token.RevisionOf(text) > token.RevisionOf(x.Header().Get(checkstream.NewestHeader)) {
 		x.Header().Set(checkstream.NewestHeader, text)
 	}
 }
 
+// open charges for the call, and waits if there is no room for it.
 func (x *exchange) open(grant *budget.Grant, r *http.Request) {
 	x.grant, x.message.Grant = grant, grant
 	sizeBytes := budget.CallBytes

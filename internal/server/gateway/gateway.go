@@ -179,7 +179,7 @@ func passedHeaders(_ context.Context, r *http.Request) metadata.MD {
 	md := metadata.MD{}
 	for _, name := range []string{
 		"Idempotency-Key", "X-Request-Id", "Traceparent", "Tracestate", wire.NotAfterHeader,
-		checkstream.HistoryHeader, checkstream.ClockHeader, checkstream.ArriveByHeader,
+		checkstream.HistoryHeader, checkstream.ClockHeader, checkstream.ArriveByHeader, checkstream.AwaitsPromotionHeader,
 	} {
 		md.Set(name, r.Header.Values(name)...)
 	}

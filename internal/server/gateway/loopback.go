@@ -63,7 +63,7 @@ func (l *loopback) Invoke(ctx context.Context, method string, req, reply any, op
 	if err != nil {
 		return err
 	}
-	exchangeOf(ctx).noteToken(method, resp)
+	exchangeOf(ctx).noteReply(method, resp)
 	return transfer(reply, resp)
 }
 

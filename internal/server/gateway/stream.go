@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/server/methods"
 )
 
@@ -181,6 +182,9 @@ func (c clientEnd) RecvMsg(into any) error {
 		if len(c.replies) > 0 {
 			return c.take(<-c.replies, into)
 		}
+		for _, text := range c.Trailer().Get(checkstream.NewestHeader) {
+			c.exchange.noteToken(text)
+		}
 		c.exchange.succeeded = context.Cause(c.ctx) == io.EOF //nolint:errorlint // Only the bare value stands for success.
 		return withStatus(context.Cause(c.ctx))
 	}
@@ -192,7 +196,7 @@ func (c clientEnd) take(reply charged, into any) error {
 	}
 	if !c.hasReplied {
 		c.hasReplied = true
-		c.exchange.noteToken(c.method, reply.message)
+		c.exchange.noteReply(c.method, reply.message)
 	}
 	return reply.deliver(into, &c.reply)
 }

@@ -16,7 +16,7 @@ func (m *Machine) Copied() bool { return m.config.Copied && !m.warm }
 // amongCopies reports whether a survey has such a disk, and under half of the voters have their own in it. Any one of
 // those may have been down while it was replaced, so it must not take a copy's word either.
 func (m *Machine) amongCopies() bool {
-	if m.phase.InRaft() || (!m.Copied() && m.countWitnesses(func(t *Testimony) bool { return t.Copied }) == 0) {
+	if m.phase.InRaft() || m.config.Private || (!m.Copied() && m.countWitnesses(func(t *Testimony) bool { return t.Copied }) == 0) {
 		return false
 	}
 	originals := m.countWitnesses(func(t *Testimony) bool { return !t.Copied && t.Standing != recovery.Lossy })

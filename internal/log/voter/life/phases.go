@@ -25,8 +25,11 @@ func (e Started) happen(m *Machine) {
 	empty := m.view.Last.Index == 0
 	m.setLossy(m.note.Lossy || empty)
 	if empty || m.config.Private { // Such a disk belongs wherever it is.
-		m.note.Binding.Addr, m.config.Copied = m.config.Self.Addr, false
+		m.note.Binding.Addr = m.config.Self.Addr
 	}
+	m.config.Copied = m.config.Copied && !empty
+	// No other voter can have gone on, so a private one need not wait. Its clients may have, so it forks.
+	m.copyAccepted = m.config.Copied && m.config.Private
 	m.note.Binding = m.note.Binding.completed(m.config.Self, m.view.Members)
 	if e.DiskIsLatest && m.note.Whole && !m.Copied() && !m.displaced() {
 		m.resume()
