@@ -260,18 +260,19 @@ func TestACopyOfAPrivateVotersFolderServesAsAFork(t *testing.T) {
 		h := g.hosts[0]
 		h.private = true
 		h.born.Store(1)
+		g.start(h)
+		g.awaitServing(h)
+		g.raiseFormat(format.Newest)
 		restart := func(wantForks int) {
 			g.Helper()
 			g.kill(h)
 			g.start(h)
 			g.awaitServing(h)
-			g.raiseFormat(format.Newest)
 			time.Sleep(time.Second)
 			if forks := new(h.Checkpoint()).Epochs().ForksAfter(0); len(forks) != wantForks {
 				g.Fatalf("the log has forked at %v, want %d times", forks, wantForks)
 			}
 		}
-		restart(0)
 		restart(0)
 		g.copyFiles(h)()
 		restart(1)
