@@ -42,7 +42,8 @@ func TestWhatAWatchOverHTTPHasShownIsNotUndoneByACopy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			overEachHTTP(t, func(w *world, post post) {
-				reply := must.Get(post(c.path, c.body))
+				reply, err := post(c.path, c.body)
+				must.Do(err)
 				defer reply.Body.Close()
 				lines := bufio.NewReader(reply.Body)
 				must.Get(lines.ReadString('\n'))
