@@ -14,9 +14,9 @@ import (
 // judges. If that passes, the log rejects the attempt for good, and the node looks and tries again.
 
 const (
-	// An attempt's life is leastLife. For slowSpell after one has proved too short, it is slowLife,
-	// so that a slow log is not given every write twice.
-	leastLife, slowLife, slowSpell = time.Second, 4 * time.Second, 10 * time.Second
+	// An attempt's life is leastLife, which outlasts an election. For slowSpell after one has proved
+	// too short, it is slowLife, so that a slow log is not given every write twice.
+	leastLife, slowLife, slowSpell = 2 * time.Second, 4 * time.Second, 10 * time.Second
 	// lifeBytes of a request add a second.
 	lifeBytes = 256 << 10
 )

@@ -93,11 +93,11 @@ func TestAWriteWithNoDeadlineIsNotSavedLongAfterItsCallerHasHungUp(t *testing.T)
 			simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
 				const kept = "doc:plan#banned@user:bo"
 				c.MustWrite(testcluster.Touch(kept))
-				cluster.Network.Delay(cluster.Nodes[0].Name, cluster.Voters[0].Name, 1100*time.Millisecond)
+				cluster.Network.Delay(cluster.Nodes[0].Name, cluster.Voters[0].Name, 2100*time.Millisecond)
 				ctx, hangUp := context.WithCancel(context.Background())
 				time.AfterFunc(500*time.Millisecond, hangUp)
 				wantError(t, c.Conn.Invoke(ctx, method, request, new(v1.WriteRelationshipsResponse)), codes.Canceled, "", "")
-				time.Sleep(2 * time.Second)
+				time.Sleep(3 * time.Second)
 				wantSame(t, everything(t, c), []string{kept})
 				if err := c.Conn.Invoke(context.Background(), method, request, new(v1.WriteRelationshipsResponse)); err != nil {
 					t.Errorf("a caller that waited got %v", err)
@@ -357,7 +357,7 @@ func TestAWriteThatIsWithTheLogIsNotSavedForARemovedKey(t *testing.T) {
 			must.Get(job.WriteRelationships(r.Context(), touchRequest("doc:plan#banned@user:bo")))
 			r.Network.Delay(r.Nodes[0].Name, r.Voters[0].Name, 3*time.Second)
 			var writing sync.WaitGroup
-			ctx, cancel := context.WithTimeout(r.Context(), time.Minute) // With none, an attempt has only a second.
+			ctx, cancel := context.WithTimeout(r.Context(), time.Minute) // With none, an attempt has only 2 s.
 			defer cancel()
 			writing.Go(func() { _, _ = job.WriteRelationships(ctx, touchRequest(anaViews)) })
 			time.Sleep(100 * time.Millisecond)
