@@ -196,9 +196,8 @@ func affected(old, next *schema.Schema, isUnalike map[schema.Member]bool, blocke
 func dependents(old, next *schema.Schema, isChosen func(schema.Member) bool) []schema.Member {
 	// Sources leaves out the relations that arrows follow.
 	isOrFollowsChosen := func(m schema.Member) bool {
-		return isChosen(m) || old.Member(m) != nil && slices.ContainsFunc(arrowsOf(old.Member(m)), func(arrow *schema.Expr) bool {
-			return isChosen(schema.Member{Type: m.Type, Name: arrow.Name})
-		})
+		followsChosen := func(arrow *schema.Expr) bool { return isChosen(schema.Member{Type: m.Type, Name: arrow.Name}) }
+		return isChosen(m) || (old.Member(m) != nil && slices.ContainsFunc(arrowsOf(old.Member(m)), followsChosen))
 	}
 	return slices.DeleteFunc(membersOf(next), func(m schema.Member) bool {
 		return old.Member(m) == nil || !slices.ContainsFunc(slices.Concat(old.Sources(m), next.Sources(m)), isOrFollowsChosen)
