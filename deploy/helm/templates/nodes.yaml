@@ -93,8 +93,9 @@ spec:
           livenessProbe:
             httpGet: {path: /livez, port: 50051, scheme: HTTPS}
             timeoutSeconds: 5
+          # This passes during a restore, which needs the later pods, and the Service to reach this one.
           readinessProbe:
-            httpGet: {path: "/healthz?service=pemba.v1.ChangeService", port: 50051, scheme: HTTPS}
+            httpGet: {path: "/healthz?service=pemba.v1.ImportService", port: 50051, scheme: HTTPS}
             periodSeconds: 1
             failureThreshold: 2
 ---

@@ -3,8 +3,11 @@ package archive
 import (
 	"errors"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -138,6 +141,12 @@ func (f fixture) wantRefusals(node *testcluster.Process, tokens ...*v1.ZedToken)
 	}
 	if problems := node.Node.Status.Report(ctx).Problems; node.Node.API.Serving() || !strings.Contains(strings.Join(problems, ""), "A restore") {
 		f.Errorf("the node is healthy, or its status says only %q", problems)
+	}
+	// The chart makes a zone's later pods, which a restore needs, only while the earlier ones are ready.
+	chart := must.Get(os.ReadFile("../../../deploy/helm/templates/nodes.yaml"))
+	path, probed := string(regexp.MustCompile(`readinessProbe:\s+httpGet: \{path: "([^"]+)"`).FindSubmatch(chart)[1]), httptest.NewRecorder()
+	if node.Node.HTTP.ServeHTTP(probed, httptest.NewRequestWithContext(ctx, http.MethodGet, path, nil)); probed.Code != http.StatusOK {
+		f.Errorf("the chart's probe, %s, gave %d", path, probed.Code)
 	}
 }
 
