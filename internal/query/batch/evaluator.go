@@ -321,7 +321,7 @@ func (e *Evaluator) readSubjectLinks(s *skeleton.Subject) bool {
 	if s.At.Cost(s.Words) > skeleton.MaxSubjectCost {
 		return false
 	}
-	record, edits := e.kept.GatherEdits(s.Words, s.At, e.Revision, skeleton.AnyEdge)
+	record, edits := e.kept.GatherEdits(s.Words, s.At, e.Revision)
 	start := len(e.subjectEdits)
 	e.subjectEdits = append(e.subjectEdits, edits...)
 	clear(edits)

@@ -20,38 +20,37 @@ func (c *checking) Allows(links int) bool {
 // If those are not few, it leaves the check undecided.
 func (e *Evaluator) readNarrowed(c *checking, o *opened, u *union) skeleton.Links {
 	mayNarrow := slices.ContainsFunc(u.actions(), func(a action) bool { return a&bounded != 0 })
-	isQuick := c.subject.Count <= longRecord && c.Allows(1+c.subject.Count+o.at.Cost(o.words)/skeleton.EditCost)
+	isQuick := c.subject.Count <= longRecord && c.Allows(1+c.subject.Count)
 	if !mayNarrow || !isQuick || !e.climbFromSubject(c) {
 		c.done = true
 		return skeleton.Links{}
 	}
 	r := &e.narrower
 	s, g := r.Scratch(), e.Graph
-	record, edits := s.GatherEdits(o.words, o.at, e.Revision, func(edge skeleton.Edge) bool {
-		a := u.along(g.Lane(edge))
-		if a&bounded == 0 {
-			return a != 0
-		}
-		_, found := slices.BinarySearch(r.Reachable(), g.Target(edge))
-		return found
-	})
-	defer clear(edits)
-	all, chosen := s.Stored(o.words, record), g.NoLinks()
-	for l, a := range u.actions() {
+	chain, isOpen := s.OpenChain(o.words, o.at, descentLinks/2)
+	if !isOpen || !c.Allows(chain.Walked()) {
+		c.done = true
+		return skeleton.Links{}
+	}
+	all, chosen := s.Stored(o.words, chain.Record), g.NoLinks()
+	for i, a := range u.actions() {
 		if a == 0 {
 			continue
 		}
 		var links skeleton.Links
-		if run := all.Run(g, skeleton.Lane(l)); a&bounded != 0 {
-			links = s.Select(g, run, skeleton.Lane(l), r.Reachable())
-		} else if c.done = c.done || run.Len() > longRecord; !c.done {
-			links = s.Decode(run)
+		var edits []skeleton.Edit
+		l := skeleton.Lane(i)
+		if run := all.Run(g, l); a&bounded != 0 {
+			links, edits = s.Select(g, run, l, r.Reachable()), s.SelectEdits(g, chain, e.Revision, l, r.Reachable())
+		} else if c.done = c.done || run.Len() > longRecord || !c.Allows(chain.RunLen(g, l)); !c.done {
+			links, edits = s.Decode(run), s.RunEdits(g, chain, e.Revision, l)
 		}
-		if links.Len() > 0 && c.spend(links.Len()) {
+		links = s.Merge(links, edits)
+		if clear(edits); links.Len() > 0 && c.spend(links.Len()) {
 			chosen = s.Overlay(chosen, links)
 		}
 	}
-	return s.Merge(chosen, edits)
+	return chosen
 }
 
 // climbFromSubject reports whether the narrower has soon found all the sets that a check's subject may be in.

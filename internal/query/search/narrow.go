@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -144,22 +145,21 @@ func (r *Reader) climbFor(scope skeleton.Scope) *climb {
 // the subject is in none of them.
 func (r *Reader) readRun(into *skeleton.Scratch, record loaded, l skeleton.Lane, targets []skeleton.SetIndex) skeleton.Links {
 	g := r.Graph
-	at, edits := into.GatherEdits(record.words, record.at, r.Revision, func(e skeleton.Edge) bool { return g.Lane(e) == l })
-	defer clear(edits)
-	all := into.Stored(record.words, at)
-	run := all.Run(g, l)
-	r.spend((record.at.Weight(record.words) - all.Len()) / skeleton.CopiedPerLink)
-	if links := run.Len() + len(edits); targets != nil && links > 0 {
+	chain, _ := into.OpenChain(record.words, record.at, math.MaxInt)
+	run := into.Stored(record.words, chain.Record).Run(g, l)
+	r.spend(chain.Walked() / skeleton.CopiedPerLink)
+	links := run.Len() + chain.RunLen(g, l)
+	if targets != nil && links > 0 {
 		if c := r.boundOf(links, targets...); c != nil {
-			isRuledOut := func(e skeleton.Edit) bool {
-				_, found := slices.BinarySearch(c.objects(), g.Target(e.Edge))
-				return !found
-			}
 			r.spend(len(c.objects()))
-			return into.Merge(into.Select(g, run, l, c.objects()), slices.DeleteFunc(edits, isRuledOut))
+			edits := into.SelectEdits(g, chain, r.Revision, l, c.objects())
+			defer clear(edits)
+			return into.Merge(into.Select(g, run, l, c.objects()), edits)
 		}
 	}
-	r.spend(run.Len() / skeleton.CopiedPerLink)
+	r.spend(links / skeleton.CopiedPerLink)
+	edits := into.RunEdits(g, chain, r.Revision, l)
+	defer clear(edits)
 	return into.Merge(into.Decode(run), edits)
 }
 

@@ -5,6 +5,7 @@
 package search
 
 import (
+	"math"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
@@ -246,11 +247,10 @@ func (r *Reader) isBarred(v skeleton.Vertex, s *skeleton.Set, words *skeleton.Sl
 		return false
 	}
 	defer r.searched.Reset()
-	// An edit may have removed the link, but the walk will see that.
-	record, edits := r.searched.GatherEdits(words, at, r.Revision, func(e skeleton.Edge) bool { return slices.Contains(s.BarLanes, r.Graph.Lane(e)) })
-	defer clear(edits)
-	all := r.searched.Stored(words, record)
-	return len(edits) > 0 || slices.ContainsFunc(s.BarLanes, func(l skeleton.Lane) bool { return all.Run(r.Graph, l).Len() > 0 })
+	// An edit may have removed the link, or be too new, but the walk will see that.
+	chain, _ := r.searched.OpenChain(words, at, math.MaxInt)
+	all := r.searched.Stored(words, chain.Record)
+	return slices.ContainsFunc(s.BarLanes, func(l skeleton.Lane) bool { return all.Run(r.Graph, l).Len()+chain.RunLen(r.Graph, l) > 0 })
 }
 
 // testDirect notes whether the subject's own relationships put it in a set.

@@ -15,6 +15,7 @@ type Scratch struct {
 	plain   []byte
 	guarded []Link
 	edits   []Edit
+	recent  []indexedEdit
 }
 
 // KeptScratch is the most of each that a scratch holds on to.
@@ -26,7 +27,7 @@ func (s *Scratch) Reset() {
 		clear(s.guarded)
 		s.guarded = s.guarded[:0]
 	}
-	if max(cap(s.plain)/wordBytes, cap(s.guarded), cap(s.edits)) > KeptScratch {
+	if max(cap(s.plain)/wordBytes, cap(s.guarded), cap(s.edits), cap(s.recent)) > KeptScratch {
 		*s = Scratch{}
 	}
 }
@@ -46,27 +47,24 @@ func (s *Scratch) Read(words *SlabTable, at Entry, revision tuple.Revision) Link
 	if plain, ok := s.readPlain(words, at, revision); ok {
 		return Links{Plain: plain}
 	}
-	record, edits := s.GatherEdits(words, at, revision, AnyEdge)
+	record, edits := s.GatherEdits(words, at, revision)
 	defer clear(edits)
 	return s.Merge(s.Read(words, record, revision), edits)
 }
 
 // readUnguarded is Read for the links that have no payloads. It decodes none of a record's others.
 func (s *Scratch) readUnguarded(words *SlabTable, at Entry, revision tuple.Revision) Edges {
-	record, edits := s.GatherEdits(words, at, revision, AnyEdge)
+	record, edits := s.GatherEdits(words, at, revision)
 	defer clear(edits)
 	return s.Merge(Links{Plain: s.Stored(words, record).plain}, edits).Plain
 }
 
-// AnyEdge makes GatherEdits return every edit.
-func AnyEdge(Edge) bool { return true }
-
-// GatherEdits returns the entry beneath a vertex's edits, and those of them that count at a revision and are wanted.
-func (s *Scratch) GatherEdits(words *SlabTable, at Entry, revision tuple.Revision, wants func(Edge) bool) (Entry, []Edit) {
+// GatherEdits returns the entry beneath a vertex's edits, and those of them that count at a revision.
+func (s *Scratch) GatherEdits(words *SlabTable, at Entry, revision tuple.Revision) (Entry, []Edit) {
 	s.edits = s.edits[:0]
 	for at.edited() {
 		before, made, link := at.lastEdit(words)
-		if counts(made, nameLen(link) == removal, revision) && wants(linkEdge(link)) {
+		if counts(made, nameLen(link) == removal, revision) {
 			e := readLink(link)
 			e.age = int32(len(s.edits))
 			s.edits = append(s.edits, e)

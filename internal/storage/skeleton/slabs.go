@@ -41,12 +41,14 @@ type SlabTable struct {
 	serial uint64
 	// width is the graph's.
 	width width
+	// indexes is the readers' own, and all that changes.
+	indexes atomic.Pointer[[indexSlots]indexSlot]
 }
 
 var tablesMade atomic.Uint64
 
 func newSlabTable(slabs [][]uint32, w width) *SlabTable {
-	return &SlabTable{slabs, tablesMade.Add(1), w}
+	return &SlabTable{slabs: slabs, serial: tablesMade.Add(1), width: w}
 }
 
 func (t *SlabTable) from(position uint64) []uint32 {

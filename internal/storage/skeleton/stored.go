@@ -1,6 +1,7 @@
 package skeleton
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -106,12 +107,13 @@ func (s *Scratch) Select(g *Graph, run Stored, l Lane, vertices []Vertex) Links 
 
 // Has reports whether a vertex has a link at a revision, on whatever terms.
 func (s *Scratch) Has(words *SlabTable, at Entry, revision tuple.Revision, e Edge) bool {
-	record, edits := s.GatherEdits(words, at, revision, func(edited Edge) bool { return edited == e })
+	chain, _ := s.OpenChain(words, at, math.MaxInt)
+	edits := s.editsBetween(chain, revision, e, e+1)
 	defer clear(edits)
 	if len(edits) > 0 {
-		return !edits[0].remove
+		return !slices.MinFunc(edits, func(a, b Edit) int { return int(a.age - b.age) }).remove
 	}
-	all := s.Stored(words, record)
+	all := s.Stored(words, chain.Record)
 	i, link := all.seek(e)
 	return all.plain.Has(e) || (i < all.end && linkEdge(link) == e)
 }
