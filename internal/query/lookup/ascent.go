@@ -3,16 +3,14 @@ package lookup
 import (
 	"context"
 
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
-	"quillhouse.example/pemba/internal/storage/replica"
 )
 
 // ascent walks from a subject up to the resources on which it may have a permission. It yields each
-// candidate once, in an order that depends only on the query and the snapshot. So a count of
-// candidates is a position that any node can return to.
+// candidate once, in an order that depends only on the query, the snapshot and its cut. So a count
+// of candidates is a position that any node can return to.
 //
 // It goes on from a userset that it reached through an intersection, an exclusion or a condition only after a check.
 // So a grant whose role lacks the permission ends there, and what lies under one that has it needs no checks.
@@ -21,7 +19,7 @@ type ascent struct {
 	levels
 	judge
 	strategy
-	order walkOrder
+	order order
 	// seen holds the usersets whose probes are queued, and how the walk came to each. Objects that nothing points to, which most
 	// documents are, are never in it.
 	seen     map[tuple.Subject]*origin
@@ -32,6 +30,8 @@ type ascent struct {
 	// pending holds the candidates that are found but not yet taken; position counts those taken.
 	pending  []candidate
 	position uint64
+	// resumesAt is the position after which the present page begins.
+	resumesAt uint64
 }
 
 type candidate struct {
@@ -44,36 +44,20 @@ type candidate struct {
 	denied bool
 }
 
-// walkOrder begins every position among resources, and must change with the order of the walk. Earlier releases had 1 to 4.
-type walkOrder byte
-
-const (
-	// In strictOrder, an ascent never hurries, and reads each list by itself. A node of version 6 can go on from there.
-	strictOrder walkOrder = 5 + iota
-	quickOrder
-)
-
-func orderAt(at *replica.Snapshot) walkOrder {
-	if at.Format < format.Level6 {
-		return strictOrder
-	}
-	return quickOrder
-}
-
 func memberOf(set tuple.Subject) schema.Member {
 	return schema.Member{Type: set.Type, Name: set.Relation}
 }
 
 func (c *call) newAscent(q ResourcesQuery) *ascent {
 	p := newPlan(c.snapshot.Schema, schema.Member{Type: q.Type, Name: q.Permission}, c.hasMany)
-	a := &ascent{judge: newJudge(p, q, c.graph.Cluster()), order: orderAt(c.snapshot), distinct: newStretches(c.sizes.distinct)}
+	a := &ascent{judge: newJudge(p, q, c.graph.Cluster()), order: order{kind: orderAt(c.snapshot)}, distinct: newStretches(c.sizes.distinct)}
 	a.start()
 	return a
 }
 
 func (a *ascent) start() {
 	a.frontier, a.levels, a.seen, a.doubtful = frontier{}, levels{}, map[tuple.Subject]*origin{}, nil
-	a.restart(a.query.Type)
+	a.restart(a.query.Type, a.order.kind)
 	subject := a.query.Subject
 	a.reach(subject.Object, subject.Relation, wholeAnswer, operand{}, nil)
 	a.refill(1)

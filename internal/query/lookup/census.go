@@ -27,6 +27,9 @@ type census struct {
 	// ids may have repeats.
 	ids             []string
 	work, sizeBytes int
+	// countsExpired makes expired relationships fill its pages, so that it pays for passing over them.
+	// Nodes remove those at different times, so its progress then differs between nodes.
+	countsExpired bool
 	// Once its checks have begun, truths has the answers so far, and unchecked the other ids. Each may take so many steps.
 	truths    map[string]Truth
 	unchecked []string
@@ -40,7 +43,7 @@ func censusOfResources(typeName string) census {
 
 // censusOfSubjects lists the subjects that any relation behind a permission names. It reports false if others may be in it.
 func censusOfSubjects(s *schema.Schema, q SubjectsQuery) (all census, ok bool) {
-	ok = q.SubjectRelation == ""
+	all.countsExpired, ok = true, q.SubjectRelation == ""
 	for _, m := range s.Sources(schema.Member{Type: q.Resource.Type, Name: q.Permission}) {
 		relation := s.Member(m)
 		if relation.Expr != nil && m.Type == q.SubjectType {
@@ -106,22 +109,30 @@ func (s *census) check(ctx context.Context, c *call, request func(id string) che
 	return nil
 }
 
-// read takes one more page. A census of resources then passes over the rest of the last object's relationships.
+// read takes one more page. A census of resources then passes over the rest of the last object's
+// relationships, if it has listed that object.
 func (s *census) read(ctx context.Context, c *call) error {
-	l := s.unread[0]
-	if err := c.fill(ctx, s.unread[:1], c.pageRows); err != nil {
+	l, reader := s.unread[0], *c
+	if s.countsExpired {
+		reader.snapshot = new(*c.snapshot)
+		reader.snapshot.Time, l.now = 0, c.snapshot.Time // Nothing has expired at time zero.
+	}
+	if err := reader.fill(ctx, s.unread[:1], c.pageRows); err != nil {
 		return err
 	}
 	s.work += c.sizes.laterRows // Every node of the cell is asked, however few the rows.
-	for _, r := range slices.CompactFunc(l.rows, func(a, b row) bool { return a.id == b.id }) {
-		s.ids, s.sizeBytes = append(s.ids, r.id), s.sizeBytes+rowBytes+len(r.id)
+	var lastRead, lastListed string
+	for _, r := range l.rows {
+		if lastRead = r.id; r.condition != unmet && r.id != lastListed {
+			s.ids, s.sizeBytes, lastListed = append(s.ids, r.id), s.sizeBytes+rowBytes+len(r.id), r.id
+		}
 	}
 	switch l.rows = nil; {
 	case l.more == "":
 		s.unread = s.unread[1:]
-	case !l.ofSubjects:
+	case !l.ofSubjects && lastRead == lastListed:
 		const afterEveryName = "~"
-		last := tuple.Object{Type: l.filter.ResourceType, ID: s.ids[len(s.ids)-1]}
+		last := tuple.Object{Type: l.filter.ResourceType, ID: lastListed}
 		l.more = c.graph.CursorAfter(l.filter, tuple.Key{Resource: last, Relation: afterEveryName})
 	}
 	return nil

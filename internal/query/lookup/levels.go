@@ -46,9 +46,6 @@ func (a *ascent) open(sets []reached) (lists []*list) {
 		lists = appendLists(lists, a.plan.probes[memberOf(s.set)], s.set.ID, s.role)
 	}
 	a.heldBytes -= len(sets) * reachedBytes
-	if a.order == strictOrder {
-		return lists
-	}
 	return joinTwins(lists)
 }
 

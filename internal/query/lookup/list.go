@@ -29,6 +29,8 @@ type list struct {
 	bare bool
 	// ofSubjects is set if its rows are subjects, although it fixes no resource.
 	ofSubjects bool
+	// now is set if it is given expired relationships too. Those that have expired by then are unmet.
+	now tuple.Time
 
 	rows   []row
 	opened bool
@@ -79,7 +81,9 @@ func (l *list) add(t *tuple.Tuple, decide func(*tuple.Payload) Truth) {
 	}
 	r.id = strings.Clone(r.id) // It would keep its whole page in memory.
 	holds := True
-	if !l.bare && t.Caveat != "" {
+	if t.ExpiredAt(l.now) {
+		holds = False
+	} else if !l.bare && t.Caveat != "" {
 		if holds = Unknown; decide != nil {
 			holds = decide(&t.Payload)
 		}

@@ -322,10 +322,12 @@ func TestMemoryIsBounded(t *testing.T) {
 }
 
 func TestAPositionInAnotherOrderIsRefused(t *testing.T) {
-	for order := range byte(quickOrder + 2) {
-		position, err := decodePosition(quickOrder, string([]byte{order, 7}))
-		if known := order == byte(quickOrder); known != (err == nil) || known != (position == 7) {
-			t.Errorf("a position in order %d gave %d, %v", order, position, err)
+	for _, kind := range []orderKind{fixedCut, notedCut} {
+		for given := range notedCut + 2 {
+			_, position, err := decodePosition(kind, string(appendPosition(nil, order{kind: given}, 7, 0)))
+			if known := given == kind; known != (err == nil) || known != (position == 7) {
+				t.Errorf("in order %d, a position in order %d gave %d, %v", kind, given, position, err)
+			}
 		}
 	}
 }

@@ -30,6 +30,7 @@ type parking struct {
 type walkKey struct {
 	revision       tuple.Revision
 	query, assumed string
+	order          order
 }
 
 type parked struct {

@@ -3,13 +3,9 @@ package lookup
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
-	"google.golang.org/grpc/codes"
-
-	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/storage/replica"
@@ -41,17 +37,18 @@ const spareChecks = 8
 // and a page at another snapshot decides each candidate again at its own.
 func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q ResourcesQuery, page Page, emit func(Found) error) error {
 	c := &call{Engine: e, snapshot: cmp.Or(page.First, at)}
-	position, err := decodePosition(orderAt(c.snapshot), page.After)
+	order, position, err := decodePosition(orderAt(c.snapshot), page.After)
 	if err != nil {
 		return err
 	}
-	key := walkKey{c.snapshot.Revision, fmt.Sprintf("%#v", q), e.assumed}
+	key := walkKey{c.snapshot.Revision, fmt.Sprintf("%#v", q), e.assumed, order}
 	a := e.unpark(key, position)
 	if a == nil {
 		if a, err = c.beginAscent(ctx, q); err != nil {
 			return err
 		}
 	}
+	a.order, a.resumesAt = order, position
 	if err := c.charge(ctx, a.sizeBytes()); err != nil {
 		return err
 	}
@@ -92,6 +89,7 @@ func (e *Engine) Resources(ctx context.Context, at *replica.Snapshot, q Resource
 			return err
 		}
 	}
+	key.order = a.order
 	c.park(ctx, key, a)
 	return nil
 }
@@ -110,30 +108,4 @@ func (a *ascent) confirm(ctx context.Context, c *call, candidates []candidate) (
 	}
 	outcomes, err := a.answer(ctx, c, questions)
 	return results, storeResults(outcomes, err, doubtful)
-}
-
-// appendPosition ends with the revisions between the first page and the position's own.
-func appendPosition(b []byte, order walkOrder, position uint64, sinceFirst tuple.Revision) []byte {
-	return binary.AppendUvarint(binary.AppendUvarint(append(b, byte(order)), position), uint64(sinceFirst))
-}
-
-// RevisionsSinceFirst returns how much later than the first page a position among resources was given.
-func RevisionsSinceFirst(position []byte) tuple.Revision {
-	if len(position) == 0 {
-		return 0
-	}
-	_, size := binary.Uvarint(position[1:])
-	since, _ := binary.Uvarint(position[1+max(size, 0):])
-	return tuple.Revision(since)
-}
-
-func decodePosition(order walkOrder, encoded string) (uint64, error) {
-	if encoded == "" {
-		return 0, nil
-	}
-	position, size := binary.Uvarint([]byte(encoded[1:]))
-	if encoded[0] != byte(order) || size <= 0 {
-		return 0, fault.New(codes.InvalidArgument, "INVALID_CURSOR", "the cursor comes from another version of Pemba; start the lookup again")
-	}
-	return position, nil
 }

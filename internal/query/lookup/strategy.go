@@ -20,7 +20,7 @@ const readWork = 16
 //   - A walk in depth goes on from what was reached last. It comes to some resources after one step for each level.
 //   - A census lists all objects of the type. If those are few, they become the remaining candidates, in order of id.
 //
-// The order is fixed from then on. What the checks of the census cost differs between nodes, but decides only whether
+// That is the cut, and the order is fixed from then on. What the checks of the census cost differs between nodes, but decides only whether
 // those or the walks have the last word on each candidate.
 type strategy struct {
 	// turn counts the steps of this pass, and deepWork is the part of their work that was done in depth.
@@ -32,9 +32,10 @@ type strategy struct {
 	withheld map[string]candidate
 }
 
-func (s *strategy) restart(resourceType string) {
+func (s *strategy) restart(resourceType string, kind orderKind) {
 	s.turn, s.deepWork = 0, 0
 	s.census = censusOfResources(resourceType)
+	s.census.countsExpired = kind != fixedCut
 }
 
 // takeTurn makes the ascent's next step.
@@ -42,7 +43,7 @@ func (a *ascent) takeTurn(ctx context.Context, c *call) error {
 	a.turn++
 	// A later pass has found no fewer candidates, so it takes each turn as the earlier ones did.
 	found := int(a.position) + len(a.pending)
-	if a.hurriedAt == 0 && a.order != strictOrder && a.work > c.sizes.patience+found*c.sizes.candidateWork {
+	if a.hurriedAt == 0 && a.work > c.sizes.patience+found*c.sizes.candidateWork {
 		a.hurriedAt, a.patientWork = a.turn, a.work
 	}
 	hurries := a.hurriedAt != 0 && a.turn >= a.hurriedAt
@@ -52,13 +53,40 @@ func (a *ascent) takeTurn(ctx context.Context, c *call) error {
 		return nil
 	case a.census.mayCheck(a.work):
 		return a.census.check(ctx, c, func(id string) check.Request { return a.query.request(a.query.setOf(id)) })
-	case hurries && a.census.isWorthChecking(a.work) && a.distinct.canHold(len(a.census.ids)+1):
-		a.census.beginChecks(a.distinct.has)
-		a.withheld = map[string]candidate{}
-		return nil
+	case a.order.isCut:
+		if !a.census.hasBegunChecks() && a.position >= a.order.cutAt {
+			return a.cut(ctx, c)
+		}
+	case hurries && a.mayCut():
+		return a.cut(ctx, c)
 	case hurries && a.census.isDue(a.work):
 		return a.census.read(ctx, c)
-	case len(a.doubtful) > 0:
+	}
+	return a.walk(ctx, c, hurries)
+}
+
+// mayCut reports whether the census should give the remaining candidates. An earlier page may have
+// had a slower census, and the walk's order holds for as far as that went.
+func (a *ascent) mayCut() bool {
+	return a.census.isWorthChecking(a.work) && a.distinct.canHold(len(a.census.ids)+1) && (a.order.kind == fixedCut || a.position >= a.resumesAt)
+}
+
+// cut begins the checks of the census. If an earlier page has fixed the cut, that may first need more reads.
+func (a *ascent) cut(ctx context.Context, c *call) error {
+	if len(a.census.unread) > 0 {
+		return a.census.read(ctx, c)
+	}
+	a.census.beginChecks(a.distinct.has)
+	a.withheld = map[string]candidate{}
+	if a.order.kind == notedCut {
+		a.order.isCut, a.order.cutAt = true, a.position
+	}
+	return nil
+}
+
+// walk makes a step in breadth or, if the ascent hurries, perhaps in depth.
+func (a *ascent) walk(ctx context.Context, c *call, hurries bool) error {
+	if len(a.doubtful) > 0 {
 		return a.settle(ctx, c)
 	}
 	isDeepDue := len(a.deep)+len(a.waiting) > 0 && 2*a.deepWork <= a.work-a.patientWork

@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"sync/atomic"
 	"testing"
 
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/randomcase"
-	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/query/check"
 )
@@ -138,16 +136,5 @@ func TestACensusWhoseChecksAreCostlyLeavesTheAnswerToTheWalk(t *testing.T) {
 			t.Errorf("the %s are %v after checks of %d steps, want %v", name, got, costly, want)
 		}
 		w.checked = nil
-	}
-}
-
-// During an upgrade, the next page may go to a node that has only the strict order.
-func TestALookupBeforeFormatSixNeverHurries(t *testing.T) {
-	w := catalogue(40)
-	w.snapshot.Format = format.Level5
-	lookup := w.resources(t, query("row:any#use@user:ana"))
-	want := must.Get(lookup.all(0, w.tinyEngine()))
-	if got := must.Get(lookup.all(7, hurried(w.engine(), 0))); !slices.EqualFunc(got, want, func(a, b Found) bool { return a.ID == b.ID }) || w.censuses.Load() > 0 {
-		t.Errorf("the ids were %v after %d reads of a census, want %v", got, w.censuses.Load(), want)
 	}
 }
