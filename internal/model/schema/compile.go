@@ -5,7 +5,11 @@ import (
 	"io/fs"
 	"slices"
 
+	"google.golang.org/grpc/codes"
+
 	"quillhouse.example/pemba/internal/model/condition"
+	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 )
 
 // Limits on a schema.
@@ -87,7 +91,7 @@ func (c compiler) compile(text string) (*Schema, error) {
 		return nil, err
 	}
 	s := &Schema{Text: source.text, Caveats: source.caveats, definitions: map[string]*Definition{}, caveats: map[string]*Caveat{}}
-	s.ExtendedIDs = source.flags["extended_ids"]
+	s.ExtendedIDs, s.includesPath = source.flags["extended_ids"], source.includesPath
 	if err := c.payForExpansion(source); err != nil {
 		return nil, err
 	}
@@ -113,6 +117,15 @@ func (c compiler) compile(text string) (*Schema, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// CheckFormat refuses a schema that some member of a cluster with the given format could not read.
+func (s *Schema) CheckFormat(inForce format.Level) error {
+	if s.includesPath && inForce < format.Level7 {
+		return fault.New(codes.FailedPrecondition, "", "nodes of version 7 cannot include a partial whose name has a prefix; "+
+			"finish the upgrade, as `pemba status` says")
+	}
+	return nil
 }
 
 func (c compiler) checkNew(s *Schema) error {

@@ -36,6 +36,8 @@ type file struct {
 	// joined has the text of all files so far, without their `use` and `import` statements. Flags has what those used.
 	joined strings.Builder
 	flags  map[string]bool
+	// includesPath is set once a name with a prefix has followed `...`.
+	includesPath bool
 }
 
 // block is a definition or a partial.
@@ -66,6 +68,7 @@ type parser struct {
 	joinedTo  int             // the offset up to which the text has been joined
 	// previousEnd is the offset after the token before this one, and statementStart that after the last statement.
 	previousEnd, statementStart int
+	includesPath                bool // as in file
 }
 
 // parse adds the declarations of one file to f.
@@ -117,6 +120,7 @@ func (p *parser) parse(name, text string, f *file) error {
 	p.join(f, len(p.lexer.text), len(p.lexer.text))
 	f.text = p.lexer.strictText()
 	maps.Copy(f.flags, p.flags)
+	f.includesPath = f.includesPath || p.includesPath
 	return p.err
 }
 
@@ -187,11 +191,17 @@ func (p *parser) relationName(what string) string {
 
 // path reads a name that may have prefixes, such as acme/user.
 func (p *parser) path(what string, form *regexp.Regexp) token {
+	t := p.words(what)
+	p.requireForm(t, form)
+	return t
+}
+
+// words reads a word, and any that follow it after slashes.
+func (p *parser) words(what string) token {
 	t := p.word(what)
 	for len(t.text) <= maxNameBytes && p.accept("/") {
 		t.text += "/" + p.word(what).text
 	}
-	p.requireForm(t, form)
 	return t
 }
 
@@ -255,7 +265,8 @@ func (p *parser) member() member {
 	case p.accept("permission"):
 		m.relation = p.permission(start)
 	case p.accept("..."):
-		m.partial = p.word("the name of a partial")
+		m.partial = p.words("the name of a partial")
+		p.includesPath = p.includesPath || strings.Contains(m.partial.text, "/")
 	default:
 		p.fail(start, "expected `relation`, `permission` or `}`, found %s", start)
 	}

@@ -22,8 +22,10 @@ type Schema struct {
 	// ExtendedIDs is set if ids need not be plain. No later schema can unset it.
 	ExtendedIDs bool
 
-	definitions map[string]*Definition
-	caveats     map[string]*Caveat
+	// includesPath is set if the text includes a partial whose name has a prefix.
+	includesPath bool
+	definitions  map[string]*Definition
+	caveats      map[string]*Caveat
 }
 
 // Definition returns the named type, or nil. A nil schema has no definitions.

@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/grpc/codes"
@@ -44,7 +45,7 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 			}
 			return fault.New(codes.FailedPrecondition, "", "the cluster already has a schema, or has had one; restore into a new cluster, before any application writes to it")
 		}
-		if err := im.checkPossible(); err != nil {
+		if err := cmp.Or(restored.CheckFormat(snap.Format), im.checkPossible()); err != nil {
 			return err
 		}
 		origin := change.Origin{Lineage: backup, Restoring: true, Heir: change.Heir{Clients: clients, Since: snap.Time}}

@@ -38,6 +38,9 @@ func (w *Writer) EditSchema(ctx context.Context, edit SchemaEdit, key Idempotenc
 	defer held.Release()
 	receipt, err := w.commit(ctx, key, edit.describe, func(a *attempt) error {
 		next, err := edit.Apply(a.snap)
+		if err == nil {
+			err = next.CheckFormat(a.snap.Format)
+		}
 		if err != nil {
 			return err
 		}

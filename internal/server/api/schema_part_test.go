@@ -20,6 +20,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
@@ -189,5 +190,24 @@ func TestTheSchemaConditionIsNeverIgnored(t *testing.T) {
 		wantError(t, err, codes.InvalidArgument, "", "only with WriteSchema")
 		must.Get(admin.ReadSchema(ctx, &v1.ReadSchemaRequest{}))
 		must.Get(writeSchema(ctx, admin, documents))
+	})
+}
+
+func TestATeamIncludesItsPartialOnceTheUpgradeHasEnded(t *testing.T) {
+	withTeams(t, testcluster.Options{Format: format.Level6}, func(t *testing.T, cluster *testcluster.Cluster, admin *testcluster.Client, _ string) {
+		admin.MustWriteSchema("definition user {}")
+		const owned = "use partial\npartial team0/owned { relation owner: user }\n"
+		const part = owned + "definition team0/doc { ...team0/owned }"
+		team := connectAs(t, cluster.Nodes[0], "team0")
+		wantError(t, errorOf(writeSchema(t.Context(), team, part)), codes.FailedPrecondition, "", "finish the upgrade")
+		wantError(t, errorOf(writeSchema(t.Context(), admin, part+"\ndefinition user {}")), codes.FailedPrecondition, "", "finish the upgrade")
+		cluster.RaiseFormat()
+		must.Get(writeSchema(t.Context(), team, part))
+		team.MustWrite(testcluster.Touch("team0/doc:plan#owner@user:ana"))
+
+		// Once another team includes the partial, its owner may not change what that team's type means.
+		must.Get(writeSchema(t.Context(), connectAs(t, cluster.Nodes[0], "team1"), "use partial\ndefinition team1/doc { ...team0/owned }"))
+		_, err := writeSchema(t.Context(), team, strings.Replace(part, "owner: user", "owner: user | user:*", 1))
+		wantError(t, err, codes.FailedPrecondition, "SCHEMA_AFFECTS_OTHERS", "team1/doc")
 	})
 }
