@@ -11,7 +11,7 @@ const maxKeptPatternBytes = 32 << 20
 
 var patterns = patternCache{kept: map[string]compiledPattern{}}
 
-// patternCache forgets everything when it is full.
+// patternCache forgets patterns at random when it is full.
 type patternCache struct {
 	mu    sync.RWMutex
 	kept  map[string]compiledPattern
@@ -21,6 +21,7 @@ type patternCache struct {
 type compiledPattern struct {
 	expression *regexp.Regexp
 	err        error
+	bytes      int
 }
 
 func (c *patternCache) compile(pattern string) (*regexp.Regexp, error) {
@@ -33,8 +34,14 @@ func (c *patternCache) compile(pattern string) (*regexp.Regexp, error) {
 	tree, err := parsePattern(pattern)
 	found, bytes := compiledPattern{err: err}, 1024+len(pattern)
 	if err == nil {
-		found.expression, found.err = regexp.Compile(pattern)
-		bytes += programBytes(tree)
+		source := pattern
+		if copies := onePassBytes(tree); copies > mostOnePassBytes {
+			source = notOnePass + pattern
+		} else {
+			bytes += copies
+		}
+		found.expression, found.err = regexp.Compile(source)
+		bytes += stepsOf(tree)*stepBytes + rangesOf(tree)*rangeBytes
 	}
 	c.keep(pattern, found, bytes)
 	return found.expression, found.err
@@ -46,23 +53,35 @@ func (c *patternCache) keep(pattern string, compiled compiledPattern, bytes int)
 	if _, ok := c.kept[pattern]; ok || bytes > maxKeptPatternBytes {
 		return
 	}
-	if c.bytes+bytes > maxKeptPatternBytes {
-		clear(c.kept)
-		c.bytes = 0
+	for other, dropped := range c.kept {
+		if c.bytes+bytes <= maxKeptPatternBytes {
+			break
+		}
+		delete(c.kept, other)
+		c.bytes -= dropped.bytes
 	}
+	compiled.bytes = bytes
 	c.kept[pattern] = compiled
 	c.bytes += bytes
 }
 
-// programBytes errs on the high side. Go compiles a program of under 1,000 instructions a second time, in a
-// form in which each may have its own copy of the ranges.
-func programBytes(tree *syntax.Regexp) int {
-	const stepBytes, rangeBytes, shortSteps = 160, 24, 4000
-	steps, copies := stepsOf(tree), 1
-	if steps < shortSteps {
-		copies += min(2*steps, 1000)
+// Go compiles an anchored program of under 1,000 instructions a second time, in a one-pass form in
+// which each may have its own copy of the ranges. That matches faster, but for `^\pL{1,255}$` it
+// takes megabytes and milliseconds to make. Go does without it if the program begins with a group.
+const (
+	mostOnePassBytes = 1 << 20
+	notOnePass       = "()"
+)
+
+// These estimates, and onePassBytes, err on the high side.
+const stepBytes, rangeBytes = 160, 24
+
+func onePassBytes(tree *syntax.Regexp) int {
+	const shortSteps = 4000
+	if steps := stepsOf(tree); steps < shortSteps {
+		return min(2*steps, 1000) * rangesOf(tree) * rangeBytes
 	}
-	return steps*stepBytes + copies*rangesOf(tree)*rangeBytes
+	return 0
 }
 
 // rangesOf counts the ranges of the pattern's classes, and one for each other part.
