@@ -87,6 +87,17 @@ func (l List) Count() (count int) {
 	return count
 }
 
+// AppendOverflowed appends the tags of the runs that have overflowed.
+func (l List) AppendOverflowed(tags []plan.Tag) []plan.Tag {
+	for len(l) > 0 {
+		var run Run
+		if run, l = l.Next(); run.Overflowed() {
+			tags = append(tags, run.tag)
+		}
+	}
+	return tags
+}
+
 // HasOverflowed reports whether any of the list's runs has.
 func (l List) HasOverflowed() bool {
 	for len(l) > 0 {

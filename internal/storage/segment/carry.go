@@ -1,10 +1,10 @@
 package segment
 
 import (
-	"bytes"
 	"slices"
 
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 	"quillhouse.example/pemba/internal/storage/row"
@@ -31,6 +31,22 @@ type carried struct {
 	old      list.Stored
 	edits    []list.Edit
 	edited   list.List
+	// overflowed has the tags of the old list's runs that have, in order, once knowsOverflowed is set.
+	overflowed      []plan.Tag
+	knowsOverflowed bool
+}
+
+// hasOverflowed reads the old list only once, since it may have thousands of runs, and as many edits.
+func (c *carried) hasOverflowed(tag plan.Tag) bool {
+	if !c.knowsOverflowed {
+		c.overflowed, c.knowsOverflowed = c.overflowed[:0], true
+		if !c.old.IsNumbered() {
+			c.overflowed = list.List(c.old).AppendOverflowed(c.overflowed)
+			slices.Sort(c.overflowed)
+		}
+	}
+	_, has := slices.BinarySearch(c.overflowed, tag)
+	return has
 }
 
 // carry finds the base's list of an anchor, unless it has. No other anchor may be open.
@@ -57,7 +73,7 @@ func (w *Writer) carry(anchor ident.ID) {
 
 func (w *Writer) endCarry() {
 	c := &w.carried
-	c.sought, c.from, c.resident, c.old, c.edits = false, nil, nil, nil, c.edits[:0]
+	c.sought, c.from, c.resident, c.old, c.edits, c.knowsOverflowed = false, nil, nil, nil, c.edits[:0], false
 	w.lister.SizeOnly = w.kept == nil && !w.storesLists()
 }
 
@@ -84,9 +100,9 @@ func (w *Writer) Drop(position row.Position) {
 	if row.Side(position[0]) == row.BySubject {
 		subjectIsWildcard = anchor == ident.Of(w.Cluster, w.table.anchorType(), tuple.Wildcard)
 	}
-	runs := w.carried.from.Runs
-	if i := slices.IndexFunc(runs, func(r run) bool { return r.Wildcard == subjectIsWildcard && bytes.Equal(r.Names, names) }); i >= 0 && runs[i].Listed && !runs[i].Unused {
-		w.edit(&runs[i], list.Edit{Entry: list.Entry{ID: ident.Of(w.Cluster, runs[i].peerType, peer)}, Remove: true})
+	runs := w.originOf(w.carried.from).byNumber
+	if i := w.findRun(names, subjectIsWildcard); 0 <= i && i < len(runs) && runs[i] != nil && runs[i].Listed && !runs[i].Unused {
+		w.edit(runs[i], list.Edit{Entry: list.Entry{ID: ident.Of(w.Cluster, runs[i].peerType, peer)}, Remove: true})
 	}
 }
 
@@ -104,7 +120,7 @@ func (w *Writer) edit(r *run, e list.Edit) {
 	c := &w.carried
 	e.Tag, e.Limit = r.Tag, r.limit
 	switch {
-	case !c.old.IsNumbered() && list.List(c.old).Find(r.Tag).Overflowed():
+	case c.hasOverflowed(r.Tag):
 	case len(c.edits) == mostEdits:
 		w.keepNoLists()
 	default:

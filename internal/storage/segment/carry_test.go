@@ -208,3 +208,26 @@ func TestAMergeAllocatesLittleButItsLists(t *testing.T) {
 		t.Errorf("a merge allocated %d bytes, for lists of %d", least, lists)
 	}
 }
+
+// A schema may allow one type of subject in 150,000 relations. This takes a second or two, and would
+// take 10^10 steps if each row searched its table's runs.
+func TestATableOfVeryManyRunsIsMergedInOnePassAndOpensAgain(t *testing.T) {
+	t.Parallel()
+	const runs = 140_000
+	all := modelOf(runs, func(i int) tuple.Tuple { return tuple.MustParse(fmt.Sprintf("doc:1#role%d@user:ana", i)) })
+	all = slices.Concat(modelOf(1, func(int) tuple.Tuple { return tuple.MustParse("doc:1#rel0@user:ana") }), all)
+	fates := make([]fate, len(all))
+	for i := 1; i < len(fates); i += 2 {
+		fates[i] = deleted
+	}
+	base := must.Get(open(all.encode(testLayout)))
+	numberAll(t, base, Numbers{})
+	var file bytes.Buffer
+	w := writerOver(base, &file, Numbers{})
+	left := mergeInto(w, base, all, fates)
+	must.Do(w.Finish())
+	merged := must.Get(open(file.Bytes()))
+	if w.HandOver(merged); merged.Rows() != len(left) || merged.Tables[0].Resident() == nil {
+		t.Errorf("%d of %d rows are left, or the list was not carried", merged.Rows(), len(left))
+	}
+}

@@ -19,6 +19,8 @@ type origin struct {
 	*Table
 	// runs maps the numbers of its runs to the writer's.
 	runs []int
+	// byNumber has its runs under the writer's numbers, and nil for those that it lacks.
+	byNumber []*run
 	// alike is set if its rows give the same lists in the new file, and its records can be copied whole. If the runs are
 	// renumbered, each number must then fit in a row's flags.
 	alike, renumbered bool
@@ -36,12 +38,16 @@ func (w *Writer) originOf(t *Table) *origin {
 		o.resident = t.Resident()
 	}
 	for i, r := range t.Runs {
-		number := slices.IndexFunc(w.table.Runs, func(own run) bool { return own.Wildcard == r.Wildcard && bytes.Equal(own.Names, r.Names) })
+		number := w.findRun(r.Names, r.Wildcard)
 		if number < 0 {
 			number = len(w.table.Runs)
 			w.addRun(run{Names: r.Names, Wildcard: r.Wildcard, Unused: true})
 		}
 		o.runs, o.renumbered = append(o.runs, number), o.renumbered || number != i
+	}
+	o.byNumber = make([]*run, len(w.table.Runs))
+	for i, number := range o.runs {
+		o.byNumber[number] = &t.Runs[i]
 	}
 	o.alike = o.alike && (!o.renumbered || len(w.table.Runs) < runFollows)
 	for i := 0; i < len(t.Runs) && o.alike; i++ {

@@ -100,11 +100,11 @@ func (c *Cursor) Seek(key []byte) bool {
 	if n := row.TableLen(key); n > 0 {
 		table = key[:n]
 	}
-	number := sort.Search(len(tables), func(i int) bool { return bytes.Compare(tables[i].Prefix, table) >= 0 })
+	number, found := c.segment.findTable(table)
 	if number == len(tables) {
 		return c.stop(nil)
 	}
-	if !bytes.Equal(tables[number].Prefix, table) {
+	if !found {
 		return c.enter(number, 0)
 	}
 	var padded [row.IDBytes]byte

@@ -116,7 +116,8 @@ func (t *Table) IndexNames(ctx context.Context, maxBytes int, pace func()) error
 	var text []byte
 	var names []placedName
 	c.Reset(t.segment)
-	c.standBefore(slices.Index(t.segment.Tables, t), 0)
+	number, _ := t.segment.findTable(t.Prefix)
+	c.standBefore(number, 0)
 	for block := 0; c.openRecord() && c.table == t; block = c.block {
 		if block != c.block {
 			if pace(); ctx.Err() != nil || len(text)+len(names)*placedNameBytes > min(maxBytes, math.MaxInt32) {

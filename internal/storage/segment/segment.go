@@ -20,7 +20,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -127,6 +129,9 @@ type Table struct {
 	names          atomic.Pointer[nameIndex]
 }
 
+// footerDecoding takes as many tables and runs as the writer does. The default is 131,072 of each.
+var footerDecoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode() // The options are valid.
+
 // Open reads a segment's footer and indexes or, in the old format, all of it. If it succeeds, the file is closed by the last Release.
 func Open(file File, sizeBytes int64, cluster *ident.Cluster) (*Segment, error) {
 	s := &Segment{SizeBytes: sizeBytes, file: file, cluster: *cluster}
@@ -140,7 +145,7 @@ func Open(file File, sizeBytes int64, cluster *ident.Cluster) (*Segment, error) 
 		return nil, err
 	}
 	var f footer
-	if err := cbor.Unmarshal(encoded, &f); err != nil || f.Format != int(le.Uint32(trailer[8:])) {
+	if err := footerDecoding.Unmarshal(encoded, &f); err != nil || f.Format != int(le.Uint32(trailer[8:])) {
 		return nil, fmt.Errorf("%w: its footer is malformed", disk.ErrCorrupt)
 	}
 	if f.Format < oldFormat || f.Format > Format {
@@ -252,12 +257,16 @@ func (t *Table) FileBytes() int {
 
 // Table returns the table whose rows start with the prefix, or nil.
 func (s *Segment) Table(prefix []byte) *Table {
-	for _, t := range s.Tables {
-		if string(t.Prefix) == string(prefix) {
-			return t
-		}
+	if number, found := s.findTable(prefix); found {
+		return s.Tables[number]
 	}
 	return nil
+}
+
+// findTable returns the number of the first table whose prefix is the given one or a later one.
+func (s *Segment) findTable(prefix []byte) (number int, found bool) {
+	number = sort.Search(len(s.Tables), func(i int) bool { return string(s.Tables[i].Prefix) >= string(prefix) })
+	return number, number < len(s.Tables) && string(s.Tables[number].Prefix) == string(prefix)
 }
 
 // Rows returns the number of rows.

@@ -56,7 +56,7 @@ func (s *Sifter) Reset(c *Cursor, sieve *Sieve) { s.cursor, s.sieve, s.table = c
 // Seek moves to the first stop at or after a key, which starts with one of the segment's tables.
 func (s *Sifter) Seek(key []byte) bool {
 	c := s.cursor
-	number := slices.IndexFunc(c.segment.Tables, func(t *Table) bool { return bytes.HasPrefix(key, t.Prefix) })
+	number, _ := c.segment.findTable(key[:row.TableLen(key)])
 	table := c.segment.Tables[number]
 	first, last := table.rows.span(boundOf(key, table.Prefix).anchor.Hi)
 	switch inTable, block, found := s.nextBlock(number, first); {

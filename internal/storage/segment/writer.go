@@ -89,6 +89,7 @@ type Writer struct {
 
 	// The table being written, and those that it has been copied from.
 	table   description
+	numbers runNumbers
 	origins []origin
 	// kept collects the table's lists, if they are to stay in memory. residents has those of the finished tables.
 	kept      *residentBuilder
@@ -278,7 +279,7 @@ func (w *Writer) enterTable(position row.Position) {
 	}
 	w.endTable()
 	w.table, w.origins = description{Prefix: bytes.Clone(position[:row.TableLen(position)])}, w.origins[:0]
-	if w.Like != nil {
+	if w.numbers = (runNumbers{}); w.Like != nil {
 		w.resemble(w.Like.Table(w.table.Prefix))
 	}
 	w.endCarry()
@@ -286,18 +287,18 @@ func (w *Writer) enterTable(position row.Position) {
 
 // runOf returns one more than the number of a run.
 func (w *Writer) runOf(names []byte, wildcard bool) int {
-	runs := w.table.Runs
-	for i, n := max(w.state.run-1, 0), 0; n < len(runs); i, n = i+1, n+1 {
-		if i >= len(runs) {
-			i = 0
-		}
-		if runs[i].Wildcard == wildcard && bytes.Equal(runs[i].Names, names) {
-			runs[i].Unused = false
-			return i + 1
-		}
+	if i := w.findRun(names, wildcard); i >= 0 {
+		w.table.Runs[i].Unused = false
+		return i + 1
 	}
 	w.addRun(run{Names: bytes.Clone(names), Wildcard: wildcard})
 	return len(w.table.Runs)
+}
+
+// findRun returns the number of a run, or -1.
+func (w *Writer) findRun(names []byte, wildcard bool) int {
+	// The state may still be that of the table before.
+	return w.numbers.find(w.table.Runs, min(max(w.state.run-1, 0), len(w.table.Runs)), names, wildcard)
 }
 
 func (w *Writer) addRun(r run) {
