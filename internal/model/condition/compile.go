@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/debug"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
@@ -23,14 +24,16 @@ type Compiled struct {
 	unused     []string
 
 	expression func() string
-	program    func() (*program, error)
-	prepared   atomic.Bool
+	// kept is nil until then, and again once programs has dropped it.
+	kept      atomic.Pointer[preparation]
+	preparing sync.Mutex
 }
 
 // program is a condition as CEL runs it.
 type program struct {
 	cel.Program
 	serial     uint64
+	nodes      int
 	parameters []Parameter
 	// These are in step with the parameters. An unknown stands for one that is missing.
 	unknowns    []ref.Val
@@ -62,7 +65,6 @@ var baseEnv = sync.OnceValues(func() (*cel.Env, error) { return cel.NewEnv(libra
 // Load returns a condition that some release's Compile has accepted. If it is not one, its evaluations fail.
 func Load(name string, parameters []Parameter, expression string) *Compiled {
 	c := &Compiled{name: name, parameters: parameters, source: expression}
-	c.program = sync.OnceValues(c.prepare)
 	c.expression = sync.OnceValue(c.layOut)
 	return c
 }
@@ -141,7 +143,6 @@ func check(env *cel.Env, tree *cel.Ast) (*cel.Ast, error) {
 // prepare makes the program. An expression that is too complex to check is one that an earlier release has checked,
 // and CEL runs it without its types.
 func (c *Compiled) prepare() (*program, error) {
-	defer c.prepared.Store(true)
 	env, tree, err := c.parse()
 	if err == nil && isCheckable(tree.NativeRep(), c.parameters) {
 		tree, err = check(env, tree)
@@ -168,6 +169,7 @@ func (c *Compiled) prepare() (*program, error) {
 		options = append(options, cel.CustomDecoratorV2(addCheckpoints), cel.CustomDecoratorV2(constants{}.measureLiterals))
 	}
 	rewriteLoops(tree.NativeRep(), long)
+	p.nodes = int(ast.MaxID(tree.NativeRep()))
 	p.Program, err = env.Program(tree, options...)
 	return p, err
 }

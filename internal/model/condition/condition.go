@@ -56,7 +56,7 @@ func (c *Compiled) Eval(stored string, request map[string]any) (Outcome, error) 
 // pause again and again, and ends with its error if it has one.
 func (c *Compiled) EvalPausing(pause func() error, stored string, request map[string]any) (Outcome, error) {
 	budget := math.MaxInt
-	return c.eval(&budget, pause, stored, request)
+	return c.eval(c.prepared(), &budget, pause, stored, request)
 }
 
 // ErrCostly reports a condition that was not evaluated, because it might have taken too long.
@@ -65,13 +65,15 @@ var ErrCostly = errors.New("the condition may take more work than is allowed")
 // EvalWithin is Eval for a caller that must not be held up. It takes from the budget the most work
 // that the evaluation can be, or returns ErrCostly if there is not that much.
 func (c *Compiled) EvalWithin(budget *Work, stored string, request map[string]any) (Outcome, error) {
-	if !c.prepared.Load() {
+	program := c.kept.Load()
+	if program == nil {
 		if len(c.source) > quickSourceBytes || *budget < leastPreparingWork {
 			return Outcome{}, ErrCostly
 		}
 		defer func() { *budget = 0 }()
+		program = c.prepared()
 	}
-	return c.eval(budget, nil, stored, request)
+	return c.eval(program, budget, nil, stored, request)
 }
 
 func spend(budget *Work, work Work) bool {
@@ -82,10 +84,9 @@ func spend(budget *Work, work Work) bool {
 	return true
 }
 
-func (c *Compiled) eval(budget *Work, pause func() error, stored string, request map[string]any) (Outcome, error) {
-	program, err := c.program()
-	if err != nil {
-		return Outcome{}, c.evaluationError(err)
+func (c *Compiled) eval(program *preparation, budget *Work, pause func() error, stored string, request map[string]any) (Outcome, error) {
+	if program.err != nil {
+		return Outcome{}, c.evaluationError(program.err)
 	}
 	if !spend(budget, program.work.of(0)+len(stored)/storedBytesPerWork) {
 		return Outcome{}, ErrCostly

@@ -111,7 +111,8 @@ func (c *Compiled) CheckExact(stored string) error {
 		if everything.rounded(p.Type, value) == 0 { // So hardly any write waits for the program.
 			continue
 		}
-		program, err := c.program()
+		program := c.prepared()
+		err := program.err
 		if err == nil {
 			err = program.reach[i].checkExact(p.Type, value)
 		}
