@@ -63,6 +63,8 @@ type Config struct {
 	Format format.Limit
 	// Version is the program's, for Status.
 	Version string
+	// RoomBytes is the memory that the node can spare to prepare a schema.
+	RoomBytes int
 	// Load returns how busy the node is, for Status.
 	Load func() meter.Load
 	// NoteBackup makes Load report that a continuous backup is so far behind.

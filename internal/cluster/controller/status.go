@@ -103,6 +103,8 @@ type NodeStatus struct {
 	SyncTime   time.Duration
 	// Resuming says that it could not serve a moment ago, so its Load may count the refusals of that time.
 	Resuming bool `cbor:",omitempty"`
+	// RoomBytes is as in Config. A node of version 7 neither tells it nor passes it on.
+	RoomBytes int `cbor:",omitempty"`
 }
 
 // FetchStatus returns the Status of the node at a mesh address.
@@ -123,6 +125,21 @@ func (s *Controller) Status(ctx context.Context) (*Status, error) {
 		status.LogMaySuffice = copies.CheckLayout() != nil && s.replica.Store().NeverImported()
 	}
 	return status, ctx.Err()
+}
+
+// Rooms returns each node's RoomBytes by its name, which is zero if it has not told.
+func (s *Controller) Rooms(ctx context.Context) (map[string]int, error) {
+	status, err := s.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rooms := map[string]int{}
+	for _, region := range status.Regions {
+		for _, n := range region.Nodes {
+			rooms[n.Member.Name] = n.RoomBytes
+		}
+	}
+	return rooms, nil
 }
 
 func (s *Controller) surveyRegions(ctx context.Context, routes *replica.Routes, regions []*placement.Region) *Status {
@@ -250,7 +267,7 @@ func (s *Controller) describeRegion(ctx context.Context, routes *replica.Routes,
 				Slots: r.Served.Len(), Missing: routes.Placement.Slots(m.Name).Minus(r.Served).Len(),
 				StoreBytes: r.Usage.StoreBytes, FreeBytes: r.Usage.FreeBytes, DiskBytes: r.Usage.TotalBytes, Load: r.Load,
 				HeadTime: r.HeadTime, Age: time.Since(r.heardAt), KeyErrors: r.KeyErrors, Warnings: r.Warnings, Format: r.Format, Version: r.Version,
-				Complaints: r.Complaints, SyncTime: r.SyncTime, Resuming: r.Resuming,
+				Complaints: r.Complaints, SyncTime: r.SyncTime, Resuming: r.Resuming, RoomBytes: r.RoomBytes,
 			}
 		}
 		status.Nodes = append(status.Nodes, node)

@@ -61,6 +61,7 @@ type report struct {
 	SyncTime   time.Duration
 	Resuming   bool           `cbor:",omitempty"`
 	Purged     tuple.Revision `cbor:",omitempty"`
+	RoomBytes  int            `cbor:",omitempty"`
 
 	// heardAt is when the asker got the report.
 	heardAt time.Time
@@ -86,7 +87,7 @@ func (s *Controller) report(_ context.Context, advice *advice) (*report, error) 
 		Served: routes.Served(), Durable: durable, Usage: usage, Load: s.config.Load(), Retention: s.replica.Retention(),
 		Cold: s.config.Cold(), KeyErrors: s.config.KeyErrors(), Format: s.config.Format.Reads(), Version: s.config.Version,
 		Complaints: s.complaints.lasting(time.Now(), s.config.Complaints()), SyncTime: s.config.SyncTime(), Resuming: s.config.Resuming(),
-		Warnings: s.config.Warnings(), Purged: s.replica.Purged(),
+		Warnings: s.config.Warnings(), Purged: s.replica.Purged(), RoomBytes: s.config.RoomBytes,
 	}, err
 }
 

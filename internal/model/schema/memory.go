@@ -9,6 +9,10 @@ const (
 	partBytes = 208
 	// preparedPartBytes is the most that a part takes while a node prepares a schema, with the plans that it keeps.
 	preparedPartBytes = 1700
+	// keptPlans is how many plans a node has meanwhile, however large they are: the new one and two before it.
+	keptPlans = 3
+	// caveatOwnParts is the memory of a caveat without its parameters, in units of partBytes.
+	caveatOwnParts = 3
 	// sharedSubjectBytes is what type checking holds for an allowed subject, which the copies of a partial share.
 	sharedSubjectBytes = 16
 	// strandBytes is a Strand, with the condition that a write makes of it.
@@ -59,5 +63,19 @@ func (s *Schema) GraphBytes() int {
 	return partBytes * s.parts()
 }
 
-// PreparingBytes estimates the memory that every node needs to put the schema into use.
-func (s *Schema) PreparingBytes() int { return preparedPartBytes * s.parts() }
+// PreparingBytes estimates the memory that every node needs to put the schema into use. A nil schema
+// takes none. It leaves out the caveats' programs, which condition.KeepProgramsWithin bounds.
+func (s *Schema) PreparingBytes() int {
+	if s == nil {
+		return 0
+	}
+	caveatParts := caveatOwnParts * len(s.Caveats)
+	for _, c := range s.Caveats {
+		for _, p := range c.Parameters {
+			for t := &p.Type; t != nil; t = t.Elem {
+				caveatParts++
+			}
+		}
+	}
+	return preparedPartBytes*s.parts() + keptPlans*(partBytes*caveatParts+len(s.Text))
+}

@@ -101,6 +101,9 @@ func New(memoryBytes int64, roomBytes int) *Budget {
 // MostBytes is what one call may hold.
 func (b *Budget) MostBytes() int { return min(maxGrantBytes, b.roomBytes-keptBytes) }
 
+// LeastMostBytes is the MostBytes of the smallest node.
+func LeastMostBytes() int { return LeastRoomFor(0) - keptBytes }
+
 // Open returns an empty grant for a call of the named key.
 func (b *Budget) Open(client string, kind Kind) *Grant {
 	b.mu.Lock()

@@ -29,6 +29,7 @@ type schemaService struct {
 	writer  *write.Writer
 	turns   schemaTurns
 	budget  *budget.Budget
+	rooms   Rooms
 }
 
 // ReadSchema returns the newest schema, as it was written.
@@ -115,7 +116,7 @@ func (s *schemaService) replacePart(ctx context.Context, w schemaWrite) (tuple.R
 
 // commit writes what next makes of the schema, if the call's condition holds.
 func (s *schemaService) commit(ctx context.Context, w schemaWrite, next func(old *schema.Schema) (*schema.Schema, error)) (tuple.Revision, error) {
-	readAt := incoming{ctx}.Header(wire.SchemaReadAtHeader)
+	readAt, room := incoming{ctx}.Header(wire.SchemaReadAtHeader), s.newRoomCheck(ctx)
 	return s.writer.EditSchema(ctx, write.SchemaEdit{Text: w.text, ReadAt: readAt, Partial: w.key.Limited(), Apply: func(at *replica.Snapshot) (*schema.Schema, error) {
 		if err := s.requireUnchanged(ctx, readAt, at); err != nil {
 			return nil, err
@@ -124,18 +125,8 @@ func (s *schemaService) commit(ctx context.Context, w schemaWrite, next func(old
 		if err != nil {
 			return nil, err
 		}
-		return changed, s.requireRoom(changed)
+		return changed, room.require(at.Schema, changed)
 	}}, w.retry)
-}
-
-// requireRoom refuses a schema that this node could not prepare within its memory limit. Once a schema is in the
-// log, every node must prepare it, at each start too.
-func (s *schemaService) requireRoom(next *schema.Schema) error {
-	if needed, most := next.PreparingBytes(), s.budget.MostBytes(); needed > most {
-		return fault.New(codes.ResourceExhausted, "", "a node needs about %d MiB to prepare this schema, and this one can spare %d; "+
-			"make the schema smaller, or raise every node's memory limit without raising --memory", needed>>20, most>>20)
-	}
-	return nil
 }
 
 // schemaTurns holds compiling caveats to a part of the cores. Writes have their own, since a read-only key can ask for diffs.

@@ -65,6 +65,7 @@ type Config struct {
 	Keys     *auth.Keyring
 	// Budget bounds the memory of the calls.
 	Budget *budget.Budget
+	Rooms  Rooms
 	// Meter counts the calls. Nil means one that nobody reads.
 	Meter *meter.Meter
 	// Version is reported to clients that ask.
@@ -135,7 +136,7 @@ func New(cfg Config) *Server {
 			writeService:  &writeService{gate: g, retries: retries, writer: writer},
 			importService: &importService{snaps, cfg.Keys, cfg.Importer, retries, trail},
 		},
-		schemas: &schemaService{snapshots: snaps, retries: retries, writer: writer, turns: newSchemaTurns(), budget: cfg.Budget},
+		schemas: &schemaService{snapshots: snaps, retries: retries, writer: writer, turns: newSchemaTurns(), budget: cfg.Budget, rooms: cfg.Rooms},
 		watches: &watchService{readiness: ready, stretches: newStretches(cfg.Budget.Open("all watchers", budget.Watches))},
 		watched: &watchedService{gate: g, checkAll: g.checkInReach},
 		audit:   &auditService{snaps, cfg.Keys, cfg.Meter, trail},

@@ -23,6 +23,7 @@ import (
 	"quillhouse.example/pemba/internal/cluster/status"
 	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/log/voter"
+	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/placement"
 	"quillhouse.example/pemba/internal/model/succession"
@@ -144,6 +145,7 @@ func (n *Node) assemble(c Config) error {
 	n.Meter = new(meter.Meter)
 	n.Meter.Sample()
 	n.Budget = budget.New(c.MemoryBytes, c.RequestBytes)
+	condition.KeepProgramsWithin(n.Budget.MostBytes() / programsShare)
 	sizes, listBytes := c.divideMemory()
 	sizes.Governor = pace.New(c.Processors)
 	n.run(sizes.Governor.Run)
@@ -174,7 +176,7 @@ func (n *Node) assemble(c Config) error {
 	n.API = api.New(api.Config{
 		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer, HasPeers: c.regionNodes() > 1 || c.Seed != "",
 		Keys: c.Keys, Budget: n.Budget, Meter: n.Meter, Version: c.Version, SlowCheck: c.SlowCheck, Tracer: c.Tracer, Logger: c.Logger,
-		Decisions: c.Decisions,
+		Decisions: c.Decisions, Rooms: func(ctx context.Context) (map[string]int, error) { return n.Controller.Rooms(ctx) },
 	})
 	n.lookout.expiries = c.expiries()
 	n.Controller = controller.New(controller.Config{
@@ -182,7 +184,7 @@ func (n *Node) assemble(c Config) error {
 		NoteBackup: n.Meter.NoteBackup, Cold: n.Engine.Cold, KeyErrors: func() string { return c.Keys.FileErrors().Summary },
 		Complaints: n.complaints, SyncTime: timedFS.SyncTime, Resuming: func() bool { return n.readySeconds.Load() < resumingSeconds },
 		Warnings:  func() []string { return append(n.lookout.warnings(), c.Decisions.Warnings()...) },
-		DeadAfter: c.DeadAfter, LogTail: c.LogTail, Version: c.Version, Logger: c.Logger,
+		DeadAfter: c.DeadAfter, LogTail: c.LogTail, RoomBytes: n.Budget.MostBytes(), Version: c.Version, Logger: c.Logger,
 	})
 	n.Engine.FindStandInsWith(n.findStandIn)
 	n.Status = status.NewGatherer(status.Config{
@@ -227,6 +229,9 @@ func (n *Node) ClusterID() succession.ID {
 func (n *Node) awaitsPromotion() bool {
 	return n.Replica.Cluster() != nil && n.Replica.Succession(n.Feed.Epochs()).AwaitsPromotion()
 }
+
+// The programs of caveats may take one part in programsShare of the memory for one call.
+const programsShare = 4
 
 // leastSortBytes sorts about 130,000 relationships at a time. A sort is brief, so its memory is beside that of the caches.
 const leastSortBytes = 16 << 20
