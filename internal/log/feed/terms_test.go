@@ -59,7 +59,7 @@ func TestANodeThatReadsPastTermsThatItMissedLearnsThemAll(t *testing.T) {
 		const region = "asia-east"
 		follower, log := c.nodeIn(region), c.voters[region]
 		_, err := follower.Propose(c.Context(), change.Proposal{
-			ReadAt: follower.head(), Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Level5)}},
+			ReadAt: follower.head(), Body: change.Body{Kind: change.Placement, Data: []byte{byte(format.Oldest)}},
 		})
 		c.must(err)
 		reader := c.connectIdle(region)

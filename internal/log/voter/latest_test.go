@@ -11,7 +11,7 @@ import (
 
 func TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt(t *testing.T) {
 	withGroup(t, 3, func(g *group) {
-		g.raiseFormat(format.Level5)
+		g.raiseFormat(format.Oldest)
 		alive := g.hosts[:2]
 		g.kill(g.hosts[2])
 		time.Sleep(life.DemotionTime + 5*time.Second)

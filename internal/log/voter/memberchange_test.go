@@ -157,7 +157,7 @@ func TestARegionCanBeLostAtAnyMomentOfItsVotersSwap(t *testing.T) {
 
 // loseARegionInASwap cuts both voters off, some time after the new one's vote has been proposed.
 func loseARegionInASwap(g *group, ofLeader bool, delay time.Duration) {
-	g.raiseFormat(format.Level5)
+	g.raiseFormat(format.Oldest)
 	leader, others := g.split()
 	old := leader
 	if !ofLeader {
