@@ -15,6 +15,8 @@ const (
 	// waited there for overdueDelay, or half of its calls' timeout, and behind overdueCalls.
 	overdueDelay = 100 * time.Millisecond
 	overdueCalls = 3072
+	// A wait that is long only for some callers' timeouts spares those whose timeouts are spareFactor times as long.
+	spareFactor = 4
 )
 
 var backlogPing = [8]byte{'b', 'a', 'c', 'k', 'l', 'o', 'g'}
@@ -67,10 +69,14 @@ type backlog struct {
 	pings, reads trend
 	// timeout is that of a recent check, or zero.
 	timeout time.Duration
-	// floodedUntil is in the future while the connection is flooded.
-	floodedUntil time.Time
+	// floodedUntil is in the future while the connection is flooded, and floodedForAllUntil while it is whatever
+	// its calls' timeouts. floodWait is the wait that last showed the flood.
+	floodedUntil, floodedForAllUntil time.Time
+	floodWait                        time.Duration
 	// standing is set if the requests that are being read come from a queue that stands, and late if they have waited too long.
 	standing, late bool
+	// lateBelow is the least timeout for which they are not late after all, or zero if they are late for any.
+	lateBelow time.Duration
 	// overdue is set if the read has waited too long in the loop's queue, for whatever reason.
 	overdue bool
 }
@@ -88,6 +94,14 @@ func (b *backlog) wasFlooded(now time.Time) bool { return now.Sub(b.floodedUntil
 
 // read notes a read from the socket, and reports whether to send a ping. Only a busy connection needs one.
 func (b *backlog) read(now time.Time, busy bool, openLimit int) (ping bool) {
+	ping = b.judgePings(now, busy, openLimit)
+	if b.lateBelow = 0; b.late && !now.Before(b.floodedForAllUntil) {
+		b.lateBelow = spareFactor * b.floodWait
+	}
+	return ping
+}
+
+func (b *backlog) judgePings(now time.Time, busy bool, openLimit int) (ping bool) {
 	// What was sent while the last ping was out has waited about as long as that did.
 	b.standing, b.late = false, now.Before(b.floodedUntil) && b.pings.last.took > b.patience(floodDelay)
 	if b.pinged.IsZero() {
@@ -100,8 +114,10 @@ func (b *backlog) read(now time.Time, busy bool, openLimit int) (ping bool) {
 	// A client that does not answer pings has no round trip, and is never refused.
 	w := wait{took: now.Sub(b.pinged) - b.roundTrip, calls: b.calls}
 	b.standing = busy && b.roundTrip > 0 && w.calls > minFloodCalls && (b.pings.stands(w) || b.wasFlooded(now))
-	if b.standing && (w.calls > openLimit*3/4 || w.took > b.patience(floodDelay)) {
-		b.floodedUntil = now.Add(floodTime)
+	if forAll := w.calls > openLimit*3/4 || w.took > floodDelay; b.standing && (forAll || w.took > b.patience(floodDelay)) {
+		if b.floodedUntil, b.floodWait = now.Add(floodTime), w.took; forAll {
+			b.floodedForAllUntil = b.floodedUntil
+		}
 	}
 	b.late = b.late || (w.took > lateDelay && now.Before(b.floodedUntil))
 	return false
@@ -113,7 +129,18 @@ func (b *backlog) queued(w wait) {
 	b.reads.add(w)
 	b.overdue = w.calls > overdueCalls && w.took > b.patience(overdueDelay)
 	b.standing = b.standing || stands
-	b.late = b.late || (b.overdue && (stands || w.took-w.stopped > overdueDelay))
+	switch {
+	case !b.overdue || (!stands && w.took-w.stopped <= overdueDelay):
+	case w.took > overdueDelay || (b.late && b.lateBelow == 0):
+		b.late, b.lateBelow = true, 0
+	default:
+		b.late, b.lateBelow = true, max(b.lateBelow, spareFactor*w.took)
+	}
+}
+
+// spares reports whether a call of a late read has time enough, by its timeout or the lack of one.
+func (b *backlog) spares(timeout time.Duration) bool {
+	return b.lateBelow > 0 && (timeout == 0 || timeout >= b.lateBelow)
 }
 
 func (b *backlog) answered(now time.Time) {

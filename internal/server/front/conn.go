@@ -61,9 +61,11 @@ type conn struct {
 	opening opening
 	unacked int // Bytes received since the connection's window was last topped up.
 	// client and anonymous are what Identify last said, for the calls of identifiedFor, and overloaded is the verdict on those.
-	client        string
-	anonymous     error
-	overloaded    bool
+	client     string
+	anonymous  error
+	overloaded bool
+	// sparesPatient is set if that verdict holds only for calls with short timeouts.
+	sparesPatient bool
 	identifiedFor Origin
 	reads         uint64
 	// method is the last registered one that was called, and lastShed the last stream that was shed.

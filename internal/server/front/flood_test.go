@@ -35,7 +35,7 @@ func (m traffic) play(seconds int) []second {
 				case arrived == ack:
 					b.answered(now)
 					continue
-				case b.late:
+				case b.late && !b.spares(m.timeout):
 					s.refused, credit = s.refused+1, credit-1
 				case time.Duration(milli-arrived)*time.Millisecond < m.timeout:
 					s.inTime, credit = s.inTime+1, credit-refusalsForAnswer
@@ -98,6 +98,44 @@ func TestAClientThatKeepsManyCallsOpenIsSoonSparedAfterAFlood(t *testing.T) {
 	}
 	if drive(&b, &now, 8000, wideStreams) {
 		t.Error("its checks are still refused")
+	}
+}
+
+func TestAQueueThatIsLongOnlyForHastyCallsSparesTheOthers(t *testing.T) {
+	const hasty, patient = 30 * time.Millisecond, 3 * time.Second
+	for name, queue := range map[string]func(b *backlog, now time.Time, took time.Duration){
+		"on its connection": func(b *backlog, now time.Time, took time.Duration) {
+			b.read(now, true, wideStreams)
+			b.calls = 2000
+			b.read(now.Add(took), true, wideStreams)
+			b.answered(now.Add(took))
+		},
+		"in the loop": func(b *backlog, now time.Time, took time.Duration) {
+			b.read(now, false, wideStreams)
+			b.queued(wait{took: took, calls: 2 * overdueCalls})
+		},
+	} {
+		b, now := backlog{timeout: hasty, roundTrip: time.Microsecond}, time.Unix(1e6, 0)
+		// The last shows that a flood for all ends, though the hasty calls go on being late.
+		for _, took := range []time.Duration{50 * time.Millisecond, 300 * time.Millisecond, 50 * time.Millisecond} {
+			for end := now.Add(3 * floodTime); now.Before(end); now = now.Add(took) {
+				queue(&b, now, took)
+			}
+			if isShort := took < overdueDelay; !b.late || b.spares(hasty) || b.spares(patient) != isShort || b.spares(0) != isShort {
+				t.Errorf("after waits of %v %s: %+v", took, name, b)
+			}
+		}
+	}
+}
+
+func TestOnlyTheHastyCallsOfAReadAreRefusedForTheirTimeouts(t *testing.T) {
+	read := prepareCalls(t, 100, func(i int) string { return map[bool]string{true: "30m", false: "3S"}[i%10 == 9] })
+	answered, refused := read(func(queue *backlog) {
+		queue.timeout, queue.reads = 30*time.Millisecond, trend{long: 2}
+		queue.queued(wait{took: 50 * time.Millisecond, calls: 2 * overdueCalls})
+	})
+	if answered != 90 || refused != 10 {
+		t.Errorf("%d calls were answered and %d refused", answered, refused)
 	}
 }
 

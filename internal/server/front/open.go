@@ -65,11 +65,12 @@ func (c *conn) readHeaders(block []byte, last bool) error {
 	if origin := c.originOf(authorization); origin != c.identifiedFor {
 		c.client, c.anonymous = c.server.config.Identify(authorization)
 		c.identifiedFor, c.overloaded = origin, c.server.isOverloaded(c.client, c.backlog.late)
+		c.sparesPatient = c.backlog.lateBelow > 0 && !c.server.isOverloaded(c.client, false)
 		if isCheck {
 			c.noteChecks(o)
 		}
 	}
-	if c.overloaded && isCheck && c.keyed && c.shed(o, m) {
+	if c.overloaded && isCheck && c.keyed && !c.spares(o) && c.shed(o, m) {
 		return nil
 	}
 	client, identified := c.client, c.anonymous == nil

@@ -23,6 +23,15 @@ func (s *Server) isOverloaded(client string, late bool) bool {
 	return s.config.Overloaded(client, late)
 }
 
+// spares reports whether a call has time to wait in a queue that is too long for others.
+func (c *conn) spares(o *opening) bool {
+	if !c.sparesPatient {
+		return false
+	}
+	timeout, _ := parseTimeout(o.timeout.String()) // A handler refuses a malformed one.
+	return c.backlog.spares(timeout)
+}
+
 // shed refuses a call on its headers alone, unless it is past the last stream that will be served. Each
 // refusal is time taken from the answers, so there is no Call, and no copy of the message.
 func (c *conn) shed(o *opening, m *method) bool {
