@@ -29,7 +29,7 @@ The schema is read just before the commit. A schema that is written between the 
 
 **An independent tester (a model)** searched every file of seven clusters at the moment of the confirmation, one of them after ten minutes of kills, and tried 420 random schemas for lifted bans. It found one gap: the id was still in the staged parts of an import that had failed before the erasure. A node now reports no revision past the last at which nothing was staged. It also found that a misspelt id was "removed" without a word, so the command now says when an object has no relationships.
 
-**What is left.** An entry that a deposed leader never committed may lie at a later index than the erasure, and stays until the log has been cut past that index.
+**Later.** An entry that a deposed leader never committed could outlast the confirmation. That [has been fixed](bugs/erased-id-stays-on-a-voter.md).
 
 ## Accounting for every file
 

@@ -28,10 +28,11 @@ func (v *Voter) purge() bool {
 		dropped = r.after
 		return false
 	})
-	if pages := v.trail.folder.Pages(); len(pages) > 0 {
+	pages, listErr := v.trail.folder.OnDisk()
+	if len(pages) > 0 {
 		dropped = min(dropped, pages[0].After)
 	}
-	if err != nil || v.lacksTrail() || uint64(dropped) <= v.purged.Load() {
+	if err != nil || listErr != nil || v.lacksTrail() || uint64(dropped) <= v.purged.Load() {
 		return false
 	}
 	if below, _ := v.log.Purge(v.running); below == 0 {

@@ -127,10 +127,11 @@ func (v *Voter) copyTrailPage() (copied bool, _ error) {
 	if err != nil {
 		return false, err
 	}
+	keptBytes := room
 	if pages := folder.Pages(); len(pages) > 0 && pages[len(pages)-1].Next != next {
-		err = folder.Trim(oldest, 0) // The log has been cut or replaced.
+		keptBytes = 0 // The log has been cut or replaced.
 	}
-	if err = errors.Join(err, folder.Trim(oldest, room)); err != nil {
+	if err := folder.Trim(oldest, keptBytes); err != nil {
 		return false, err
 	}
 	full := room == 0

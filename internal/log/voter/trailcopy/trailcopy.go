@@ -63,7 +63,8 @@ func PageOf(encoded []byte, next Link) (Page, error) {
 	return Page{After: after, Next: next, Time: records[len(records)-1].Time, SizeBytes: uint64(len(encoded))}, nil
 }
 
-// Folder is the pages in a directory. Loaded, Pages and Read may be called at any time, and the rest by one goroutine.
+// Folder is the pages in a directory. Loaded, Pages, OnDisk and Read may be called at any time,
+// and the rest by one goroutine.
 type Folder struct {
 	FS  vfs.FS
 	Dir string
@@ -89,11 +90,23 @@ func (f *Folder) Load() error {
 	if f.Loaded() {
 		return nil
 	}
-	names, err := f.FS.List(f.Dir)
-	if disk.IgnoreNotExist(err) != nil {
+	pages, err := f.OnDisk()
+	if err != nil {
 		return err
 	}
-	var pages []Page
+	first := max(len(pages)-1, 0)
+	for first > 0 && pages[first-1].Next.Revision == pages[first].After+1 {
+		first--
+	}
+	return f.keep(pages, first)
+}
+
+// OnDisk lists the pages that have a file, oldest first, even if they have been dropped.
+func (f *Folder) OnDisk() (pages []Page, _ error) {
+	names, err := f.FS.List(f.Dir)
+	if disk.IgnoreNotExist(err) != nil {
+		return nil, err
+	}
 	for _, name := range names {
 		var p Page
 		if _, err := fmt.Sscanf(name, nameFormat, &p.After, &p.Next.Revision, &p.Next.Sum, &p.Time, &p.SizeBytes); err == nil && name == p.name() {
@@ -101,11 +114,7 @@ func (f *Folder) Load() error {
 		}
 	}
 	slices.SortFunc(pages, func(a, b Page) int { return cmp.Compare(a.After, b.After) })
-	first := max(len(pages)-1, 0)
-	for first > 0 && pages[first-1].Next.Revision == pages[first].After+1 {
-		first--
-	}
-	return f.keep(pages, first)
+	return pages, nil
 }
 
 // Read returns a page's records, or change.ErrTrimmed if its file is gone or damaged.
