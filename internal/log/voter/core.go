@@ -50,6 +50,7 @@ type core struct {
 	memberships
 	peering
 	noting
+	lapsing
 	births
 	leading
 	writing
@@ -83,6 +84,9 @@ func newCore(v *Voter, self Member) *core {
 func (c *core) start() {
 	c.clock.hardware = c.hardware
 	c.clock.readClock()
+	if kept := c.marking.kept; kept != nil {
+		c.clockLeads = kept.Leads()
+	}
 	config := life.Config{Self: c.self, Listed: c.config.Members, Reachable: c.config.isReachable(), Private: c.config.Private}
 	config.Lockset, config.Copied = c.config.lockset(bootName()), c.config.isCopy()
 	if config.Copied && config.Private {
@@ -111,9 +115,9 @@ func (c *core) run() (err error) {
 		}
 		select {
 		case step := <-c.inbox:
-			step(c)
+			c.take(step)
 			for range min(len(c.inbox), maxStepsPerRound) {
-				(<-c.inbox)(c)
+				c.take(<-c.inbox)
 			}
 			select {
 			case <-ticker.C: // A full inbox must not space out the heartbeats.
@@ -131,7 +135,13 @@ func (c *core) run() (err error) {
 	return errStopped
 }
 
+func (c *core) take(step func(*core)) {
+	c.notePause()
+	step(c)
+}
+
 func (c *core) tick() {
+	c.notePause()
 	if c.uptime()-c.tickedAt > healthyTime {
 		c.wokeAt, c.ticksAwake = c.uptime(), 0
 	}
@@ -156,6 +166,7 @@ func (c *core) tick() {
 
 // round acts on all that the last steps left to do. It returns how soon a batch that is being held back is due.
 func (c *core) round() (wait time.Duration) {
+	c.notePause()
 	appended := false
 	for c.raft != nil && c.running.Err() == nil {
 		forwardIn := c.requests.send()

@@ -31,6 +31,10 @@ type diskWrite struct {
 	snapshot *snapshot
 }
 
+func (w diskWrite) isRafts() bool {
+	return w.HardState != nil || w.Replace || len(w.Entries)+len(w.responses) > 0
+}
+
 func (c *core) write(w raftlog.Write) { c.unwritten = append(c.unwritten, diskWrite{Write: w}) }
 
 // store queues what Raft asks to have written.
@@ -120,7 +124,9 @@ func (c *core) written(group []diskWrite) {
 			c.tell(life.ViewChanged{})
 		}
 		for _, response := range w.responses {
-			c.route(response)
+			if c.raft != nil { // The Raft that asked has been stopped, and the next waits for its writes.
+				c.route(response)
+			}
 		}
 	}
 	c.tell(life.Synced{})

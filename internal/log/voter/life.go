@@ -55,8 +55,8 @@ func (c *core) ask(e life.Event) (refusal error) {
 		case life.StartRaft:
 			c.rejoin(a.Term, a.Founding)
 		case life.StopRaft:
-			c.changeLeader(c.term, raft.None)
 			c.raft = nil
+			c.changeLeader(c.term, raft.None)
 		case life.Serve:
 			c.serve()
 		case life.CommitMembership:
@@ -88,7 +88,7 @@ func (c *core) tickLife() {
 	if c.ungreeted.Load() > 0 || (c.config.Endpoint != nil && c.config.Endpoint.Arriving()) {
 		c.calledUntil = c.ticks + 2
 	}
-	tick := life.Tick{DiskBusy: c.diskBusy || c.owedMemory != nil}
+	tick := life.Tick{DiskBusy: c.diskBusy || c.owedMemory != nil || slices.ContainsFunc(c.unwritten, diskWrite.isRafts)}
 	tick.Idle = c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()
 	tick.MayDemote = c.sequencer != nil && c.leads() && !c.changingMembers() && !c.justWoke()
 	for _, s := range c.members.List {

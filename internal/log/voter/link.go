@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -70,7 +71,7 @@ func (v *Voter) dial(ctx context.Context, addr string, greeting life.Hello) (*me
 	v.ungreeted.Add(1)
 	defer v.ungreeted.Add(-1)
 	sent := time.Now()
-	if err := stream.Send(encode(greeting)); err != nil {
+	if err := stream.Send(encode(hello{greeting, v.readBootClock()})); err != nil {
 		return nil, err
 	}
 	answer, err := stream.Recv()
@@ -78,14 +79,36 @@ func (v *Voter) dial(ctx context.Context, addr string, greeting life.Hello) (*me
 		v.post(ctx, func(c *core) { c.expectAnswer(greeting.To, trip) })
 	}
 	if err == nil && len(answer) > 0 {
-		refused := new(life.Refusal)
-		err = errors.Join(refused, decode(answer, refused))
+		err = v.hearAnswer(ctx, answer)
 	}
 	if err != nil {
 		stream.Close()
 		return nil, err
 	}
 	return stream, nil
+}
+
+// hearAnswer returns nil for a welcome, once the core has seen its clock. If that shows a lapse, the
+// link has been replaced, so nothing from before the lapse is sent.
+func (v *Voter) hearAnswer(ctx context.Context, answer []byte) error {
+	var w welcome
+	if decode(answer, &w) != nil || w.Welcome == nil {
+		refused := new(life.Refusal)
+		return errors.Join(refused, decode(answer, refused))
+	}
+	_, err := v.await(ctx, func(c *core, done waiter) {
+		c.compareClocks(*w.Welcome)
+		done.answer(0, nil)
+	})
+	return cmp.Or(err, ctx.Err())
+}
+
+// acceptance returns the frame that accepts a hello.
+func (v *Voter) acceptance(h hello) []byte {
+	if h.BootClock.Clock == 0 {
+		return []byte{}
+	}
+	return encode(welcome{new(v.readBootClock())})
 }
 
 func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
@@ -134,11 +157,11 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 	defer stream.Close()
 	defer context.AfterFunc(v.running, stream.Close)()
 	stream.ExpectBurst()
-	var greeting life.Hello
+	var greeting hello
 	v.ungreeted.Add(1)
-	hello, err := stream.Recv()
+	first, err := stream.Recv()
 	v.ungreeted.Add(-1)
-	if err != nil || decode(hello, &greeting) != nil {
+	if err != nil || decode(first, &greeting) != nil {
 		return
 	}
 	in := &inbound{stream: stream, incarnation: greeting.Incarnation, cluster: greeting.Cluster}
@@ -147,7 +170,7 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 	if errors.As(err, &refused) && stream.Send(encode(refused)) == nil {
 		stream.Finish()
 	}
-	if err != nil || stream.Send([]byte{}) != nil {
+	if err != nil || stream.Send(v.acceptance(greeting)) != nil {
 		return
 	}
 	stream.CountReceived(&in.peer.receivedBytes)

@@ -19,8 +19,9 @@ const maxGuessBytes = 64 << 10
 const usualForwardBytes = 6 << 10
 
 // greet accepts a stream from another voter.
-func (c *core) greet(h life.Hello, in *inbound) error {
-	if refused := c.ask(h); refused != nil {
+func (c *core) greet(h hello, in *inbound) error {
+	c.compareClocks(h.BootClock)
+	if refused := c.ask(h.Hello); refused != nil {
 		if c.ticks >= c.quietUntil {
 			c.quietUntil = c.ticks + complainTicks
 			c.config.Logger.Error("refused a voter", "cause", refused)
@@ -40,6 +41,9 @@ func (c *core) open(in *inbound, e *envelope) {
 	p := in.peer
 	if e.Identity != nil {
 		in.cluster = e.Identity.Cluster
+	}
+	if e.Report != nil {
+		c.compareClocks(e.Report.BootClock)
 	}
 	if in.epoch != p.epoch || c.life.Foreign(in.cluster) {
 		in.stream.Close()

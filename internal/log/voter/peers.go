@@ -169,7 +169,9 @@ func (c *core) tickPeers() {
 }
 
 func (c *core) ping(p *peer) {
-	c.envelopeFor(p, p.control, 0).Ping = &ping{Incarnation: c.life.Claim().Run, Uptime: c.uptime(), Applied: historyOf(&c.machine.Checkpoint).Last}
+	c.envelopeFor(p, p.control, 0).Ping = &ping{
+		Incarnation: c.life.Claim().Run, Uptime: c.uptime(), Applied: historyOf(&c.machine.Checkpoint).Last, BootClock: c.readBootClock(),
+	}
 }
 
 func (c *core) answerPing(p *peer, asked ping) {
@@ -187,7 +189,7 @@ func (c *core) answerPing(p *peer, asked ping) {
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), SendingLarge: c.sendingLarge(),
 		Limits: c.nodesLimits(), LacksKeys: c.lacksKeys() || !c.life.Warm(), LacksTrail: c.lacksTrail(), Least: c.room.Least(), RoomBytes: roomBytes,
 		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(), ShortHanded: c.shortHanded(),
-		SyncsQuickly: c.syncsQuickly(), Hears: c.upVoters(), Listening: c.life.Listening(),
+		SyncsQuickly: c.syncsQuickly(), Hears: c.upVoters(), Listening: c.life.Listening(), BootClock: c.readBootClock(),
 	}
 }
 
@@ -200,6 +202,9 @@ func (c *core) hearReport(p *peer, cluster life.Cluster, r *report) {
 	p.report, p.doubted, p.restarted = r, false, p.restarted && c.leader == raft.None
 	if p.listensSince = cmp.Or(p.listensSince, now); !r.Listening {
 		p.listensSince = 0
+	}
+	if now-r.Ping.Uptime < healthyTime { // A later answer would hide a jump of as much.
+		c.noteLead(r.BootClock, r.Ping.BootClock)
 	}
 	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], now-r.Ping.Uptime)
 	p.distance.add(now-r.Ping.Uptime, now)

@@ -22,7 +22,7 @@ type Status struct {
 	Version string
 	// Format is the highest level that it reads.
 	Format format.Level
-	// Uptime is how long ago it started.
+	// Uptime is how long ago it started, or lapsed.
 	Uptime time.Duration
 	// Leader is the leader's name, or empty if there is none.
 	Leader string
@@ -153,7 +153,7 @@ func (c *core) publishStatus() {
 		Member: c.self, Leader: c.life.NameOf(c.leader), Problem: c.life.Problem(), Recovering: !c.life.Sound(),
 		Revision: c.machine.Revision, Trimmed: c.machine.Trimmed, Time: c.machine.Time, HeadStart: c.headStart(), SendingLarge: c.sendingLarge(),
 		Unvouched: own.Unvouched, Awaiting: own.Awaiting, Testimony: survey.Self, CopyingKeys: c.lacksKeys(),
-		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime(), Outpaced: c.outpaced(),
+		Version: c.config.Version, Format: c.config.Format.Reads(), Uptime: c.uptime() - c.lapsedAt, Outpaced: c.outpaced(),
 		Unfounded: !recovery.Founding.Before(longest), Cluster: c.machine.Cluster.Name, MembersChanged: c.life.Membership().Index > recovery.Founding.Index,
 		MembershipIndex: c.life.Membership().Index, BatchTerm: c.batchTerm, CopyingTrail: c.lacksTrail() && len(c.members.List) > 1, Haste: c.haste(), DeliveryHaste: c.deliveryHaste(),
 	}

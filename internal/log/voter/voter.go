@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/log/voter/keyindex"
+	"quillhouse.example/pemba/internal/log/voter/lapse"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/raftlog"
 	"quillhouse.example/pemba/internal/log/voter/watermark"
@@ -104,6 +105,7 @@ type Voter struct {
 	// hardware follows the HardwareClock.
 	hardware *hardwareclock.Clock
 	marking  *marking
+	watch    lapse.Watch
 
 	// running ends when the voter is closed or has failed.
 	running context.Context
@@ -131,9 +133,11 @@ func Open(config Config) (*Voter, error) {
 	space := disk.Measure(config.FS, config.Dir)
 	v.room.Note(space, 0)
 	v.hardware = hardwareclock.Start(v.running, config.HardwareClock, config.Logger)
+	v.workers.Go(v.keepWatch) // It begins first, since a voter that resumes may be paused as it loads.
 	c, err := v.openCore(self)
 	if err != nil {
 		v.stop(err)
+		v.workers.Wait()
 		return nil, err
 	}
 	c.start()

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"quillhouse.example/pemba/internal/log/voter/lapse"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
@@ -39,6 +40,15 @@ type envelope struct {
 	bytes    int
 }
 
+// hello opens a stream. An earlier release sends no BootClock.
+type hello struct {
+	life.Hello
+	BootClock lapse.Reading `cbor:",omitzero"`
+}
+
+// welcome takes the place of the empty frame that accepts a hello, if that had a BootClock.
+type welcome struct{ Welcome *lapse.Reading }
+
 type incarnation = life.Incarnation
 
 // ping asks for a report.
@@ -46,7 +56,8 @@ type ping struct {
 	Incarnation uint64
 	Uptime      time.Duration
 	// Applied is the asker's last record.
-	Applied token.Stamp
+	Applied   token.Stamp
+	BootClock lapse.Reading `cbor:",omitzero"`
 }
 
 // report answers a ping.
@@ -55,6 +66,8 @@ type report struct {
 	life.Testimony
 	Clock tuple.Time
 	Cost  time.Duration
+	// BootClock shows the asker whether it has lost time.
+	BootClock lapse.Reading `cbor:",omitzero"`
 	// SettledTime is the log's time by its monotonic clock, or zero if it is not sure of that. See clock.go.
 	SettledTime tuple.Time `cbor:",omitempty"`
 	// RememberedTime is the log's time by its anchor, until it has vouched for one in this run. See anchor.go.

@@ -32,7 +32,8 @@ type (
 	}
 	// Tick comes many times a second.
 	Tick struct {
-		// DiskBusy is set while a write is being synced or the log is being read again, and Idle if Raft has nothing more to write either.
+		// DiskBusy is set while a write is being synced, one of Raft's is queued, or the log is being read again.
+		// Idle is set if Raft has nothing more to write either.
 		DiskBusy, Idle bool
 		// MayDemote is set if the voter leads, no change of members is under way, and the cluster's format has demotion.
 		// DemotedKeepsUp is then set if a demoted voter has all but the latest entries.
@@ -96,7 +97,7 @@ type (
 		Term     uint64
 		Founding bool
 	}
-	// StopRaft stops Raft, which is idle.
+	// StopRaft stops Raft as a crash would, but that the writes which it has asked for are still made.
 	StopRaft struct{}
 	// Serve says that the voter has recovered.
 	Serve struct{}

@@ -83,7 +83,7 @@ func (e *explorer) visit(w *world, path []move) {
 // decided reports whether no promise can be broken any more: at most one host can still commit, and it has the whole log.
 func (w *world) decided() bool {
 	leaders := w.hostsWhere(func(h *host) bool {
-		backers := int(w.left.Losses + w.left.Twins)
+		backers := int(w.left.Losses + w.left.Twins + w.left.Rewinds)
 		for i, other := range w.hosts {
 			backers += bit(other.term <= h.term || h.match[i] > h.commit)
 		}
@@ -179,7 +179,7 @@ func fingerprintOf(w *world) []byte {
 	}
 	b := w.left
 	f.add(int(b.Writes), int(b.Elections), int(b.Changes), int(b.LostAcks), int(b.Overrides), int(b.Restarts), int(b.Losses), int(b.Twins), int(b.Demotions))
-	f.add(int(b.Resumes), int(b.Snapshots), int(b.Strays), bit(w.undeclared), w.outbids)
+	f.add(int(b.Lapses), int(b.Rewinds), int(b.Resumes), int(b.Snapshots), int(b.Strays), bit(w.undeclared), w.outbids)
 	if w.epochs {
 		f.add(len(w.issued))
 		for _, r := range w.issued {
@@ -233,7 +233,7 @@ func (f *fingerprint) addHost(h *host) {
 	f.addLog(h.log)
 	f.add(f.rank[h.Name[0]-'a'], h.commit, int(h.term), h.starts, bit(h.forgot), bit(h.leads), bit(m.displaced()))
 	f.add(int(m.phase[0]), len(m.phase), bit(m.note.Lossy), bit(m.warm), int(m.membership.Index), bit(h.strayed), int(m.note.Rollback.Revision))
-	f.add(int(m.note.Unanimous), bit(h.superseded), bit(m.note.Whole && (f.left.Resumes > 0 || f.staleWatermarks || !m.Sound())), bit(h.watermarked != nil))
+	f.add(bit(m.lapsed), bit(f.snapshot != nil && f.hosts[f.snapshotOf] == h), int(m.note.Unanimous), bit(h.superseded), bit(m.note.Whole && (f.left.Resumes > 0 || f.staleWatermarks || !m.Sound())), bit(h.watermarked != nil))
 	if old := h.watermarked; old != nil {
 		f.addLog(old.log)
 		f.add(old.commit, int(old.term), bit(old.note.Whole), bit(old.note.Lossy))

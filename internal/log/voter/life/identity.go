@@ -64,8 +64,8 @@ type Identity struct {
 	Lockset Lockset `cbor:"Seat,omitzero"`
 }
 
-// Hello opens a stream. The sender waits for an empty frame in reply before it sends envelopes, so all of
-// them were sent after the receiver heard the hello. Any other frame is a refusal.
+// Hello opens a stream. The sender waits until it is accepted before it sends envelopes, so all of
+// them were sent after the receiver heard the hello.
 type Hello struct {
 	From        Member
 	To          string
@@ -182,7 +182,7 @@ func (r *Refusal) happen(m *Machine) {
 		m.hearClaim(noCluster, later)
 	}
 	switch {
-	case !r.Running || m.phase.InRaft(): // Those that have vouched for this run will tell the others.
+	case !r.Running || m.keepsClaim(): // Those that have vouched for this run will tell the others.
 	case m.view.Now >= StartingTime:
 		m.stop("%w: stop one of the two for good", r)
 	default:
@@ -223,14 +223,14 @@ func (m *Machine) hearClaim(cluster Cluster, heard Claim) {
 			m.do(DoubtReads{heard.Run})
 		}
 	case !own.before(heard):
-	case !m.phase.InRaft() && heard.Disk > own.Disk && m.view.Last.Index > 0:
+	case !m.keepsClaim() && heard.Disk > own.Disk && m.view.Last.Index > 0:
 		if m.phase != Deferring {
 			m.laterDiskAt = m.view.Now
 		}
 		m.laterDisk = heard
 		m.setWhole(false)
 		m.enter(Deferring)
-	case !m.phase.InRaft():
+	case !m.keepsClaim():
 		m.claimAbove(heard)
 	default:
 		m.stop("a later process named %s has taken its place in the log, so this one must stay stopped", m.config.Self.Name)

@@ -5,7 +5,7 @@
 // Step with each event, and carries out the actions that come back, in order. Package voter is one driver, and the
 // search in this package's tests is another.
 //
-// A voter goes through these phases, and may stop in any of them:
+// A voter goes through these phases. It may stop in any of them, and a lapse takes it back to Surveying:
 //
 //	Deferring ⇄ Surveying → CatchingUp → Recovered
 //	                ↑           ⇅            │
@@ -82,6 +82,9 @@ type Machine struct {
 	shared      *Identity
 	// warm is set once a sitting leader's batch has been applied in this run, so that the disk is no old copy.
 	warm bool
+	// lapsed is set from a Lapsed in Raft until the voter is in Raft again, and began is the Now of the last Lapsed.
+	lapsed bool
+	began  time.Duration
 	// copyAccepted is set once the operator has let the log go on from copied disks.
 	copyAccepted bool
 

@@ -39,11 +39,13 @@ type budget struct {
 	Restarts, Losses, Twins int8
 	// Resumes are restarts whose watermark shows that the disk is the latest.
 	Resumes int8
+	// Lapses are long pauses, and Rewinds put a host back with its memory.
+	Lapses, Rewinds int8
 	// Forgetful is how many voters may have lost a disk and not yet recovered. It is not used up.
 	Forgetful int8
 }
 
-var ample = budget{Writes: 99, Elections: 99, Changes: 99, LostAcks: 99, Overrides: 99, Restarts: 99, Resumes: 99, Losses: 99, Twins: 99, Demotions: 99, Snapshots: 99, Strays: 99, Forgetful: 99}
+var ample = budget{Writes: 99, Elections: 99, Changes: 99, LostAcks: 99, Overrides: 99, Restarts: 99, Resumes: 99, Lapses: 99, Rewinds: 99, Losses: 99, Twins: 99, Demotions: 99, Snapshots: 99, Strays: 99, Forgetful: 99}
 
 func spend(left *int8) bool {
 	*left--
@@ -67,6 +69,9 @@ func spend(left *int8) bool {
 //	a reboots        the same, with a new lockset
 //	a resumes 1      a restarts with its disk and its watermark. It had not synced the commit of 1 entry
 //	a relapses       a restarts with the disk and the watermark that it had before it last restarted without one
+//	a lapses         a wakes from a long pause
+//	a remembers      a snapshot is taken of a, with its memory
+//	a rewinds        a is put back to that, and finds that it has lost time
 //	a forgets 3 2    a restarts with an old disk that has 3 entries, 2 of them committed, or with an empty one
 //	a doubles 3 2    a new host starts under a's name with such a disk, while a lives on
 //	a overrides b    a hears b, and the operator tells it to go on without accepting a loss
@@ -183,6 +188,19 @@ func (w *world) attempt(m move) bool {
 		h.disk, h.watermarked, h.forgot = *h.watermarked, nil, true
 		w.startWith(m.who, w.listFor(h), true)
 		return spend(&w.left.Losses) && w.hostsWhere(func(h *host) bool { return h.forgot }).size() <= int(w.left.Forgetful)
+	case "lapses":
+		w.lapse(m.who)
+		return spend(&w.left.Lapses)
+	case "remembers":
+		w.snapshot, w.snapshotOf = h, m.who
+		w.owned[m.who] = false
+		return true
+	case "rewinds":
+		w.hosts[m.who], w.owned[m.who] = w.snapshot, false
+		back := w.edit(m.who)
+		back.starts, back.forgot = h.starts, true
+		w.lapse(m.who)
+		return spend(&w.left.Rewinds) && w.hostsWhere(func(h *host) bool { return h.forgot }).size() <= int(w.left.Forgetful)
 	case "forgets":
 		return spend(&w.left.Losses) && w.forget(m.who, m)
 	case "doubles":
@@ -200,6 +218,12 @@ func (w *world) attempt(m move) bool {
 		return spend(&w.left.Overrides) && refusal == nil
 	}
 	panic("no such move: " + m.verb)
+}
+
+func (w *world) lapse(i int) {
+	h := w.edit(i)
+	h.starts++
+	w.tell(i, Lapsed{Seed: uint64(h.starts) << 8})
 }
 
 func (h *host) progress() [10]any {
@@ -296,6 +320,9 @@ func (w *world) moves() (all []move) {
 		}
 		if offer(w.left.Resumes, move{verb: "resumes"}); h.commit == len(h.log) && h.commit > 2 {
 			offer(w.left.Resumes, move{verb: "resumes", entries: 1})
+		}
+		if offer(w.left.Lapses, move{verb: "lapses"}); w.snapshot != nil && w.snapshotOf == i {
+			offer(w.left.Rewinds, move{verb: "rewinds"})
 		}
 		if h.watermarked != nil {
 			offer(w.left.Losses, move{verb: "relapses"})

@@ -106,7 +106,7 @@ func (m *Machine) rejoinIfVouched() {
 
 func (RaftStarted) happen(m *Machine) {
 	m.adoptMembership(m.view.Members)
-	m.surveyed = m.membership.Index
+	m.surveyed, m.lapsed = m.membership.Index, false
 	m.enter(CatchingUp)
 	m.checkCaughtUp()
 }

@@ -32,7 +32,7 @@ func (s search) run(t *testing.T, without flaw) (counterexample string) {
 	w := newWorld(s.voters, s.learners)
 	w.epochs, w.onlyEmpty, w.oneAddress, w.reboots = s.epochs, s.onlyEmpty, s.oneAddress, s.reboots
 	w.currentConfigs, w.staleWatermarks = s.currentConfigs, s.staleWatermarks
-	w.replacedIsOld = s.reboots || s.Resumes > 0
+	w.replacedIsOld = s.reboots || s.Resumes+s.Lapses > 0
 	for line := range strings.SplitSeq(s.first, ",") {
 		if line == goesOn {
 			w.goOnUndeclared()
@@ -91,6 +91,9 @@ var (
 	resumedBesideACopy = search{name: "three, a resumption and a copy", voters: 3, coarse: true, first: "b doubles, d hears ac, a sends d 2", budget: budget{Writes: 1, Elections: 1, Resumes: 1, Forgetful: 1}}
 	staleWatermark     = search{name: "three, a stale watermark", voters: 3, coarse: true, onlyEmpty: true, staleWatermarks: true, first: "b restarts", budget: budget{Writes: 1, Elections: 1, Losses: 1, Forgetful: 1}}
 
+	rewoundFollower = search{name: "three, a follower put back", voters: 3, coarse: true, first: "b remembers", budget: budget{Writes: 1, Elections: 2, Rewinds: 1, Forgetful: 1}}
+	rewoundLeader   = search{name: "three, the leader put back", voters: 3, coarse: true, first: "a remembers", budget: budget{Writes: 1, Elections: 1, Rewinds: 1, Forgetful: 1}}
+
 	mostDisksOld = search{name: "three, most disks old", voters: 3, gossip: instant, coarse: true, epochs: true, first: secondTerm, budget: budget{Elections: 1, Losses: 2, Forgetful: 3}}
 	strayDisk    = search{name: "three, a stray disk", voters: 3, gossip: free, coarse: true, epochs: true, first: rolledBack, budget: budget{Strays: 1, Restarts: 1}}
 
@@ -106,7 +109,7 @@ var quickSearches = []search{
 	{name: "three, a demotion", voters: 3, budget: budget{Elections: 1, Demotions: 2, Losses: 1, Forgetful: 1}},
 	{name: "three, a snapshot", voters: 3, budget: budget{Writes: 1, Elections: 1, Snapshots: 1, Losses: 1, Forgetful: 1}},
 	strayDisk, demotedAndDoubled, fourAndDoubled, replayedChanges, halfSwapped, undeclaredStray,
-	resumedBesideALoss, resumedBesideACopy, staleWatermark,
+	resumedBesideALoss, resumedBesideACopy, staleWatermark, rewoundFollower, rewoundLeader,
 }
 
 var deepSearches = []search{
@@ -165,6 +168,15 @@ var deepSearches = []search{
 	{name: "resumptions of four, a copy and a disk", voters: 4, coarse: true, onlyEmpty: true, first: fourAndDoubled.first + ", e hears acd, a sends e 3", budget: budget{Elections: 1, Resumes: 1, Losses: 1, Forgetful: 1}},
 	{name: "resumptions of five, and disks", voters: 5, gossip: instant, coarse: true, budget: budget{Writes: 1, Elections: 1, Resumes: 1, Losses: 2, Forgetful: 2}},
 	{name: "resumptions of five, after a lost acknowledgement", voters: 5, coarse: true, first: "a writes, a sends b 3, b forgets, b hears cde", budget: budget{Elections: 1, Resumes: 1, Forgetful: 2}},
+	{name: "lapses of three, and a disk", voters: 3, budget: budget{Writes: 1, Elections: 1, Lapses: 2, Losses: 1, Forgetful: 1}},
+	{name: "lapses of three, and any copy", voters: 3, coarse: true, budget: budget{Writes: 1, Elections: 1, Lapses: 1, Twins: 1, Forgetful: 1}},
+	{name: "lapses of three, a resumption and a return", voters: 3, coarse: true, first: "b remembers", budget: budget{Writes: 1, Elections: 1, Lapses: 1, Resumes: 1, Rewinds: 1, Forgetful: 1}},
+	{name: "lapses of three, a restart and two returns", voters: 3, coarse: true, first: "a writes, a remembers", budget: budget{Writes: 1, Elections: 1, Restarts: 1, Rewinds: 2, Forgetful: 1}},
+	{name: "lapses of three, a return and a removal", voters: 3, coarse: true, first: "b remembers", budget: budget{Writes: 1, Elections: 1, Changes: 1, Rewinds: 1, Forgetful: 1}},
+	{name: "lapses of three, a return and demotions", voters: 3, coarse: true, first: "a remembers", budget: budget{Elections: 1, Demotions: 2, Rewinds: 1, Forgetful: 1}},
+	{name: "lapses of three, and an override", voters: 3, coarse: true, budget: budget{Writes: 1, Elections: 1, Lapses: 1, Losses: 1, Overrides: 1, Forgetful: 1}},
+	{name: "lapses of two, a clone and a disk", voters: 2, coarse: true, oneAddress: true, reboots: true, budget: budget{Elections: 2, Lapses: 1, Twins: 1, Losses: 1, Forgetful: 1}},
+	{name: "lapses of five, a return and a disk", voters: 5, gossip: instant, coarse: true, first: "b remembers", budget: budget{Writes: 1, Elections: 1, Rewinds: 1, Losses: 1, Forgetful: 2}},
 	{name: "five, disks", voters: 5, gossip: instant, budget: budget{Writes: 1, Elections: 1, Losses: 2, Forgetful: 2}},
 	{name: "five, copies", voters: 5, budget: budget{Writes: 1, Elections: 1, Twins: 1, Forgetful: 2}},
 	{name: "five, a removal", voters: 5, gossip: instant, budget: budget{Elections: 1, Changes: 1, Losses: 1, Forgetful: 1}},
@@ -206,6 +218,8 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 		{resumedBesideALoss, withoutWatermarks},
 		{resumedBesideACopy, withoutInheritedClaims},
 		{staleWatermark, withoutInheritedClaims},
+		{rewoundFollower, withoutLapses},
+		{rewoundLeader, withoutLapses},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			if c.run(t, c.without) == "" {
@@ -218,9 +232,9 @@ func TestTheSearchFindsEachLossWithoutItsFix(t *testing.T) {
 	}
 }
 
-// An override waits for watermarks to lapse, so a process that was stopped throughout can only restart.
+// An override waits for watermarks to lapse, so a process that was stopped throughout can only restart, and a paused one lapses.
 func TestAReplacedVoterHarmsAnOverrideOnlyIfItRunsMeanwhile(t *testing.T) {
-	for meanwhile, loses := range map[string]bool{"": true, "b resumes": true, "b restarts": false} {
+	for meanwhile, loses := range map[string]bool{"": true, "b resumes": true, "b restarts": false, "b lapses": false} {
 		s := search{voters: 3, coarse: true, oneAddress: true, budget: budget{Writes: 1, Elections: 2, Forgetful: 2}}
 		s.first = "b doubles 2 2," + meanwhile + ", d hears c, d overrides c"
 		if found := s.run(t, nil) != ""; found != loses {
@@ -401,6 +415,13 @@ func withoutWatermarks(_ *View, e Event) Event {
 	if started, ok := e.(Started); ok {
 		started.DiskIsLatest = true
 		return started
+	}
+	return e
+}
+
+func withoutLapses(_ *View, e Event) Event {
+	if _, ok := e.(Lapsed); ok {
+		return ViewChanged{}
 	}
 	return e
 }

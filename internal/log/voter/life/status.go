@@ -64,7 +64,7 @@ func (m *Machine) stranded() bool {
 
 // Complaint is the Problem, with its remedy if it will not end by itself.
 func (m *Machine) Complaint() string {
-	if !m.stranded() || m.view.Now < StartingTime || m.doubtsAddress() || m.hasRival() {
+	if !m.stranded() || m.view.Now-m.began < StartingTime || m.doubtsAddress() || m.hasRival() {
 		return m.Problem()
 	}
 	advice := OverrideAdvice
@@ -91,6 +91,8 @@ func (m *Machine) Problem() string {
 	case m.displaced():
 		return voter("is at %s with a disk from %s, so it waits for enough voters that have not moved to vouch for it, "+
 			"or else for `pemba voter move`", m.config.Self.Addr, m.note.Binding.Addr)
+	case m.lapsed:
+		return voter("was paused for long, frozen or put back, which counts as a restart. It %s", m.describeWait(s))
 	case !m.phase.InRaft():
 		return voter("%s", m.describeWait(s))
 	case !m.Sound():

@@ -42,6 +42,9 @@ type world struct {
 	currentConfigs bool
 	// replays has a search go on once no entry can be lost, for what a voter tells Raft as it catches up.
 	replays bool
+	// snapshot is a host as it once was, with its memory. It is taken only before a search.
+	snapshot   *host
+	snapshotOf int
 	histories
 	// flaw takes a fix out, and watch is shown every step.
 	flaw  flaw

@@ -16,7 +16,7 @@ import (
 const (
 	sharedFolder, sharedPrefix = "/dev/shm", "pemba-voter-"
 	// sharedBytes is the most that a file holds. It is within a page, so a process that is killed has written all or none.
-	sharedBytes = 256
+	sharedBytes = 512
 	// storeTime is the longest that a store is taken to last. A file that changed at any other time is a copy.
 	storeTime = time.Second
 	// findInterval is how often a store makes sure that the file has not been removed.

@@ -5,7 +5,8 @@
 // and a folder that was put back from a copy does not match.
 //
 // A machine that is put back with its memory brings back a matching watermark. The time since its boot is put back too, so
-// a watermark is dropped once the wall clock or the hardware clock has jumped against that time.
+// a watermark is dropped once the wall clock or the hardware clock has jumped against that time. It also keeps
+// how far the other voters' clocks were ahead, by which the next process finds that they have run on.
 //
 // A process that has been replaced keeps its watermark. Usually other voters know of the replacement, but after an override
 // a whole majority may not. So a watermark lapses once its process has been gone or paused for longer than a restart
@@ -22,14 +23,12 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/lapse"
 )
 
-const (
-	// maxJump is more than two readings of a hardware clock can be apart by rounding, and less than it takes to put a machine back.
-	maxJump = 3 * time.Second
-	// Life is how long a watermark lasts unless it is moved or renewed.
-	Life = 15 * time.Second
-)
+// Life is how long a watermark lasts unless it is moved or renewed.
+const Life = lapse.Time
 
 // Digest stands for all that a disk has promised. The zero Digest matches no disk.
 type Digest [sha256.Size]byte
@@ -70,7 +69,7 @@ type record struct {
 // follows reports whether no clock has jumped since an earlier record, and that has not lapsed.
 func (r record) follows(earlier record) bool {
 	wall, hardware := r.Booted[0]-earlier.Booted[0], r.Booted[1]-earlier.Booted[1]
-	return max(wall, -wall, hardware, -hardware) <= maxJump.Milliseconds() && r.SinceBoot-earlier.SinceBoot < Life
+	return max(wall, -wall, hardware, -hardware) <= lapse.MaxJump.Milliseconds() && r.SinceBoot-earlier.SinceBoot < Life
 }
 
 // Watermark follows one disk.
@@ -82,7 +81,9 @@ type Watermark struct {
 	// drops counts the times that a clock has jumped, or the watermark has lapsed. The process may then
 	// have been put back or replaced, so it proves nothing to the next until regained equals drops.
 	drops, regained int
-	buffer          []byte
+	// leads follow the record in the memory.
+	leads  lapse.Leads
+	buffer []byte
 }
 
 // Open takes over the watermark in a memory, unless that has lapsed. It needs no disk, so it can
@@ -91,9 +92,11 @@ func Open(config Config) (*Watermark, error) {
 	w := &Watermark{config: config}
 	w.last = w.now()
 	var found record
-	_, err := binary.Decode(config.Memory.Load(), binary.BigEndian, &found)
+	data := config.Memory.Load()
+	size, err := binary.Decode(data, binary.BigEndian, &found)
 	if err == nil && found.Folder == config.Folder && w.last.follows(found) {
 		w.last.Before, w.last.After = found.Before, found.After
+		w.leads = lapse.DecodeLeads(data[size:])
 	}
 	return w, w.Renew()
 }
@@ -123,6 +126,25 @@ func (w *Watermark) Move(next Digest, write func() error) error {
 
 // Renew says that the process still runs.
 func (w *Watermark) Renew() error { return w.store(func(*record) {}) }
+
+// Leads returns those that were last set, by this process or by the one that it took over from.
+func (w *Watermark) Leads() lapse.Leads {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.leads
+}
+
+// SetLeads has some stored with the next move or renewal.
+func (w *Watermark) SetLeads(leads lapse.Leads) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.leads = leads
+}
+
+// Drop has the watermark prove nothing, until Regain has succeeded.
+func (w *Watermark) Drop() error {
+	return w.store(func(*record) { w.drops, w.leads = w.drops+1, lapse.Leads{} })
+}
 
 // Dropped reports whether the watermark proves nothing, until Regain has succeeded.
 func (w *Watermark) Dropped() bool {
@@ -172,6 +194,7 @@ func (w *Watermark) store(change func(*record)) error {
 		stored = new(record)
 	}
 	w.buffer, _ = binary.Append(w.buffer[:0], binary.BigEndian, stored) // A record has a fixed size.
+	w.buffer = w.leads.Append(w.buffer)
 	if err := w.config.Memory.Store(w.buffer); err != nil {
 		return fmt.Errorf("keep the log's watermark: %w", err)
 	}
