@@ -26,6 +26,7 @@ const (
 	forkMethod          = "voter.fork"
 	acceptCopyMethod    = "voter.acceptCopy"
 	clockMethod         = "voter.acceptClock"
+	acceptPauseMethod   = "voter.acceptPause"
 	skipCopyMethod      = "voter.skipCopy"
 )
 
@@ -56,6 +57,9 @@ func (v *Voter) handleAdmin(e *mesh.Endpoint) {
 	})
 	mesh.Handle(e, skipCopyMethod, func(context.Context, struct{}) (string, error) { return v.skipCopy() })
 	mesh.Handle(e, clockMethod, func(ctx context.Context, _ struct{}) (Offset, error) { return v.AcceptClock(ctx) })
+	mesh.Handle(e, acceptPauseMethod, func(ctx context.Context, _ struct{}) (struct{}, error) {
+		return run(ctx, func(c *core) error { c.clock.setStopped(false); return nil })
+	})
 	mesh.Handle(e, changeMembersMethod, func(ctx context.Context, r MemberChange) (struct{}, error) {
 		return run(ctx, func(c *core) error { return c.changeMembers(r) })
 	})
@@ -202,11 +206,16 @@ func (a Admin) AcceptRepeats(ctx context.Context) (outcome string, _ error) {
 	return "The log takes writes with a key again, once its voters have shared the keys that are left. The retry of an earlier write may be applied twice.", err
 }
 
-// AcceptClock has the log's time follow a step of a lone voter's clock. It says what has happened.
+// AcceptClock has the log's time follow a step of a lone voter's clock, or has the clocks of
+// voters that were paused count again. It says what has happened.
 func (a Admin) AcceptClock(ctx context.Context) (outcome string, _ error) {
 	leader, err := a.awaitLeader(ctx)
 	if err != nil {
 		return "", err
+	}
+	isOther := func(p Peer) bool { return !p.Learner && p.Name != leader.Name }
+	if leader.Offset == Stopped && slices.ContainsFunc(leader.Peers, isOther) {
+		return "The clocks of the voters that were paused count again.", a.acceptPauses(ctx)
 	}
 	switch step, err := adminCall[Offset](ctx, a, leader.Addr, clockMethod, struct{}{}); {
 	case err != nil:
@@ -218,6 +227,18 @@ func (a Admin) AcceptClock(ctx context.Context) (outcome string, _ error) {
 	default:
 		return fmt.Sprintf("The log's time has moved %s ahead, to the voter's clock.", step), nil
 	}
+}
+
+func (a Admin) acceptPauses(ctx context.Context) error {
+	for _, s := range a.Survey(ctx) {
+		if s.Format < format.Level7 { // It never doubts its clock beside others.
+			continue
+		}
+		if _, err := adminCall[struct{}](ctx, a, s.Addr, acceptPauseMethod, struct{}{}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a Admin) checkOneCluster(ctx context.Context) error {

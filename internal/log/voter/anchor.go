@@ -46,6 +46,8 @@ type anchoring struct {
 	clockUnset bool
 	// clockStopped is set from a pause that only the hardware clock showed, until the other voters or the operator vouch for the time.
 	clockStopped bool
+	// setRightAt is the wallAtStart that would make up for the pause. It is zero if that was in an earlier run.
+	setRightAt tuple.Time
 }
 
 // rememberedTime returns the log's time by the inherited anchor, or zero.

@@ -28,9 +28,9 @@ func micros(d time.Duration) tuple.Time { return tuple.Time(d.Microseconds()) }
 // logTime returns the time for a new record, unless the last one's is later, and how far the log's time is then off.
 // Without a majority of clocks it returns false, and nothing may be appended.
 func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
+	c.clock.noteHardwareClock()
 	witnesses, majority := c.timeWitnesses()
 	c.clock.clockError = 0
-	c.clock.noteHardwareClock()
 	switch log := (appliedLog{c.machine.Time, c.life.Warm()}); {
 	case len(witnesses) < majority, majority == 1 && c.leader != c.id:
 		return 0, 0, false
@@ -88,7 +88,9 @@ func (c *core) timeWitnesses() (heard []witness, majority int) {
 		all++
 		if id := member.ID(); id == c.id {
 			remembered := c.clock.rememberedTime()
-			heard = append(heard, witness{clock: estimate{own, own}, isNew: !c.clock.reckoning.settled, remembered: estimate{remembered, remembered}})
+			heard = append(heard, witness{
+				clock: estimate{own, own}, isNew: !c.clock.reckoning.settled, remembered: estimate{remembered, remembered}, stopped: c.clock.isStopped(),
+			})
 		} else if w, known := c.witnessOf(c.peers[id], own); known {
 			heard = append(heard, w)
 		}
@@ -111,6 +113,7 @@ func (c *core) witnessOf(p *peer, own tuple.Time) (w witness, known bool) {
 	if w.clock = since(p.report.Clock); w.clock.distance(own) == 0 {
 		w.clock.likely = own // If the two clocks may agree, they are taken to.
 	}
+	w.stopped = p.report.ClockStopped
 	if w.isNew = p.report.SettledTime == 0; p.report.RememberedTime != 0 {
 		w.remembered = since(p.report.RememberedTime)
 	}

@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -112,5 +114,89 @@ func TestAVoterStopsThoughItsHardwareClockHangs(t *testing.T) {
 			g.Errorf("the stop took %v", time.Since(began))
 		}
 		time.Sleep(hang)
+	})
+}
+
+// withPauses runs a test on voters that have hardware clocks. Their system clocks cannot be made to
+// stand still, so freeze has those hardware clocks gain a minute, which is all that the voters see.
+func withPauses(t *testing.T, n int, test func(g *group, freeze func(...*host))) {
+	withHosts(t, n, func(g *group) {
+		aheadSeconds, booted := map[*host]*atomic.Int64{}, time.Now()
+		for _, h := range g.hosts {
+			aheadSeconds[h] = new(atomic.Int64)
+			h.hardware = func() int64 { return time.Now().Unix() + aheadSeconds[h].Load() }
+			h.boot = func() Boot { return Boot{ID: "boot", Age: time.Since(booted)} }
+		}
+		g.start(g.hosts...)
+		g.awaitServing(g.hosts...)
+		g.raiseFormat(format.Newest)
+		time.Sleep(2*time.Second + time.Millisecond)
+		test(g, func(hosts ...*host) {
+			for _, h := range hosts {
+				aheadSeconds[h].Add(60)
+			}
+		})
+	})
+}
+
+// mustJudgeNoExpiry fails if any probe of the next seconds would let a node do so.
+func (g *group) mustJudgeNoExpiry(hosts ...*host) {
+	g.Helper()
+	for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(10 * time.Millisecond) {
+		for _, h := range hosts {
+			if head, err := h.Confirm(g.within(5 * time.Second)); err == nil && head.Lag < maxOffset && !head.Offset.TooLarge() {
+				g.Fatalf("%v after the pause, %s vouches for the time", time.Since(began), h.member.Name)
+			}
+		}
+	}
+}
+
+func TestVotersThatWerePausedTogetherJudgeNoExpiry(t *testing.T) {
+	for _, c := range []struct{ voters, paused int }{{2, 2}, {3, 2}, {3, 3}, {5, 3}, {5, 5}} {
+		for first := range c.paused {
+			t.Run(fmt.Sprintf("%+v %d", c, first), func(t *testing.T) {
+				withPauses(t, c.voters, func(g *group, freeze func(...*host)) {
+					paused := g.hosts[:c.paused]
+					freeze(paused...)
+					g.mustJudgeNoExpiry(paused[first])
+					g.wantStopped(g.hosts[c.voters-1], "woken")
+					for _, h := range paused {
+						g.restartAfter(h, 0)
+					}
+					g.mustJudgeNoExpiry(g.hosts...)
+					_, err := g.admin().AcceptClock(g.within(time.Minute))
+					g.must(err)
+					time.Sleep(time.Second)
+					g.wantTrueTime(paused[first], "accepted")
+				})
+			})
+		}
+	}
+}
+
+func TestVotersThatWerePausedTogetherGoOnOnceTheirClocksHaveCaughtUp(t *testing.T) {
+	withPauses(t, 3, func(g *group, freeze func(...*host)) {
+		freeze(g.hosts...)
+		g.mustJudgeNoExpiry(g.hosts...)
+		g.hosts[0].skew.Store(int64(time.Minute))
+		g.mustJudgeNoExpiry(g.hosts...)
+		g.hosts[1].skew.Store(int64(time.Minute))
+		time.Sleep(time.Second)
+		g.wantTime(g.hosts[2], "stepped", time.Minute, 0)
+	})
+}
+
+func TestOneHardwareClockThatJumpsPutsNoTimeInDoubt(t *testing.T) {
+	withPauses(t, 3, func(g *group, freeze func(...*host)) {
+		for i, h := range slices.Concat(g.hosts, g.hosts) {
+			freeze(h)
+			for range 10 {
+				if head, err := h.ConfirmRecent(g.within(2 * time.Second)); err != nil || head.Offset.TooLarge() {
+					g.Fatalf("%s says %q: %v", h.member.Name, head.Offset.Problem(), err)
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
+			g.wantTrueTime(h, fmt.Sprint(i))
+		}
 	})
 }

@@ -188,6 +188,9 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 			v.config.Logger.Error("a voter sent a frame that cannot be read", "voter", greeting.From.Name, "cause", err)
 			return
 		}
+		if e.Ping != nil { // Its answer must tell of any pause.
+			v.hardware.Refresh()
+		}
 		v.post(ctx, func(c *core) { c.open(in, e) })
 	}
 }

@@ -25,7 +25,8 @@ const SetBack Offset = 1 << 62
 // Unset is the offset after a lone voter's machine has booted, until its time service has set the clock.
 const Unset = SetBack + 1
 
-// Stopped is the offset once a lone voter's hardware clock has shown that its machine was paused with its other clocks.
+// Stopped is the offset once hardware clocks have shown that so many voters' machines were paused,
+// with their other clocks, that no majority is left.
 const Stopped = SetBack + 2
 
 // isFarBehind reports whether the log's time may be behind by any amount, and is not ahead.
@@ -90,8 +91,8 @@ func (o Offset) Problem() string {
 			"Mend that service, or check the clock yourself and run `pemba accept-clock`"
 	}
 	if o == Stopped {
-		return "the voter's hardware clock shows that its machine was paused, and that its system clock stood still. " +
-			"Set that clock right, and run `pemba accept-clock`"
+		return "a voter's hardware clock shows that its machine was paused, and that its system clock stood still. " +
+			"Set the system clock of each such voter right, and run `pemba accept-clock`"
 	}
 	if o == SetBack {
 		return "the voter's clock has been set back by over 3.5 s. If it is wrong, correct it before the machine next restarts. If it is right, run `pemba accept-clock`"

@@ -6,9 +6,11 @@ import (
 	"quillhouse.example/pemba/internal/platform/hardwareclock"
 )
 
-// A virtual machine may be paused with its wall clock and its monotonic clock, and nothing need ever step the first. A lone
-// voter would then judge expiry by a time that is as old as the pause. The hardware clock shows such a pause, but it may
-// also have jumped by mistake. So the log's time does not follow it, and is only in doubt.
+// A virtual machine may be paused with its wall clock and its monotonic clock, and nothing need
+// ever step the first. A lone voter, or most voters if they were paused together, would then judge
+// expiry by a time that is as old as the pause. The hardware clock shows such a pause, but it may
+// also have jumped by mistake. So the log's time does not follow it. The voter's clock just stops
+// counting, and the time is in doubt unless a majority of the clocks is left.
 
 // wholeSecond is the most by which a reading of the hardware clock is early.
 const wholeSecond = time.Second
@@ -30,8 +32,38 @@ func (k *timekeeper) noteHardwareClock() {
 	// The kernel corrects the hardware clock from the wall clock. If both have stepped, that step is judged like any other.
 	agrees := time.Unix(k.hardware.Seconds(), 0).Sub(k.config.Clock()).Abs() <= 2*wholeSecond
 	if last.mark != (hardwareclock.Mark{}) && missed > maxOffset-wholeSecond && !agrees {
+		if !k.clockStopped {
+			k.setRightAt = k.wallAtStart - micros(2*wholeSecond)
+			k.noteStep() // The other voters' reports may be from before the pause.
+		}
+		if k.setRightAt != 0 {
+			k.setRightAt += micros(missed)
+		}
 		k.setStopped(true)
 	}
+}
+
+// isStopped reports whether this voter's clock, as one of several, may still lack the time of a pause.
+func (k *timekeeper) isStopped() bool {
+	if k.setRightAt != 0 && k.wallAtStart >= k.setRightAt {
+		k.setStopped(false)
+	}
+	return k.clockStopped
+}
+
+// vouchFor returns what a node may be told of the leader's timing. If this voter has just been paused,
+// the leader may have been too, and have yet to notice.
+func (c *core) vouchFor(t Timing) Timing {
+	if c.clock.noteHardwareClock(); !c.clock.clockStopped || t.Offset.TooLarge() {
+		return t
+	}
+	switch _, off, known := c.logTime(); {
+	case !known:
+		t.Lag = unknownLag
+	case off == Stopped:
+		t.Offset = Stopped
+	}
+	return t
 }
 
 // setStopped also has the next anchor saved, so that a restart changes nothing.

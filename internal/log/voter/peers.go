@@ -182,10 +182,11 @@ func (c *core) answerPing(p *peer, asked ping) {
 		c.flushLink(p, p.control) // The answers to a trial and to a ping must not replace each other.
 	}
 	_, roomBytes := c.room.RoomBytes()
+	c.clock.noteHardwareClock()
 	c.envelopeFor(p, p.control, 0).Report = &report{
 		Ping: asked, Testimony: c.life.Testify(p.id, asked.Applied, c.config.Format.Reads()),
 		Clock: c.clock.readClock(), SettledTime: c.clock.settledTime(), RememberedTime: c.clock.rememberedTime(),
-		TimeSlack: c.clock.reckoning.slack, TimeContested: c.clock.reckoning.contested, Cost: c.cost(), SyncTime: c.syncTime(),
+		TimeSlack: c.clock.reckoning.slack, TimeContested: c.clock.reckoning.contested, ClockStopped: c.clock.clockStopped, Cost: c.cost(), SyncTime: c.syncTime(),
 		OnwardTrip: time.Duration(c.onwardTrip.Load()), Reach: c.reach(), Followed: c.followedHere(), SendingLarge: c.sendingLarge(),
 		Limits: c.nodesLimits(), LacksKeys: c.lacksKeys() || !c.life.Warm(), LacksTrail: c.lacksTrail(), Least: c.room.Least(), RoomBytes: roomBytes,
 		Pace: c.fitness.Pace(), Objection: c.fitness.Objection(), Haste: c.haste(), ShortHanded: c.shortHanded(),

@@ -53,6 +53,9 @@ type Confirmed struct {
 // Confirm returns the log's head, which this voter can serve. It waits through elections, but for no commit.
 func (v *Voter) Confirm(ctx context.Context) (Confirmed, error) {
 	var timing Timing
+	if len(v.status.Load().Peers) > 1 { // See vouchFor. A lone voter reads that clock as it answers.
+		v.hardware.Refresh()
+	}
 	head, err := v.await(ctx, func(c *core, w waiter) { c.reads.add(reader{w, &timing}) })
 	if err != nil {
 		return Confirmed{}, err
@@ -176,8 +179,9 @@ func (rs *reads) answer() {
 			return false
 		}
 		rs.core.fitness.Proved(p.askedAt - max(p.timing.Lag-idleInterval, 0))
+		timing := rs.core.vouchFor(p.timing)
 		for _, w := range p.waiters {
-			*w.timing = p.timing
+			*w.timing = timing
 			w.answer(rs.core.machine.Revision, nil)
 		}
 		return true

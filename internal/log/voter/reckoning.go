@@ -35,6 +35,8 @@ type witness struct {
 	// isNew is set while it has not settled on a time. If its machine has not restarted, it has then remembered one.
 	isNew      bool
 	remembered estimate
+	// stopped is set while its clock may lack the time of a pause. See paused.go.
+	stopped bool
 }
 
 // reckoning says how far a voter can trust the time that it keeps by its monotonic clock.

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -61,10 +62,18 @@ func (k *timekeeper) uptime() time.Duration { return time.Since(k.started) }
 
 // sharedTime is core.logTime for a voter that has heard a majority of clocks, of more than one.
 func (k *timekeeper) sharedTime(log appliedLog, witnesses []witness, majority int) (now tuple.Time, off Offset) {
+	running := slices.DeleteFunc(slices.Clone(witnesses), func(w witness) bool { return w.stopped })
+	if len(running) >= majority {
+		witnesses = running
+	}
 	now, trusted := k.reckoning.correct(k.steadyTime(), witnesses, majority)
 	k.setTime(log, now)
 	if !trusted {
 		return now, Disputed
+	}
+	if len(running) < majority {
+		k.renewAnchor()
+		return now, Stopped
 	}
 	k.clockError, k.inherited, k.clockUnset = Offset(k.wallAtStart-k.logAtStart), nil, false
 	k.setStopped(false)
@@ -86,13 +95,19 @@ func (k *timekeeper) readClock() tuple.Time {
 			k.logAtStart, k.jumpedAt = k.logAtStart+micros(slept), time.Now()
 		} else if k.wallAtStart == 0 {
 			k.jumpedAt = time.Now()
-		} else if time.Since(k.steppedAt) > stepGap {
-			k.jumpedAt, k.steppedAt = time.Now(), time.Now()
+		} else {
+			k.noteStep()
 		}
 		k.suspended = suspended
 	}
 	k.wallAtStart = atStart
 	return now
+}
+
+func (k *timekeeper) noteStep() {
+	if time.Since(k.steppedAt) > stepGap {
+		k.jumpedAt, k.steppedAt = time.Now(), time.Now()
+	}
 }
 
 // followClock has a lone voter take the last reading of its wall clock for the true time.

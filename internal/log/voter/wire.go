@@ -76,6 +76,8 @@ type report struct {
 	TimeSlack tuple.Time `cbor:",omitempty"`
 	// TimeContested is set if another voter has kept a different time. See reckoning.go.
 	TimeContested bool `cbor:",omitempty"`
+	// ClockStopped is set while its Clock may lack the time of a pause. See paused.go.
+	ClockStopped bool `cbor:",omitempty"`
 	// SyncTime is how long its disk is likely to take. See stall.go.
 	SyncTime time.Duration
 	// ShortHanded is set while it reaches no majority whose disks answer.
