@@ -29,7 +29,8 @@ func newAcceptClockCommand() *cobra.Command {
 		Short: "Confirm that a clock which has jumped, or has not been set, is right",
 		Long: "If the clock of `pemba serve`, or of a cluster's only voter, jumps by over 5 s, calls that depend on expiry are refused.\n" +
 			"That happens when a virtual machine is resumed. They are also refused after a boot, until the machine's time service\n" +
-			"has set the clock. Check that the clock is right, and then run this with a read-write key.\n" +
+			"has set the clock, and after most voters' virtual machines were paused together.\n" +
+			"Check that each such clock is right, and then run this with a read-write key.\n" +
 			"It cannot be undone: every relationship that expires before the new time stays expired.",
 		Example: "  pemba accept-clock --endpoint localhost:50051 --key KEY",
 	})

@@ -13,6 +13,8 @@ import (
 const (
 	// unknownLag is the lag of a log that this voter has not given a time which it can vouch for.
 	unknownLag = time.Hour
+	// hearingTime is how long the farther voters' clocks are awaited after a pause, since they may end the doubt.
+	hearingTime = time.Second
 )
 
 // stamp says that the leader read the time of the records through a revision no earlier than at.
@@ -38,6 +40,9 @@ func (c *core) logTime() (now tuple.Time, off Offset, known bool) {
 		now, off = c.clock.loneTime(log)
 	default:
 		now, off = c.clock.sharedTime(log, witnesses, majority)
+	}
+	if off == Stopped && majority > 1 && time.Since(c.clock.jumpedAt) < hearingTime {
+		return 0, 0, false
 	}
 	return now, off, true
 }
