@@ -9,10 +9,12 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -170,4 +172,32 @@ func TestAnEntryIsNotReadAgainForItsTerm(t *testing.T) {
 	if term, err := log.Term(3); term != 3 || err != nil {
 		t.Errorf("the term of an entry that has been sent is %d, %v", term, err)
 	}
+}
+
+func TestAListingThatFailsAsTheLogOpensIsAnError(t *testing.T) {
+	withSearchedLog(t, "with a compaction due", func(l *searchedLog) {
+		for index := range uint64(3) {
+			l.append(1, 2+index*8, 8, 64<<10)
+		}
+		l.write(Write{Entries: []*raftpb.Entry{{Term: new(uint64(2)), Index: new(uint64(3))}}})
+		sound := l.fs.(*vfs.MemFS)
+		for failing := 1; ; failing++ {
+			var listings atomic.Int64
+			fs := errorfs.Wrap(sound.CrashClone(vfs.CrashCloneCfg{}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpList && listings.Add(1) == int64(failing) {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			log, err := Open(fs, "log", 32<<20, slog.New(slog.DiscardHandler))
+			if err == nil {
+				log.Close()
+			}
+			if reached := listings.Load() >= int64(failing); reached != errors.Is(err, syscall.EIO) {
+				l.Fatalf("listing %d was reached: %v, and the start gave %v", failing, reached, err)
+			} else if !reached {
+				return
+			}
+		}
+	})
 }

@@ -26,7 +26,9 @@ type searchedLog struct {
 func withSearchedLog(t *testing.T, name string, test func(*searchedLog)) {
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
-			l := &searchedLog{T: t, fs: vfs.NewMem(), random: rand.NewChaCha8([32]byte{})}
+			l := &searchedLog{T: t, fs: vfs.NewCrashableMem(), random: rand.NewChaCha8([32]byte{})}
+			must.Do(l.fs.MkdirAll("log", 0o700))
+			must.Do(disk.SyncDir(l.fs, "/"))
 			l.open()
 			defer func() { l.Close() }()
 			l.write(Write{Replace: true, Mark: &Mark{Index: 1, Term: 1}})
