@@ -91,6 +91,7 @@ func (c *core) tickLife() {
 	tick := life.Tick{DiskBusy: c.diskBusy || c.owedMemory != nil || slices.ContainsFunc(c.unwritten, diskWrite.isRafts)}
 	tick.Idle = c.raft != nil && !c.diskBusy && len(c.unwritten) == 0 && !c.raft.HasReady()
 	tick.MayDemote = c.sequencer != nil && c.leads() && !c.changingMembers() && !c.justWoke()
+	tick.Stalled = c.uptime()-c.batchAppliedAt > 2*idleInterval
 	for _, s := range c.members.List {
 		switch id := s.ID(); {
 		case !tick.MayDemote:

@@ -3,6 +3,8 @@ package voter
 import (
 	"testing"
 	"time"
+
+	"quillhouse.example/pemba/internal/log/voter/life"
 )
 
 func TestALeaderWhoseMajorityNeedsAHungVoterGivesWayToOneThatHasAnother(t *testing.T) {
@@ -57,4 +59,20 @@ func TestANewLeaderDemotesNoVoterThatOnlyItCannotHear(t *testing.T) {
 			g.Errorf("three sound voters take no write: %v", err)
 		}
 	})
+}
+
+func TestALeaderThatCommitsNothingDemotesNobody(t *testing.T) {
+	for _, hangsAfter := range []time.Duration{5 * time.Second, 25 * time.Second} {
+		withFrailGroup(t, 3, func(g frailGroup) {
+			time.Sleep(life.DemotionTime)
+			leader, others := g.split()
+			heal := g.cut(others[1:], []*host{leader, others[0]})
+			time.Sleep(hangsAfter)
+			g.disks[others[0]].hang()
+			time.Sleep(life.DemotionTime + 3*time.Second - hangsAfter)
+			heal()
+			time.Sleep(5 * time.Second)
+			g.write(others[1], "resumed")
+		})
+	}
 }

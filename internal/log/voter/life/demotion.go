@@ -45,6 +45,9 @@ func (m *Machine) dueForDemotion(e Tick) *peer {
 	if members.Voters()%2 == 0 || m.view.Now-m.membershipAt < DemotionTime {
 		return nil
 	}
+	if e.Stalled { // A demotion counts as soon as it is proposed, and the silent voter may be the one to return.
+		return nil
+	}
 	var silent []*peer
 	for _, p := range m.peers {
 		unheard := m.view.Now-p.heardAt >= DemotionTime && !slices.Contains(e.HeardByOthers, p.id)

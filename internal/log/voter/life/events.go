@@ -38,6 +38,8 @@ type (
 		// MayDemote is set if the voter leads, no change of members is under way, and the cluster's format has demotion.
 		// DemotedKeepsUp is then set if a demoted voter has all but the latest entries.
 		MayDemote, DemotedKeepsUp bool
+		// Stalled is set unless the log has just committed.
+		Stalled bool
 		// LongHung then holds the voters whose disks have not answered for DemotionTime. They can vouch for no new run.
 		LongHung []uint64
 		// HeardByOthers holds those that another voter has found up within about that time.
