@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"quillhouse.example/pemba/internal/log/voter/trailcopy"
 	"quillhouse.example/pemba/internal/model/change"
@@ -310,4 +313,39 @@ func (s slowFolder) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		time.Sleep(10 * time.Second)
 	}
 	return s.FS.Create(name, category)
+}
+
+// The other two have lost their disks, and cannot take the copy.
+func TestTheLastHolderOfTheTrailIsNotSwappedOutWhileItIsSilent(t *testing.T) {
+	withOldTrail(t, 3, func(o *oldTrail) {
+		holder, others := o.hosts[0], slices.Clone(o.hosts[1:])
+		var blocked atomic.Bool
+		blocked.Store(true)
+		for _, h := range others {
+			o.kill(h)
+			wipe(h)
+			h.wrap = func(fs vfs.FS) vfs.FS {
+				return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, trailFolder+"/") && blocked.Load() {
+						return syscall.EIO
+					}
+					return nil
+				}))
+			}
+			o.start(h)
+			o.awaitServing(h)
+			time.Sleep(5 * time.Second)
+		}
+		o.kill(holder)
+		fresh := o.startFresh("fresh", holder.member.Region)
+		swap := MemberChange{Add: &fresh.member, Remove: holder.member.Name}
+		if err := o.admin().ChangeMembers(o.within(time.Minute), swap); err == nil {
+			o.Fatal("the last holder has left")
+		}
+		o.start(holder)
+		blocked.Store(false)
+		o.must(o.admin().ChangeMembers(o.within(2*time.Minute), swap))
+		o.kill(holder)
+		o.mustHaveTrail(fresh)
+	})
 }

@@ -273,3 +273,77 @@ func TestAWriteThatFailsLeavesTheWatermarkWithTheDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestVotersThatWereGivenUpDoNotResume(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		survivor, lost := g.hosts[0], g.hosts[1:]
+		g.crash(lost...)
+		disk, memory := lost[0].copyDisk(), lost[0].shared
+		wipe(lost[0])
+		lost[0].shared = new(sharedMemory)
+		g.start(lost[0])
+		time.Sleep(4 * time.Second)
+		_, err := g.admin().Override(g.within(time.Minute), true)
+		g.must(err)
+		revision := g.write(survivor, "kept")
+		g.crash(survivor, lost[0])
+		lost[0].disk, lost[0].shared = disk, memory
+		g.start(lost...)
+		g.mustStayDown(lost...)
+		g.start(survivor)
+		g.mustHold(survivor, revision, "kept")
+	})
+}
+
+func TestALossThatWasAcceptedIsMarkedThoughTheSurvivorCrashes(t *testing.T) {
+	for delay := range 8 {
+		withWatermarks(t, 3, func(g *group) {
+			survivor, emptied := g.hosts[0], g.hosts[1]
+			epochs := new(survivor.Checkpoint()).Epochs()
+			g.crash(g.hosts[1:]...)
+			wipe(emptied)
+			g.start(emptied)
+			time.Sleep(OverrideDelay)
+			admin := g.admin()
+			for _, h := range g.hosts[:2] {
+				_, err := adminCall[struct{}](g.Context(), admin, h.member.Addr, overrideMethod, true)
+				g.must(err)
+			}
+			time.Sleep(time.Duration(delay) * 150 * time.Millisecond)
+			g.crash(survivor)
+			g.start(survivor)
+			time.Sleep(10 * time.Second)
+			if g.mayWrite(survivor, "later", time.Second) != 0 && new(survivor.Checkpoint()).Epochs() == epochs {
+				g.Errorf("after a crash at step %d, the log goes on in its old epoch", delay)
+			}
+		})
+	}
+}
+
+func TestDisksFromBeforeARollbackDoNotResume(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		synctest.Wait()
+		var copies, later []*vfs.MemFS
+		for _, h := range g.hosts {
+			copies = append(copies, h.copyDisk())
+		}
+		g.write(g.hosts[0], "discarded")
+		g.crash(g.hosts...)
+		for i, h := range g.hosts {
+			later, h.disk = append(later, h.disk), copies[i]
+		}
+		g.restartAndDeclareRollback(g.hosts...)
+		revision := g.write(g.hosts[0], "kept")
+		g.crash(g.hosts...)
+		g.hosts[1].disk, g.hosts[2].disk = later[1], later[2]
+		g.start(g.hosts[1:]...)
+		g.mustStayDown(g.hosts[1:]...)
+		g.crash(g.hosts[1:]...)
+		wipe(g.hosts[1:]...)
+		g.start(g.hosts...)
+		time.Sleep(4 * time.Second)
+		_, err := g.admin().Override(g.within(time.Minute), true)
+		g.must(err)
+		g.mustHold(g.hosts[1], revision, "kept")
+	})
+}
