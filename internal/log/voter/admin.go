@@ -153,7 +153,7 @@ func (a Admin) ChangeMembers(ctx context.Context, r MemberChange) error {
 		}
 		if leader.MembershipIndex > r.AsOf && r.Add != nil {
 			isMember := slices.ContainsFunc(leader.Peers, func(p Peer) bool { return p.Name == r.Add.Name })
-			if hasJoined && !isMember {
+			if leftSince := !first && leader.LeftAt[r.Add.Name] > r.AsOf; leftSince || (hasJoined && !isMember) {
 				return fault.New(codes.FailedPrecondition, "", "voter %s was removed while it was being added: if you still want it, run this again", r.Add.Name)
 			}
 			hasJoined, r.AsOf = isMember, leader.MembershipIndex

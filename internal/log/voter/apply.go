@@ -42,6 +42,8 @@ type snapshot struct {
 	Members membership
 	// Former is as in memberships. Version 6 did not keep it.
 	Former []string `cbor:",omitempty"`
+	// LeftAt is too. Version 7 did not keep it.
+	LeftAt map[string]uint64 `cbor:",omitempty"`
 	// Departed matters only to the voter that wrote it, which was the only one.
 	Departed *departed `cbor:",omitempty"`
 	// KeysStored matters only to the voter that wrote it. Version 7 did not keep it.
@@ -65,7 +67,7 @@ func (c *core) mark() *raftlog.Mark {
 		Index: c.appliedIndex, Term: c.appliedTerm, Revision: uint64(c.machine.Revision),
 		State: encode(snapshot{
 			Version: max(c.machine.Format(), format.Level1), State: c.machine.State, Members: c.members,
-			Former: c.former, Departed: c.departed.Load(), KeysStored: c.keysStored,
+			Former: c.former, LeftAt: c.leftAt, Departed: c.departed.Load(), KeysStored: c.keysStored,
 		}),
 	}
 }
@@ -78,7 +80,7 @@ func (v *Voter) newMachine(from sequence.State) *sequence.Machine {
 
 // restore replaces the state with that of a mark.
 func (c *core) restore(m raftlog.Mark, s *snapshot) {
-	c.machine, c.members, c.former = c.newMachine(s.State), s.Members, s.Former
+	c.machine, c.members, c.former, c.leftAt = c.newMachine(s.State), s.Members, s.Former, s.LeftAt
 	c.appliedIndex, c.appliedTerm, c.keysStored = m.Index, m.Term, s.KeysStored
 	c.tail.reset(c.machine.State, m.Index)
 	c.recallDeparture(s.Departed)
@@ -179,7 +181,7 @@ func (c *core) applyMembers(e *raftpb.Entry) error {
 		return err
 	}
 	c.noteDeparture(next)
-	c.members, c.former = next, c.formerAfter(next)
+	c.members, c.former, c.leftAt = next, c.formerAfter(next), c.leftAtAfter(next)
 	if c.raft != nil {
 		c.committed = next
 		c.reconfigure()

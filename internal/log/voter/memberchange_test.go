@@ -252,3 +252,26 @@ func TestOnlyOneOfTwoSwapsForOneVoterSucceeds(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAddSeesARemovalThatFallsBetweenTwoOfItsLooks(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		time.Sleep(10 * time.Second)
+		leader, _ := g.split()
+		fresh, admin := g.startNewcomer(), g.admin()
+		heal := g.cut(g.hosts[:3], g.hosts[3:])
+		for _, h := range g.hosts[:3] {
+			g.network.Delay(h.machine(), "operator", 500*time.Millisecond)
+		}
+		for range 2 { // The second time, the name is a former voter's from the start.
+			done := make(chan error, 1)
+			go func() { done <- admin.ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member}) }()
+			g.eventually("a learner", func() bool { return len(leader.Status().Peers) == 4 })
+			g.inCore(leader, func(c *core) { g.must(c.changeMembers(MemberChange{Remove: fresh.member.Name})) })
+			if err := <-done; !refused(err) || len(leader.Status().Peers) != 3 {
+				g.Fatalf("the add gave %v, and left %d members", err, len(leader.Status().Peers))
+			}
+		}
+		heal()
+		g.must(admin.ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member}))
+	})
+}

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,6 +30,8 @@ type memberships struct {
 	counted membership
 	// former names the voters that have left by the last change that was applied. It is never modified.
 	former []string
+	// leftAt has the index at which each of those left, if that is known. It is never modified.
+	leftAt map[string]uint64
 	// standsIn and byBystanders say how deciding came to it.
 	standsIn, byBystanders bool
 }
@@ -40,6 +43,19 @@ func (c *core) formerAfter(next membership) []string {
 		names = append(names, s.Name)
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return next.Has(Member{Name: name}.ID()) })
+}
+
+// leftAtAfter is formerAfter for leftAt.
+func (c *core) leftAtAfter(next membership) map[string]uint64 {
+	left := map[string]uint64{}
+	maps.Copy(left, c.leftAt)
+	for _, s := range c.members.List {
+		left[s.Name] = next.Index
+	}
+	for _, s := range next.List {
+		delete(left, s.Name)
+	}
+	return left
 }
 
 // joining returns Status.Joining.

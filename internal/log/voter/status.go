@@ -103,6 +103,8 @@ type Status struct {
 	// Joining names any other voter that answers and knows of no later members, as one does that is to be added.
 	// Former names the voters that have left.
 	Joining, Former []string `cbor:",omitempty"`
+	// LeftAt has the MembershipIndex at which each of those left, if that is known. It is shared too.
+	LeftAt map[string]uint64 `cbor:",omitempty"`
 }
 
 // Peer is one member as a voter sees it.
@@ -167,7 +169,7 @@ func (c *core) publishStatus() {
 			s.Problem += ", because it is full"
 		}
 	}
-	s.Joining, s.Former = c.joining(), c.former
+	s.Joining, s.Former, s.LeftAt = c.joining(), c.former, c.leftAt
 	s.Serving, s.StillFor = s.Problem == "", c.uptime()-c.batchAppliedAt
 	s.KeysLost, s.NoWatermark = c.keysAreLost(), c.whyNoWatermark()
 	s.StuckCopy, s.Declared, s.ClockError = c.stuckCopy(), c.syncedDeclaration(), c.clock.clockError
