@@ -118,8 +118,8 @@ func TestAVoterStopsThoughItsHardwareClockHangs(t *testing.T) {
 }
 
 // withPauses runs a test on voters that have hardware clocks. Their system clocks cannot be made to
-// stand still, so freeze has those hardware clocks gain a minute, which is all that the voters see.
-func withPauses(t *testing.T, n int, test func(g *group, freeze func(...*host))) {
+// stand still, so freeze has those hardware clocks gain its length, which is all that the voters see.
+func withPauses(t *testing.T, n int, length time.Duration, test func(g *group, freeze func(...*host))) {
 	withHosts(t, n, func(g *group) {
 		aheadSeconds, booted := map[*host]*atomic.Int64{}, time.Now()
 		for _, h := range g.hosts {
@@ -133,7 +133,7 @@ func withPauses(t *testing.T, n int, test func(g *group, freeze func(...*host)))
 		time.Sleep(2*time.Second + time.Millisecond)
 		test(g, func(hosts ...*host) {
 			for _, h := range hosts {
-				aheadSeconds[h].Add(60)
+				aheadSeconds[h].Add(int64(length.Seconds()))
 			}
 		})
 	})
@@ -152,10 +152,10 @@ func (g *group) mustJudgeNoExpiry(hosts ...*host) {
 }
 
 func TestVotersThatWerePausedTogetherJudgeNoExpiry(t *testing.T) {
-	for _, c := range []struct{ voters, paused int }{{2, 2}, {3, 2}, {3, 3}, {5, 3}, {5, 5}} {
+	for _, c := range []struct{ voters, paused, seconds int }{{2, 2, 6}, {3, 2, 6}, {3, 3, 6}, {3, 3, 60}, {5, 3, 6}, {5, 3, 60}, {5, 5, 6}} {
 		for first := range c.paused {
 			t.Run(fmt.Sprintf("%+v %d", c, first), func(t *testing.T) {
-				withPauses(t, c.voters, func(g *group, freeze func(...*host)) {
+				withPauses(t, c.voters, time.Duration(c.seconds)*time.Second, func(g *group, freeze func(...*host)) {
 					paused := g.hosts[:c.paused]
 					freeze(paused...)
 					g.mustJudgeNoExpiry(paused[first])
@@ -175,7 +175,7 @@ func TestVotersThatWerePausedTogetherJudgeNoExpiry(t *testing.T) {
 }
 
 func TestVotersThatWerePausedTogetherGoOnOnceTheirClocksHaveCaughtUp(t *testing.T) {
-	withPauses(t, 3, func(g *group, freeze func(...*host)) {
+	withPauses(t, 3, time.Minute, func(g *group, freeze func(...*host)) {
 		freeze(g.hosts...)
 		g.mustJudgeNoExpiry(g.hosts...)
 		g.hosts[0].skew.Store(int64(time.Minute))
@@ -187,7 +187,7 @@ func TestVotersThatWerePausedTogetherGoOnOnceTheirClocksHaveCaughtUp(t *testing.
 }
 
 func TestOneHardwareClockThatJumpsPutsNoTimeInDoubt(t *testing.T) {
-	withPauses(t, 3, func(g *group, freeze func(...*host)) {
+	withPauses(t, 3, 10*time.Second, func(g *group, freeze func(...*host)) {
 		for i, h := range slices.Concat(g.hosts, g.hosts) {
 			freeze(h)
 			for range 10 {

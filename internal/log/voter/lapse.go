@@ -35,7 +35,8 @@ func (v *Voter) readBootClock() lapse.Reading {
 
 // notePause comes before each step, so that none acts on the standing from before a pause.
 func (c *core) notePause() {
-	if pauses := c.watch.Look(); pauses != c.pauses {
+	c.clock.noteHardwareClock()
+	if pauses := c.watch.Look() + c.clock.pauses.long; pauses != c.pauses {
 		c.pauses = pauses
 		c.lapse()
 	}

@@ -264,3 +264,27 @@ func TestLapsesUnderWritesLoseNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestVotersThatWereFrozenTogetherThroughAnOverrideDoNotGoOn(t *testing.T) {
+	withPauses(t, 3, time.Minute, func(g *group, freeze func(...*host)) {
+		holder, others := g.split()
+		thaw := g.cut(others[:1], others[1:])
+		g.overrideBeside(others[0], holder, others[1])
+		g.write(holder, "kept")
+		freeze(others...)
+		thaw()
+		time.Sleep(time.Second)
+		g.mustStayDown(others...)
+	})
+}
+
+func TestHardwareClocksThatKeepJumpingKeepNoVoterOut(t *testing.T) {
+	withPauses(t, 3, time.Minute, func(g *group, freeze func(...*host)) {
+		for i := range 40 {
+			freeze(g.hosts...)
+			if time.Sleep(time.Second); i >= 5 {
+				g.write(g.hosts[0], fmt.Sprint(i))
+			}
+		}
+	})
+}

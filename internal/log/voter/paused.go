@@ -3,6 +3,7 @@ package voter
 import (
 	"time"
 
+	"quillhouse.example/pemba/internal/log/voter/lapse"
 	"quillhouse.example/pemba/internal/platform/hardwareclock"
 )
 
@@ -19,6 +20,9 @@ const wholeSecond = time.Second
 type pauses struct {
 	mark      hardwareclock.Mark
 	suspended time.Duration
+	// long counts those after which the voter lapses, and longAt is when it last saw one as long.
+	long   int
+	longAt time.Time
 }
 
 // noteHardwareClock looks for a pause.
@@ -27,11 +31,20 @@ func (k *timekeeper) noteHardwareClock() {
 	if mark == last.mark {
 		return
 	}
-	k.pauses = pauses{mark, k.suspendedTime()}
+	k.pauses.mark, k.pauses.suspended = mark, k.suspendedTime()
+	if last.mark == (hardwareclock.Mark{}) {
+		return
+	}
 	missed := mark.Gain(last.mark) - (k.pauses.suspended - last.suspended)
+	if missed >= lapse.Time-wholeSecond {
+		if time.Since(last.longAt) >= lapse.Time { // A clock that keeps jumping must not keep the voter out.
+			k.pauses.long++
+		}
+		k.pauses.longAt = time.Now()
+	}
 	// The kernel corrects the hardware clock from the wall clock. If both have stepped, that step is judged like any other.
 	agrees := time.Unix(k.hardware.Seconds(), 0).Sub(k.config.Clock()).Abs() <= 2*wholeSecond
-	if last.mark != (hardwareclock.Mark{}) && missed > maxOffset-wholeSecond && !agrees {
+	if missed > maxOffset-wholeSecond && !agrees {
 		if !k.clockStopped {
 			k.setRightAt = k.wallAtStart - micros(2*wholeSecond)
 			k.noteStep() // The other voters' reports may be from before the pause.
@@ -54,7 +67,7 @@ func (k *timekeeper) isStopped() bool {
 // vouchFor returns what a node may be told of the leader's timing. If this voter has just been paused,
 // the leader may have been too, and have yet to notice.
 func (c *core) vouchFor(t Timing) Timing {
-	if c.clock.noteHardwareClock(); !c.clock.clockStopped || t.Offset.TooLarge() {
+	if !c.clock.clockStopped || t.Offset.TooLarge() {
 		return t
 	}
 	switch _, off, known := c.logTime(); {

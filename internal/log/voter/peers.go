@@ -182,7 +182,6 @@ func (c *core) answerPing(p *peer, asked ping) {
 		c.flushLink(p, p.control) // The answers to a trial and to a ping must not replace each other.
 	}
 	_, roomBytes := c.room.RoomBytes()
-	c.clock.noteHardwareClock()
 	c.envelopeFor(p, p.control, 0).Report = &report{
 		Ping: asked, Testimony: c.life.Testify(p.id, asked.Applied, c.config.Format.Reads()),
 		Clock: c.clock.readClock(), SettledTime: c.clock.settledTime(), RememberedTime: c.clock.rememberedTime(),
