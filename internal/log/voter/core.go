@@ -85,7 +85,7 @@ func (c *core) start() {
 	c.clock.hardware = c.hardware
 	c.clock.readClock()
 	if kept := c.marking.kept; kept != nil {
-		c.clockLeads = kept.Leads()
+		c.bootClocks = kept.BootClocks()
 	}
 	config := life.Config{Self: c.self, Listed: c.config.Members, Reachable: c.config.isReachable(), Private: c.config.Private}
 	config.Lockset, config.Copied = c.config.lockset(bootName()), c.config.isCopy()

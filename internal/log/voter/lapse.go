@@ -13,7 +13,7 @@ import (
 type lapsing struct {
 	// pauses counts those that have been acted on.
 	pauses     int
-	clockLeads lapse.Leads
+	bootClocks lapse.Clocks
 	// lapsedAt is the uptime of the last lapse, or zero.
 	lapsedAt time.Duration
 }
@@ -21,16 +21,27 @@ type lapsing struct {
 // keepWatch tells a pause from a core that is only waiting for its disk.
 func (v *Voter) keepWatch() {
 	for running := true; running; running = pause.For(v.running, time.Second) {
-		v.watch.LookAt(v.config.Boot().Age)
+		v.sinceBoot()
 	}
 }
 
-func (v *Voter) readBootClock() lapse.Reading {
-	boot := v.config.Boot()
-	if v.watch.LookAt(boot.Age); boot.ID == "" {
-		return lapse.Reading{}
+// sinceBoot also lets the next notePause find a suspension of the machine.
+func (v *Voter) sinceBoot() time.Duration {
+	age := v.config.Boot().Age
+	v.watch.LookAt(age)
+	return age
+}
+
+// bootClockName returns the Clock of this voter's lapse.Reading.
+func (c Config) bootClockName() uint64 {
+	if boot := c.Boot(); boot.ID != "" {
+		return digest(boot.ID, c.Name)
 	}
-	return lapse.Reading{Clock: digest(boot.ID, v.config.Name), Age: boot.Age}
+	return 0
+}
+
+func (c *core) readBootClock() lapse.Reading {
+	return lapse.Reading{Clock: c.bootClock, Age: c.sinceBoot() + c.bootClocks.Lost}
 }
 
 // notePause comes before each step, so that none acts on the standing from before a pause.
@@ -42,17 +53,24 @@ func (c *core) notePause() {
 	}
 }
 
-// compareClocks comes before anything is sent on a stream or taken from it, and with each report.
-func (c *core) compareClocks(theirs lapse.Reading) {
-	own := c.readBootClock()
-	if c.notePause(); c.clockLeads.Jumped(theirs, own) {
-		c.lapse()
+// hearWelcome comes before anything is sent on a stream.
+func (c *core) hearWelcome(w welcome) {
+	if !c.bootClocks.CatchUp(w.ExpectedAge, c.sinceBoot()) {
+		c.notePause()
+		return
 	}
+	c.lapse()
+	c.keepBootClocks()
 }
 
-func (c *core) noteLead(theirs, asked lapse.Reading) {
-	if c.clockLeads.Note(theirs, asked); c.marking.kept != nil {
-		c.marking.kept.SetLeads(c.clockLeads)
+func (c *core) noteBootClock(theirs lapse.Reading) {
+	c.bootClocks.Note(theirs, c.sinceBoot())
+	c.keepBootClocks()
+}
+
+func (c *core) keepBootClocks() {
+	if kept := c.marking.kept; kept != nil {
+		kept.SetBootClocks(c.bootClocks)
 	}
 }
 
@@ -62,8 +80,7 @@ func (c *core) lapse() {
 			c.stop(err)
 		}
 	}
-	c.clockLeads, c.lapsedAt = lapse.Leads{}, c.uptime()
-	c.wokeAt, c.ticksAwake = c.uptime(), 0
+	c.lapsedAt, c.wokeAt, c.ticksAwake = c.uptime(), c.uptime(), 0
 	// Whatever makes random numbers is put back with the memory too.
 	c.tell(life.Lapsed{Seed: rand.Uint64() ^ uint64(c.config.Clock().UnixNano())})
 	c.publishStatus()

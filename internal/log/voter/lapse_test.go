@@ -288,3 +288,44 @@ func TestHardwareClocksThatKeepJumpingKeepNoVoterOut(t *testing.T) {
 		}
 	})
 }
+
+func TestAVoterThatIsPutBackToBeforeItsWitnessBootedDoesNotResume(t *testing.T) {
+	withBootClocks(t, 3, func(g *group, loseTime func(*host, time.Duration)) {
+		holder, others := g.split()
+		forgetful, rebooted := others[0], others[1]
+		g.crash(forgetful)
+		disk, memory, taken := forgetful.copyDisk(), &sharedMemory{forgetful.shared.Load()}, time.Now()
+		g.start(forgetful)
+		g.crash(rebooted)
+		rebooted.shared, rebooted.boot = new(sharedMemory), func() Boot { return Boot{ID: "later", Age: time.Since(taken)} }
+		g.start(rebooted)
+		time.Sleep(10 * time.Second)
+		g.crash(rebooted) // It forgets how long the other's log was.
+		revision := g.write(holder, "kept")
+		g.crash(holder, forgetful)
+		forgetful.disk, forgetful.shared = disk, memory
+		loseTime(forgetful, time.Since(taken))
+		g.start(rebooted, forgetful)
+		g.mustStayDown(rebooted, forgetful)
+		g.start(holder)
+		g.mustHold(rebooted, revision, "kept")
+	})
+}
+
+func TestOneLossOfTimeIsOneLapse(t *testing.T) {
+	withBootClocks(t, 5, func(g *group, loseTime func(*host, time.Duration)) {
+		frozen, late := g.hosts[0], g.hosts[4]
+		heal := g.cut(g.hosts[:1], g.hosts[1:4])
+		healLate := g.cut(g.hosts[:1], g.hosts[4:])
+		time.Sleep(10 * time.Second)
+		loseTime(frozen, 10*time.Second)
+		heal()
+		time.Sleep(10 * time.Second)
+		lapsedFor := frozen.Status().Uptime
+		healLate()
+		time.Sleep(10 * time.Second)
+		if s := frozen.Status(); lapsedFor > 10*time.Second || s.Uptime < 10*time.Second || !s.Serving || late.judges(frozen) != Able {
+			g.Errorf("it lapsed %v before it met the last voter, and %v ago, and says %q", lapsedFor, s.Uptime, s.Problem)
+		}
+	})
+}

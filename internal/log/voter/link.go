@@ -71,7 +71,7 @@ func (v *Voter) dial(ctx context.Context, addr string, greeting life.Hello) (*me
 	v.ungreeted.Add(1)
 	defer v.ungreeted.Add(-1)
 	sent := time.Now()
-	if err := stream.Send(encode(hello{greeting, v.readBootClock()})); err != nil {
+	if err := stream.Send(encode(hello{greeting, v.bootClock})); err != nil {
 		return nil, err
 	}
 	answer, err := stream.Recv()
@@ -88,27 +88,19 @@ func (v *Voter) dial(ctx context.Context, addr string, greeting life.Hello) (*me
 	return stream, nil
 }
 
-// hearAnswer returns nil for a welcome, once the core has seen its clock. If that shows a lapse, the
+// hearAnswer returns nil for a welcome, once the core has heard it. If that shows a lapse, the
 // link has been replaced, so nothing from before the lapse is sent.
 func (v *Voter) hearAnswer(ctx context.Context, answer []byte) error {
 	var w welcome
-	if decode(answer, &w) != nil || w.Welcome == nil {
+	if decode(answer, &w) != nil || !w.Welcome {
 		refused := new(life.Refusal)
 		return errors.Join(refused, decode(answer, refused))
 	}
 	_, err := v.await(ctx, func(c *core, done waiter) {
-		c.compareClocks(*w.Welcome)
+		c.hearWelcome(w)
 		done.answer(0, nil)
 	})
 	return cmp.Or(err, ctx.Err())
-}
-
-// acceptance returns the frame that accepts a hello.
-func (v *Voter) acceptance(h hello) []byte {
-	if h.BootClock.Clock == 0 {
-		return []byte{}
-	}
-	return encode(welcome{new(v.readBootClock())})
 }
 
 func (l *link) carry(ctx context.Context, stream *mesh.Stream) error {
@@ -150,6 +142,8 @@ type inbound struct {
 	incarnation uint64
 	cluster     [8]byte
 	epoch       int
+	// acceptance is the frame that answers its hello.
+	acceptance []byte
 }
 
 // receive hands the envelopes of one stream to the core.
@@ -170,7 +164,7 @@ func (v *Voter) receive(ctx context.Context, stream *mesh.Stream) {
 	if errors.As(err, &refused) && stream.Send(encode(refused)) == nil {
 		stream.Finish()
 	}
-	if err != nil || stream.Send(v.acceptance(greeting)) != nil {
+	if err != nil || stream.Send(in.acceptance) != nil {
 		return
 	}
 	stream.CountReceived(&in.peer.receivedBytes)

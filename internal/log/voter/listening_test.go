@@ -121,7 +121,7 @@ func TestACallThatConnectsLateStillHasTheTimeToGreet(t *testing.T) {
 		for after := time.Duration(0); after < 5*time.Second; after += 200 * time.Millisecond {
 			endpoint, err := mesh.Listen(slowToConnect{g.network.Host("far"), after}, "", nil)
 			g.must(err)
-			if _, err := (&Voter{config: Config{Endpoint: endpoint, Boot: called.config.Boot}, running: stopped}).dial(g.Context(), called.member.Addr, greeting); err != nil {
+			if _, err := (&Voter{config: Config{Endpoint: endpoint}, running: stopped}).dial(g.Context(), called.member.Addr, greeting); err != nil {
 				g.Errorf("a call that connected after %s broke off: %v", after, err)
 			}
 			endpoint.Close()

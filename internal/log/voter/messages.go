@@ -20,7 +20,6 @@ const usualForwardBytes = 6 << 10
 
 // greet accepts a stream from another voter.
 func (c *core) greet(h hello, in *inbound) error {
-	c.compareClocks(h.BootClock)
 	if refused := c.ask(h.Hello); refused != nil {
 		if c.ticks >= c.quietUntil {
 			c.quietUntil = c.ticks + complainTicks
@@ -33,6 +32,9 @@ func (c *core) greet(h hello, in *inbound) error {
 	}
 	in.peer = c.peers[h.From.ID()]
 	in.epoch = in.peer.epoch
+	if in.acceptance = []byte{}; h.BootClock != 0 {
+		in.acceptance = encode(welcome{Welcome: true, ExpectedAge: c.bootClocks.Expect(h.BootClock, c.sinceBoot())})
+	}
 	return nil
 }
 
@@ -41,9 +43,6 @@ func (c *core) open(in *inbound, e *envelope) {
 	p := in.peer
 	if e.Identity != nil {
 		in.cluster = e.Identity.Cluster
-	}
-	if e.Report != nil {
-		c.compareClocks(e.Report.BootClock)
 	}
 	if in.epoch != p.epoch || c.life.Foreign(in.cluster) {
 		in.stream.Close()

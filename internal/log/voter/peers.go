@@ -169,9 +169,7 @@ func (c *core) tickPeers() {
 }
 
 func (c *core) ping(p *peer) {
-	c.envelopeFor(p, p.control, 0).Ping = &ping{
-		Incarnation: c.life.Claim().Run, Uptime: c.uptime(), Applied: historyOf(&c.machine.Checkpoint).Last, BootClock: c.readBootClock(),
-	}
+	c.envelopeFor(p, p.control, 0).Ping = &ping{Incarnation: c.life.Claim().Run, Uptime: c.uptime(), Applied: historyOf(&c.machine.Checkpoint).Last}
 }
 
 func (c *core) answerPing(p *peer, asked ping) {
@@ -203,8 +201,8 @@ func (c *core) hearReport(p *peer, cluster life.Cluster, r *report) {
 	if p.listensSince = cmp.Or(p.listensSince, now); !r.Listening {
 		p.listensSince = 0
 	}
-	if now-r.Ping.Uptime < healthyTime { // A later answer would hide a jump of as much.
-		c.noteLead(r.BootClock, r.Ping.BootClock)
+	if now-r.Ping.Uptime < healthyTime { // A later answer could hide as much lost time.
+		c.noteBootClock(r.BootClock)
 	}
 	p.trips = append(p.trips[max(len(p.trips)+1-tripSamples, 0):], now-r.Ping.Uptime)
 	p.distance.add(now-r.Ping.Uptime, now)

@@ -106,6 +106,8 @@ type Voter struct {
 	hardware *hardwareclock.Clock
 	marking  *marking
 	watch    lapse.Watch
+	// bootClock is as in lapse.Reading.
+	bootClock uint64
 
 	// running ends when the voter is closed or has failed.
 	running context.Context
@@ -125,7 +127,7 @@ func Open(config Config) (*Voter, error) {
 	if config.isReachable() {
 		config.Endpoint.Favor(raftService)
 	}
-	v := &Voter{config: config, inbox: make(chan func(*core), 4096)}
+	v := &Voter{config: config, inbox: make(chan func(*core), 4096), bootClock: config.bootClockName()}
 	v.running, v.stop = context.WithCancelCause(context.Background())
 	if config.History == 0 {
 		v.archiveFrom.Store(math.MaxUint64)

@@ -43,11 +43,16 @@ type envelope struct {
 // hello opens a stream. An earlier release sends no BootClock.
 type hello struct {
 	life.Hello
-	BootClock lapse.Reading `cbor:",omitzero"`
+	BootClock uint64 `cbor:",omitempty"`
 }
 
 // welcome takes the place of the empty frame that accepts a hello, if that had a BootClock.
-type welcome struct{ Welcome *lapse.Reading }
+type welcome struct {
+	// Welcome tells it from a refusal.
+	Welcome bool
+	// ExpectedAge is what that clock must have reached.
+	ExpectedAge time.Duration
+}
 
 type incarnation = life.Incarnation
 
@@ -56,8 +61,7 @@ type ping struct {
 	Incarnation uint64
 	Uptime      time.Duration
 	// Applied is the asker's last record.
-	Applied   token.Stamp
-	BootClock lapse.Reading `cbor:",omitzero"`
+	Applied token.Stamp
 }
 
 // report answers a ping.
@@ -66,7 +70,7 @@ type report struct {
 	life.Testimony
 	Clock tuple.Time
 	Cost  time.Duration
-	// BootClock shows the asker whether it has lost time.
+	// BootClock lets the asker tell it later that it has lost time.
 	BootClock lapse.Reading `cbor:",omitzero"`
 	// SettledTime is the log's time by its monotonic clock, or zero if it is not sure of that. See clock.go.
 	SettledTime tuple.Time `cbor:",omitempty"`

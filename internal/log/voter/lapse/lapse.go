@@ -2,8 +2,8 @@
 //
 // A voter that was paused for long may have been replaced through an override, of which a whole
 // majority may never have heard. One that was put back has forgotten what it promised since the
-// snapshot, and the time since its boot has gone back with it. So the other voters' clocks seem to
-// have jumped ahead. They also do so after a freeze that stopped its own, and nothing tells which.
+// snapshot, and the time since its boot has gone back with it. So it is behind what the other voters
+// expect of it. It also is after a freeze that stopped its clocks, and nothing tells which.
 //
 // Either way, the voter must be vouched for as if it had restarted on a disk that may be old.
 package lapse
@@ -58,59 +58,76 @@ func (w *Watch) LookAt(sinceBoot time.Duration) int {
 	return w.Look()
 }
 
-// Reading is the time since the boot of a voter's machine. It is zero if that is unknown.
+// Reading is the time since the boot of a voter's machine, with any that it knows itself to have lost.
 type Reading struct {
 	_ struct{} `cbor:",toarray"`
-	// Clock stands for the voter and the boot.
+	// Clock stands for the voter and the boot. It is zero if the system does not name its boots.
 	Clock uint64
 	Age   time.Duration
 }
 
-// Leads holds the most by which the clocks that a voter has lately heard were ahead of its own.
-// Delays can only hide a jump, and never make one.
-type Leads [12]lead
-
-type lead struct {
-	Clock uint64
-	// At is the voter's own Age when it noted Most.
-	Most, At time.Duration
+// Clocks is what a voter knows of its own clock, and of those that it has heard last.
+// Its methods take the time since its own boot.
+type Clocks struct {
+	// Lost keeps the witnesses of one loss from causing a lapse each.
+	Lost  time.Duration
+	Heard [12]heard
 }
 
-// Note takes another voter's reading, which it made after this one's was asked.
-func (all *Leads) Note(theirs, asked Reading) {
-	if theirs.Clock == 0 || asked.Clock == 0 {
+type heard struct {
+	Clock uint64
+	// Age is what it had reached by the time At.
+	Age, At time.Duration
+}
+
+// Note takes another voter's reading.
+func (all *Clocks) Note(theirs Reading, now time.Duration) {
+	if theirs.Clock == 0 {
 		return
 	}
-	i := all.find(theirs)
+	i := all.find(theirs.Clock)
 	if i < 0 {
-		i = slices.Index(all[:], slices.MinFunc(all[:], func(a, b lead) int { return cmp.Compare(a.At, b.At) }))
+		i = slices.Index(all.Heard[:], slices.MinFunc(all.Heard[:], func(a, b heard) int { return cmp.Compare(a.At, b.At) }))
 	}
-	all[i] = lead{Clock: theirs.Clock, Most: theirs.Age - asked.Age, At: asked.Age}
+	all.Heard[i] = heard{theirs.Clock, theirs.Age, now}
 }
 
-// Jumped reports whether another voter's reading, which it made before this one's, shows that this
-// voter's clock has lost time since it last noted that clock.
-func (all *Leads) Jumped(theirs, own Reading) bool {
-	i := all.find(theirs)
-	return i >= 0 && theirs.Age-own.Age-all[i].Most > MaxJump+(own.Age-all[i].At)/driftShare
+// Expect returns an Age that another voter's clock must have reached, or zero. Delays only lower it,
+// and so does any time that this voter's clock has lost.
+func (all *Clocks) Expect(clock uint64, now time.Duration) time.Duration {
+	i := all.find(clock)
+	if i < 0 {
+		return 0
+	}
+	elapsed := now - all.Heard[i].At
+	return all.Heard[i].Age + elapsed - elapsed/driftShare
 }
 
-func (all *Leads) find(r Reading) int {
-	return slices.IndexFunc(all[:], func(l lead) bool { return l.Clock == r.Clock && r.Clock != 0 })
+// CatchUp takes what another voter expects of this one's clock, and reports whether that has lost time.
+func (all *Clocks) CatchUp(expected, now time.Duration) (hadLost bool) {
+	if hadLost = expected-(now+all.Lost) > MaxJump; hadLost {
+		all.Lost = expected - now
+	}
+	return hadLost
 }
 
-// Append encodes the leads, always in the same number of bytes.
-func (all *Leads) Append(data []byte) []byte {
-	for _, l := range all {
-		for _, field := range [...]uint64{l.Clock, uint64(l.Most), uint64(l.At)} {
+func (all *Clocks) find(clock uint64) int {
+	return slices.IndexFunc(all.Heard[:], func(h heard) bool { return h.Clock == clock && clock != 0 })
+}
+
+// Append encodes the clocks, always in the same number of bytes. It is called twice for each sync.
+func (all *Clocks) Append(data []byte) []byte {
+	data = binary.BigEndian.AppendUint64(data, uint64(all.Lost))
+	for _, h := range all.Heard {
+		for _, field := range [...]uint64{h.Clock, uint64(h.Age), uint64(h.At)} {
 			data = binary.BigEndian.AppendUint64(data, field)
 		}
 	}
 	return data
 }
 
-// DecodeLeads returns none if the data is too short, as an earlier release leaves it.
-func DecodeLeads(data []byte) (all Leads) {
+// DecodeClocks returns none if the data is too short, as an earlier release leaves it.
+func DecodeClocks(data []byte) (all Clocks) {
 	_, _ = binary.Decode(data, binary.BigEndian, &all)
 	return all
 }

@@ -27,31 +27,32 @@ func TestALongPauseIsCountedOnceByEitherClock(t *testing.T) {
 	})
 }
 
-func TestOnlyAClockThatWasHeardBeforeCanJump(t *testing.T) {
-	own := func(age time.Duration) Reading { return Reading{Clock: 99, Age: age} }
-	var all Leads
-	for clock := range uint64(len(all) + 1) {
-		all.Note(Reading{Clock: 1 + clock, Age: time.Hour}, own(time.Minute+time.Duration(clock)))
+func TestOnlyAClockThatWasHeardBeforeCanHaveLostTime(t *testing.T) {
+	var witness Clocks
+	for clock := range uint64(len(witness.Heard) + 1) {
+		witness.Note(Reading{Clock: 1 + clock, Age: time.Hour}, time.Minute+time.Duration(clock))
 	}
-	all = DecodeLeads(all.Append(nil))
+	witness = DecodeClocks(witness.Append(nil))
 	for name, c := range map[string]struct {
-		clock           uint64
-		elapsed, gained time.Duration
-		jumped          bool
+		clock         uint64
+		elapsed, lost time.Duration
+		lapses        bool
 	}{
-		"a jump":               {2, 0, MaxJump + time.Second, true},
-		"one of the newest":    {13, time.Minute, MaxJump + time.Second, true},
-		"a small one":          {2, 0, MaxJump - time.Second, false},
-		"a day's drift":        {2, 24 * time.Hour, time.Minute, false},
-		"a delay, or a freeze": {2, time.Hour, -time.Hour, false},
-		"the oldest clock":     {1, 0, time.Hour, false},
-		"an unknown clock":     {0, 0, time.Hour, false},
+		"a loss":                 {2, 0, MaxJump + time.Second, true},
+		"one of the newest":      {13, time.Minute, MaxJump + time.Second, true},
+		"a small one":            {2, 0, MaxJump - time.Second, false},
+		"a day's drift":          {2, 24 * time.Hour, time.Minute, false},
+		"the witness's own loss": {2, time.Hour, -time.Hour, false},
+		"the oldest clock":       {1, 0, time.Minute, false},
+		"an unknown clock":       {0, 0, time.Minute, false},
 	} {
-		if all.Jumped(Reading{Clock: c.clock, Age: time.Hour + c.elapsed + c.gained}, own(time.Minute+c.elapsed)) != c.jumped {
+		var own Clocks
+		expected, now := witness.Expect(c.clock, time.Minute+c.elapsed), time.Hour+c.elapsed-c.lost
+		if own.CatchUp(expected, now) != c.lapses || own.CatchUp(expected, now) {
 			t.Errorf("%s is misjudged", name)
 		}
 	}
-	if DecodeLeads(nil) != (Leads{}) {
-		t.Error("an earlier release's watermark has leads")
+	if DecodeClocks(nil) != (Clocks{}) {
+		t.Error("an earlier release's watermark has clocks")
 	}
 }

@@ -12,7 +12,7 @@ import "log/slog"
 // A machine that is put back with its memory brings back its watermark too. So the others' word outweighs it:
 //   - A survey that needs the proof is a cold start, which first gives every voter the time to answer.
 //   - A witness that has seen a longer log on this disk, or knows of a later claim to the name, ends the proof.
-//   - So does a witness whose clock has run on meanwhile. See Lapsed.
+//   - So does a witness that expects more of this machine's clock. See Lapsed.
 
 // resume begins a run whose claim comes straight after that of the last. So every run that has replaced the last one
 // comes after this one too, and any majority has a voter that says so, as it would tell a paused run.

@@ -6,7 +6,7 @@
 //
 // A machine that is put back with its memory brings back a matching watermark. The time since its boot is put back too, so
 // a watermark is dropped once the wall clock or the hardware clock has jumped against that time. It also keeps
-// how far the other voters' clocks were ahead, by which the next process finds that they have run on.
+// what package lapse knows of the voters' clocks, for the next process.
 //
 // A process that has been replaced keeps its watermark. Usually other voters know of the replacement, but after an override
 // a whole majority may not. So a watermark lapses once its process has been gone or paused for longer than a restart
@@ -81,9 +81,9 @@ type Watermark struct {
 	// drops counts the times that a clock has jumped, or the watermark has lapsed. The process may then
 	// have been put back or replaced, so it proves nothing to the next until regained equals drops.
 	drops, regained int
-	// leads follow the record in the memory.
-	leads  lapse.Leads
-	buffer []byte
+	// bootClocks follow the record in the memory.
+	bootClocks lapse.Clocks
+	buffer     []byte
 }
 
 // Open takes over the watermark in a memory, unless that has lapsed. It needs no disk, so it can
@@ -96,7 +96,7 @@ func Open(config Config) (*Watermark, error) {
 	size, err := binary.Decode(data, binary.BigEndian, &found)
 	if err == nil && found.Folder == config.Folder && w.last.follows(found) {
 		w.last.Before, w.last.After = found.Before, found.After
-		w.leads = lapse.DecodeLeads(data[size:])
+		w.bootClocks = lapse.DecodeClocks(data[size:])
 	}
 	return w, w.Renew()
 }
@@ -127,23 +127,23 @@ func (w *Watermark) Move(next Digest, write func() error) error {
 // Renew says that the process still runs.
 func (w *Watermark) Renew() error { return w.store(func(*record) {}) }
 
-// Leads returns those that were last set, by this process or by the one that it took over from.
-func (w *Watermark) Leads() lapse.Leads {
+// BootClocks returns those that were last set, by this process or by the one that it took over from.
+func (w *Watermark) BootClocks() lapse.Clocks {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.leads
+	return w.bootClocks
 }
 
-// SetLeads has some stored with the next move or renewal.
-func (w *Watermark) SetLeads(leads lapse.Leads) {
+// SetBootClocks has some stored with the next move or renewal.
+func (w *Watermark) SetBootClocks(all lapse.Clocks) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.leads = leads
+	w.bootClocks = all
 }
 
 // Drop has the watermark prove nothing, until Regain has succeeded.
 func (w *Watermark) Drop() error {
-	return w.store(func(*record) { w.drops, w.leads = w.drops+1, lapse.Leads{} })
+	return w.store(func(*record) { w.drops++ })
 }
 
 // Dropped reports whether the watermark proves nothing, until Regain has succeeded.
@@ -194,7 +194,7 @@ func (w *Watermark) store(change func(*record)) error {
 		stored = new(record)
 	}
 	w.buffer, _ = binary.Append(w.buffer[:0], binary.BigEndian, stored) // A record has a fixed size.
-	w.buffer = w.leads.Append(w.buffer)
+	w.buffer = w.bootClocks.Append(w.buffer)
 	if err := w.config.Memory.Store(w.buffer); err != nil {
 		return fmt.Errorf("keep the log's watermark: %w", err)
 	}
