@@ -18,7 +18,7 @@ Testers of the fifth release left leads that they had read in the code and had n
 | The inheriting of keys asks about neither the key nor the room again | [True, and fixed](bugs/abandoned-restore-swallows-retry.md) | `TestAnAbandonedRestoreIsNotReplacedThoughItsTrailIsGone` |
 | The follower can skip its check for a snapshot with no time | True, if the cluster had no schema at its start. Every base is now checked | `TestAnOldNodeGivesNoBaseThoughItHadNoSchemaAtFirst` |
 | Large imports over HTTP may get a reset, and no status | [True of any that is refused early, and fixed](bugs/refused-http-import-is-reset.md) | `TestARefusedImportGetsItsStatusWhetherOrNotItsClientSendsItAll` |
-| A listing of a folder that fails may be taken for an empty one | False, by a reading of each listing in the log and the store. The crash that suggested it is Pebble's: its open fails as it should, and closes a cache that a compaction has begun to use. The process ends with a panic in place of a message | None |
+| A listing of a folder that fails may be taken for an empty one | False, by a reading of each listing in the log and the store. The crash that suggested it is Pebble's: its open fails as it should, and closes a cache that a compaction has begun to use. The process ended with a panic in place of a message | [Since fixed](bugs/failed-listing-panics.md) |
 | `--resume` may be refused if `--until` is exactly the time of a growing backup's last change | True by a reading, and left. The moment then also takes the tokens up to the next change, so it passes for another. That change's token as `--until` names the first moment again | None |
 
 ## The two tests that cover the kind

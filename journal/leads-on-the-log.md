@@ -5,7 +5,7 @@ An independent tester (a model), working on the log, left these leads. None has 
 | Lead | Verdict |
 |---|---|
 | Two runs of `pemba voter add --replace` for one voter both succeed | Likely true if the new voters are in different regions. The second then adds a vote. Each step is still a change of one member, but the log ends with one voter more than either command meant |
-| A leader beside a hung disk can propose a demotion that it cannot commit | Likely true while that disk has hung for under 30 s. It now also takes a voter that [no other has heard](bugs/handover-demotes-first.md) for 30 s, so the log has already stopped. That voter's return then [does not resume it](demotion.md) |
+| A leader beside a hung disk can propose a demotion that it cannot commit | Likely true while that disk has hung for under 30 s. It now also takes a voter that [no other has heard](bugs/handover-demotes-first.md) for 30 s, so the log has already stopped. That voter's return then [does not resume it](demotion.md). It has since been [shown and fixed](bugs/stalled-leader-demotes.md) |
 | A swap within a region whose clocks are fast makes two clocks of three wrong | The tester saw a ban lapse early that way, in a log of two voters. A majority of wrong clocks is outside the promises, but nothing refuses the vote that makes one |
 
 ## A lookup that missed its deadline in `TestRollingUpgrade`

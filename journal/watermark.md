@@ -41,6 +41,8 @@ A restore of all of a machine's files could bring back `/dev/shm` too. So the fi
 
 ## The two losses that it left
 
+Most of both has [since been fixed](lapses.md). This is how they stood.
+
 At 85e59e22 two scripts lost a revocation on real processes. Neither did with its trigger left out, or at 179c1c54. There was no hypervisor, so they put the file in `/dev/shm` back by hand.
 In both, A is cut off while B and C acknowledge a write. C then dies, A returns, and a B starts that lacks the write. A and that B see just what they would if C had died first and B had merely crashed, so [no rule of theirs can help](demotion.md#no-rule-has-both).
 
@@ -65,7 +67,7 @@ One thing is new here too: at 179c1c54 any restart made such a voter safe, and n
 | No watermark | Built, on a branch that was not kept. Both scripts pass, and it is about 550 lines shorter. But a crash within 30 s of another voter's death then waits for an operator, which is far likelier than either loss |
 | No watermark, and demotion after 6 s | Tried. A crash 10 s after a death was over in 1.1 and 2.5 s. But the log waited for an operator when a zone was cut off for 10 s, another was lost and the first returned, which otherwise takes 0.5 s |
 | The region's nodes as witnesses | Rejected by reading. A's nodes are cut off with A, and B's need not have the write, or be up |
-| The lapse is also judged by the witness's clock, which is not put back | Not tried. It would leave only a machine that is put back within 15 s of its snapshot |
+| The lapse is also judged by the witness's clock, which is not put back | [Since built](lapses.md), for running voters too. It leaves only a machine that is put back within seconds of its snapshot |
 
 ## The search
 

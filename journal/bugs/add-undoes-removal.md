@@ -11,7 +11,10 @@ More often the removal said that the voter could be stopped, and the swap was co
 
 **Fix.** Each request names the membership that the command last saw, and the leader adds nobody if there has been another since. The command fails once it has seen its voter join and leave.
 
-**What stays.** If the voter comes and goes between two of the command's looks, which are 50 ms apart on a sound network, it is added again, as if the add had come second. A command of de224f49 behaves as before, and a leader of that release takes a request that was on its way.
+**Again.** If the voter came and went between two of the command's looks, which are 50 ms apart on a sound network, it was added again. Voters now keep the index at which each name left, in their snapshots too, and the command fails if that is later than its last look.
+`TestAnAddSeesARemovalThatFallsBetweenTwoOfItsLooks` failed before that. A leader of version 7 does not tell the index.
+
+**What stays.** A command of de224f49 behaves as before, and a leader of that release takes a request that was on its way.
 
 **What failed.** To cover that, a later membership that looked like the last was taken for a removal. The log also records new addresses that way, so an add just after `pemba voter move` failed.
 

@@ -17,6 +17,6 @@ State: fixed where a hardware clock shows the pause to a running voter. The rest
 
 **Cost.** A hardware clock that jumps ahead by mistake now has a lone voter refuse what depends on expiry, unless it jumps to agree with the system's. Each round of its probes takes one more reading, about 0.1 ms in a virtual machine.
 
-**What is left.** A pause of under 5 s, one with no hardware clock, and one while the voter is not running. By reading, so is a pause of most of several voters at once, whose clocks then agree. Their hardware clocks could be used in the same way.
+**What is left.** A pause of under 5 s, one with no hardware clock, and one while the voter is not running. A pause of most of several voters at once has [since been fixed](voters-paused-together-keep-expired-grants.md).
 
 **Tests.** `TestALoneVoterJudgesNoExpiryOnceItsHardwareClockShowsAPause` failed without the fix, and `TestALoneVoterTakesNoCorrectionOrSleepForAPause` bounds its cost. `TestALeaderGivesNoForgottenTokenOnceItsHardwareClockShowsAGap` required no doubt after a gap of a minute. It now requires the doubt, accepts the clock, and goes on as before. In the guest, every check after the pause was refused.

@@ -26,5 +26,7 @@ A voter that is added now gets no vote before it has the trail, as in a swap, so
 
 **What remains.** The trail is still lost if its last holder dies before it has been copied. A copy that stalled for 15 s lost it too, until [a later fix](stalled-copy-drops-trail.md). A new voter with less room keeps less. `pemba audit` then says where the trail begins.
 
+That was later tried as a lead, with two voters emptied in turn and unable to take the copy. The last holder could not be swapped out even while it was down, and handed on the whole trail when it came back (`TestTheLastHolderOfTheTrailIsNotSwappedOutWhileItIsSilent`). So the loss needs every disk that has the trail to be destroyed, or `pemba voter skip-copy`. No order of steps saves data whose only copy has gone.
+
 **Tests.** `TestTheTrailOutlivesEveryVoter`, `TestALoneVoterHandsOnItsTrailWhichThenAges`, `TestADeadVotersReplacementDoesNotWaitForTheTrail` and `TestACopiedTrailIsMendedAndBelongsToItsLog` fail without the copy. The second also fails if the change of members does not wait, and the third if it waits for a dead voter. The tester's script passes.
 `TestTheTrailOutlastsTheLogsTailAndALostVoter` relied on the loss to make a gap. It keeps its assertions, and now makes the gap with disks that cannot take the copy.

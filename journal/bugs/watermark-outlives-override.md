@@ -1,6 +1,6 @@
 # A folder that an override had replaced resumed, and lost a write
 
-State: fixed for a process that stays stopped. That part was never released. It is open for one that runs, or is only paused, during the override, and `TestAnOverrideLosesNothingThoughTheReplacedVoterLivesOn` is expected to fail.
+State: fixed for a process that stays stopped, which was never released, and [for one that stays paused or frozen](../lapses.md). It is open for one that runs during the override, and `TestAnOverrideLosesNothingThoughTheReplacedVoterLivesOn` is expected to fail.
 
 **Found by** an independent tester (a model), on real processes, minutes after [watermarks](../watermark.md) were built.
 
