@@ -15,11 +15,12 @@ The journal had argued that A and B cannot tell these from honest histories. Tha
 
 ## The rule
 
-A voter *lapses* if it was paused for 15 s, by its own clocks or its hardware clock, or if another voter finds the time since its boot over 3 s behind. It stops Raft, takes a new claim, and is a suspect. So the rules for restarts, and their searches, cover all that follows.
+A voter *lapses* if it was paused for 45 s, by its own clocks or its hardware clock, or if another voter finds the time since its boot over 3 s behind. It stops Raft, takes a new claim, and is a suspect. So the rules for restarts, and their searches, cover all that follows.
 
 - **The witness speaks before the voter may.** A leader that was put back could otherwise send a second entry with the term and index of one that it has forgotten, and Raft would take the two for the same. So the expected time comes in the frame that accepts a stream. Earlier releases are sent an empty frame as before, so no format gates it.
 - **The claim comes straight after the last.** A restart claims above all that it has heard of. A woken process that did so would take the name from its own replacement.
 - **The disk's writes finish first.** Raft is dropped as in a crash, but what it had queued is written before the next Raft starts, and its acknowledgements are thrown away.
+- **The override outwaits the pause.** It waits until each voter that is a stranger has run for 48 s, since its predecessor may only be paused. A person has usually taken longer than that already. Any other override takes 16 s, as before.
 - **A hung disk is no pause.** A goroutine of its own watches the clock, since the core may wait for a read.
 
 ## The options
@@ -30,25 +31,26 @@ A voter *lapses* if it was paused for 15 s, by its own clocks or its hardware cl
 | The voter remembers the others' clocks, and finds that they have jumped | Built first, and it passed the first history. But its memory is what is put back: a snapshot knows nothing of a machine that has booted since |
 | **The witness remembers the voter's clock** | Chosen. Of three voters, each has heard the others since its last start without a watermark, unless one was demoted then |
 | Rename the clock at each lapse, so that other witnesses cause no second one | Rejected by reading. Taking the snapshot may itself cause a lapse, after which new witnesses would know only the new name. The voter adds the lost time to its clock instead |
+| Lapse after 15 s, as a watermark does, so that no override takes longer | Built first. An independent tester's script of an earlier fault kills one voter and pauses the leader for 20 s, and the log then waited for an operator. That is too ordinary a pair of faults. The 45 s are a trade between such pauses and the override's wait |
 | Exit, and let a supervisor restart the voter | Rejected by reading. Nothing restarts a process of `pemba local`, and a pause must cost only time |
-| A voter also lapses if it has heard no majority for 15 s | Not built. See [below](#a-replaced-voter-that-runs) |
+| A voter also lapses if it has heard no majority for as long | Not built. See [below](#a-replaced-voter-that-runs) |
 
 ## What it costs
 
-| After a pause of 17 s, on real processes | Before | After |
+| After a long pause, on real processes | Before | After |
 |---|---|---|
-| One voter of three | Under 0.1 s until writes and checks work | 0.2 s |
-| Two, or all three | 0.1 s | 1.8 s, and a new epoch |
+| One voter of three | Under 0.1 s until writes and checks work | 0.2 to 0.4 s |
+| Two, or all three | 0.1 s | 1.8 to 2.5 s, and a new epoch |
 
-Each figure is from one run on a busy machine. The cost in throughput was not measured. The core reads the clock once more for each step, and each store of the watermark has 400 bytes in place of 104.
+The figures are from a few runs on a busy machine. The cost in throughput was not measured. The core reads the clock once more for each step, and each store of the watermark has 400 bytes in place of 104.
 
-**The real cost is an outage.** If one voter of three dies, and within 30 s another is paused for 15 s or frozen for 5 s, the log waits for the first or for an override. It used to go on. The same holds for every other case in which a restart without a watermark waits.
+**The real cost is an outage.** If one voter of three dies, and within 30 s another is paused for 45 s or frozen for 5 s, the log waits for the first or for an override. It used to go on. The same holds for every other case in which a restart without a watermark waits.
 
 ## What is left
 
 ### A snapshot that is seconds old
 
-Connections outlive about 5 s of silence, and a clock may be 3 s behind. If the hypervisor moves the machine's clocks on, a return to a snapshot looks like a pause, so it counts only from 15 s. Any bound has two histories below it, and to refuse every pause is to have every stall of a process beside a dead voter wait for an operator.
+Connections outlive about 5 s of silence, and a clock may be 3 s behind. If the hypervisor moves the machine's clocks on, a return to a snapshot looks like a pause, so it counts only from 45 s, or from 15 s if the voter is restarted. Any bound has two histories below it, and to refuse every pause is to have every stall of a process beside a dead voter wait for an operator.
 A witness also allows for a drift of 0.1% since it last heard the clock, and knows nothing if it has not heard it since its own start without a watermark. That takes five voters, or a demoted one. Voters of version 7 expect nothing, and nothing is expected of them, or of a voter whose system does not name its boots.
 If most voters are put back together, no witness need be left. That is the assumption that version 6 made.
 
@@ -59,7 +61,7 @@ C and the new B likewise see the same whether A and the old B are dead or only c
 
 The old B is fenced as soon as it, or A, reaches the other side. `TestAVoterThatRanThroughAnOverrideStopsOnceItsSideReachesTheOther` shows that, and it already held.
 
-One part could still be refused: an old B that runs but hears no majority during the override, and meets A only later. That needs every voter to lapse once it has been without a majority for 15 s. Any outage of a majority for that long would then end only when all the voters are back, though nothing had stopped. It would break the promise that a region resumes by itself, and the operator would still have to make sure that the old process does not run. So this is a choice, and no proof.
+One part could still be refused: an old B that runs but hears no majority during the override, and meets A only later. That needs every voter to lapse once it has been without a majority for 45 s. Any outage of a majority for that long would then end only when all the voters are back, though nothing had stopped. It would break the promise that a region resumes by itself, and the operator would still have to make sure that the old process does not run. So this is a choice, and no proof.
 
 Two voters that are frozen together with no hardware clock see no sign at all, and count as running.
 

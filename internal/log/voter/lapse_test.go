@@ -329,3 +329,43 @@ func TestOneLossOfTimeIsOneLapse(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOverrideOutwaitsAPauseOnlyIfAnEarlierProcessMayLiveOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		replaced           bool
+		after, least, most time.Duration
+	}{
+		"a restart":          {false, 4 * time.Second, OverrideDelay, lapse.Time / 2},
+		"a new replacement":  {true, 4 * time.Second, lapse.Time - 4*time.Second, lapse.Time + 5*time.Second},
+		"an old replacement": {true, lapse.Time, OverrideDelay, lapse.Time / 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withGroup(t, 3, func(g *group) {
+				time.Sleep(2 * time.Second)
+				restarted := g.hosts[1]
+				g.kill(g.hosts[1:]...)
+				if c.replaced { // Its address leads to another machine, which has its disk.
+					restarted.bind = "replacement:1"
+					g.hosts[0].resolves.Store(restarted.member.Addr, restarted.bind)
+				}
+				g.start(restarted)
+				time.Sleep(c.after)
+				admin, began := g.admin(), time.Now()
+				admin.Endpoint = g.hosts[0].endpoint
+				_, err := admin.Override(g.within(time.Minute), false)
+				if took := time.Since(began); err != nil || took < c.least || took > c.most {
+					g.Errorf("it took %v, and gave %v", took, err)
+				}
+			})
+		})
+	}
+}
+
+func TestABareMajorityGoesOnAfterAShorterPause(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		g.crash(g.hosts[2])
+		g.hosts[0].watch.LookAt(g.hosts[0].config.Boot().Age + lapse.Time - 2*time.Second)
+		time.Sleep(time.Second)
+		g.write(g.hosts[0], "later")
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/log/voter/lapse"
 	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/log/voter/recovery"
 	"quillhouse.example/pemba/internal/log/voter/watermark"
@@ -17,24 +18,19 @@ import (
 	"quillhouse.example/pemba/internal/platform/pause"
 )
 
-// OverrideDelay is how long any watermark lasts at most, even if its machine's clock runs 6% slow.
-const OverrideDelay = watermark.Life + time.Second
+const (
+	// OverrideDelay is how long any watermark lasts at most, even if its machine's clock runs 6% slow.
+	OverrideDelay = watermark.Life + time.Second
+	// replacementDelay is likewise the longest pause after which a voter still counts.
+	replacementDelay = lapse.Time + 3*time.Second
+)
 
 // Override lets the voters that answer start without those that do not, and waits until the log commits.
 //
 // Those that do not answer may never hear that a voter was replaced, and would go on with its old process if that resumed.
-// So the override first waits until every process that is stopped has lost its watermark.
+// So the override first waits until any such process that is stopped or paused no longer counts.
 func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, err error) {
-	if _, err := a.surveyForOverride(ctx, acceptLoss); err != nil {
-		return leader, err
-	}
-	if a.Waiting != nil {
-		a.Waiting(fmt.Sprintf("for %.0f s, a voter that has just stopped could still resume", OverrideDelay.Seconds()))
-	}
-	if !pause.For(ctx, OverrideDelay) {
-		return leader, context.Cause(ctx)
-	}
-	voters, err := a.surveyForOverride(ctx, acceptLoss)
+	voters, err := a.outwaitEarlierProcesses(ctx, acceptLoss)
 	if err != nil {
 		return leader, err
 	}
@@ -47,6 +43,29 @@ func (a Admin) Override(ctx context.Context, acceptLoss bool) (leader Status, er
 		a.awaitTerm(ctx, leader)
 	}
 	return leader, err
+}
+
+// outwaitEarlierProcesses returns the voters to tell. A stranger's predecessor may only be paused,
+// but is taken not to have run since the stranger started.
+func (a Admin) outwaitEarlierProcesses(ctx context.Context, acceptLoss bool) ([]Status, error) {
+	for waited := time.Duration(0); ; {
+		voters, err := a.surveyForOverride(ctx, acceptLoss)
+		left, why := OverrideDelay-waited, "a voter that has just stopped could still resume"
+		for _, s := range voters {
+			if longer := replacementDelay - max(waited, s.Uptime); s.Stranger && longer > left {
+				left, why = longer, fmt.Sprintf("an earlier process of %s could still wake from a pause, and go on", s.Name)
+			}
+		}
+		if err != nil || left <= 0 {
+			return voters, err
+		}
+		if a.Waiting != nil {
+			a.Waiting(fmt.Sprintf("for %.0f s, %s", left.Seconds(), why))
+		}
+		if waited += left; !pause.For(ctx, left) {
+			return nil, context.Cause(ctx)
+		}
+	}
 }
 
 func (a Admin) surveyForOverride(ctx context.Context, acceptLoss bool) ([]Status, error) {

@@ -70,6 +70,8 @@ type Status struct {
 	Testimony recovery.Report
 	// Revision is the last one committed, and Trimmed the last that can no longer be read.
 	Revision, Trimmed tuple.Revision
+	// Stranger is set while it waits to be vouched for, and an earlier process under its name may live on.
+	Stranger bool `cbor:",omitempty"`
 	// Purged is a revision up to which no file on its disk has any record.
 	Purged tuple.Revision `cbor:",omitempty"`
 	// LogIsSmall is set while the log has never been trimmed, and is within the audit trail's share of a disk that has room.
@@ -160,6 +162,7 @@ func (c *core) publishStatus() {
 		MembershipIndex: c.life.Membership().Index, BatchTerm: c.batchTerm, CopyingTrail: c.lacksTrail() && len(c.members.List) > 1, Haste: c.haste(), DeliveryHaste: c.deliveryHaste(),
 	}
 	s.Displaced, s.FormerAddrs, s.DoubtsAddress, s.AmongCopies = own.Displaced, own.FormerAddrs, own.DoubtsAddress, own.AmongCopies
+	s.Stranger = own.Stranger
 	s.Late, s.OnProbation, s.Weakness = c.fitness.Late(), c.fitness.OnProbation(), c.fitness.Weakness()
 	_, _, swapping := c.life.Membership().Swap()
 	s.ChangingVotes = swapping || (c.changingMembers() && c.proposed.Voters() != c.members.Voters())

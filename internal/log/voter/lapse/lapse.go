@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// Time is how long a voter may be paused or stopped and still count. An override waits that out.
-	Time = 15 * time.Second
+	// Time is how long a voter may be paused and still count. Beside a dead voter a longer pause needs
+	// an operator, and an override beside a replacement waits that long. See journal/lapses.md.
+	Time = 45 * time.Second
 	// MaxJump is more than two readings of a hardware clock can be apart by rounding, and less than
 	// it takes to put a machine back.
 	MaxJump = 3 * time.Second

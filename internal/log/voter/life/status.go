@@ -27,6 +27,7 @@ const (
 // Status is what an operator is told of a voter's life. Package voter's Status explains the fields.
 type Status struct {
 	Unvouched, Awaiting, DoubtsAddress, Displaced, AmongCopies bool
+	Stranger                                                   bool
 	FormerAddrs                                                []string
 }
 
@@ -38,6 +39,7 @@ func (m *Machine) Status() Status {
 	return Status{
 		Unvouched: stranded, Awaiting: len(m.unheard()) > 0 || awaitsChange || m.outgrownByNodesWord(), DoubtsAddress: stranded && m.doubtsAddress(),
 		Displaced: m.displaced(), FormerAddrs: m.formerAddrs(), AmongCopies: m.amongCopies(),
+		Stranger: !m.phase.InRaft() && m.stranger(m.membership),
 	}
 }
 

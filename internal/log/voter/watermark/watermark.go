@@ -28,7 +28,7 @@ import (
 )
 
 // Life is how long a watermark lasts unless it is moved or renewed.
-const Life = lapse.Time
+const Life = 15 * time.Second
 
 // Digest stands for all that a disk has promised. The zero Digest matches no disk.
 type Digest [sha256.Size]byte
