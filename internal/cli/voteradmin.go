@@ -98,7 +98,7 @@ func newVoterOverrideCommand() *cobra.Command {
 		Long: "After a reboot, a voter cannot tell whether its disk is an old copy, so it waits for enough others to vouch for it:\n" +
 			"both of the others among three voters, and at least three of the other four among five.\n" +
 			"This command lets any majority go on instead. It can lose writes if one of their disks was restored from a copy,\n" +
-			"or if a process that one of them has replaced still runs or is paused. It first waits until no stopped voter can resume.",
+			"or if a process that one of them has replaced still runs. It first waits until no stopped or paused one can go on.",
 		Example: "  pemba voter override --config cluster.yaml",
 		Args:    cobra.NoArgs,
 	}, func(ctx context.Context, admin voter.Admin, _ []voter.Member, _ []string) (string, error) {
