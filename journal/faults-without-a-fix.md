@@ -60,6 +60,29 @@ These were checked by an independent tester (a model), who wrote none of the fix
 | [Forgotten names of imports](bugs/refilled-node-forgets-names.md) | By reading, it holds once no audit trail or backup has the import either. The known issue lacked two cases: an upgrade that has not ended, and the removal of the only node with the name |
 | [A node whose disk is as old as a lone voter's snapshot](bugs/empty-node-follows-old-lone-voter.md) | **Holds only if the node's file has listed the removed voters all along.** If they were taken out and put back, the node could tell. That part has since been fixed |
 
+## The remainders of watermarks
+
+A developer (a model) who had not written [the two arguments](watermark.md#the-two-losses-that-it-left) checked them, and showed both losses on real processes. It then wrote the fix, so the arguments for what is left have had no second reader.
+
+| Remainder | Verdict |
+|---|---|
+| A voter that is put back with its memory | **Did not hold.** The other voters can tell by its clock, and [it now waits](lapses.md). What is left is [a snapshot that is seconds old](lapses.md#a-snapshot-that-is-seconds-old), and most voters at once |
+| An override beside a replaced voter that is paused or frozen | **Did not hold.** Both histories can be refused, as they already were for a stopped voter, and now are |
+| An override beside a replaced voter that runs | [Holds](lapses.md#a-replaced-voter-that-runs) if it runs as one of a majority. If it runs alone and meets another only later, to let it go on is a choice: the refusal would have every long outage of a majority wait for all the voters |
+
+## Refusals that version 6 did not make
+
+Each of these made a promise about availability weaker. None stands in for a fix: version 6 went on in both histories, and was wrong in one. The same developer wrote these arguments, and ran nothing for them.
+
+| Refusal | The two histories | What could still be won |
+|---|---|---|
+| [Keyed writes, once some keys are with no voter](bugs/partial-keys-pass-for-complete.md) | A grant arrives with an unknown key. It is new, or it is the retry of one whose key was lost, and which has been revoked since. A key carries no time | The Go client and the package for Node.js make their own keys, so they could say at which revision a key was made. One from after the gap cannot be a lost one. That was not built. It needs a new field in the clients, the nodes and the log, and spares one command in a recovery that already needs an operator |
+| [A node whose file names a removed voter, after a cold start](bugs/empty-node-follows-old-lone-voter.md) | The log shrank, and nobody corrected the file. Or it shrank and grew again under the same names, and old snapshots have started. The node is empty, or its list has changed, so it has no memory of which | Nothing. A node that can tell already goes on |
+| [A voter whose file lacks some members, after a cold start](bugs/grown-old-disk.md#one-current-config-file-is-enough) | The file is out of date, and the disk is right. Or the file is right, the log has shrunk, and the disks of the removed voters are old copies | Nothing. Only the listed voter that is missing knows which |
+| [Expiry on a lone voter whose time service has not set the clock](bugs/lone-voter-clock-ahead.md) | The hardware kept the right time, or it is an hour ahead. No length of waiting tells which, and version 6 let a banned user in after its minute | Nothing. Calls that do not depend on expiry go on at once, where version 6 refused all for that minute |
+
+The manual also lists more wrong clocks that a lone voter believes: a wrong time service, and a pause that nothing shows. Version 6 believed both, and did not say so. Voters that are paused together [now use their hardware clocks](bugs/voters-paused-together-keep-expired-grants.md).
+
 ## Known issues that still have an untried fix
 
 A reader (a model) went through the harmful known issues, but for the two about watermarks, and ran nothing. The others have a checked argument above. These have none, or one that does not cover them.
@@ -81,7 +104,7 @@ A reader (a model) matched each known issue with its test, and added eight. Thes
 
 | Known issue | Why |
 |---|---|
-| An erased id in an entry that was never committed; a lone voter's clock in a pause that nothing shows; the times in a backup or an inherited trail | Feasible, and not written |
+| A lone voter's clock in a pause that nothing shows; the times in a backup or an inherited trail | Feasible, and not written |
 | A key that may check can pile ids on one node; an unpinned client takes the first cluster; a hardware clock that fails costs a trip | They are the design, and ordinary tests rest on it |
 | A balancer's connection that exports have filled | Feasible, and not written. The simulated balancer has crashed the race detector before |
 | A write of over 3.5 s as the lead moves (seed 1401828) | It fails only in some runs |

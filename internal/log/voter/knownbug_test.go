@@ -24,6 +24,17 @@ func TestBareMajorityResumesAfterARestart(t *testing.T) {
 	})
 }
 
+func TestABareMajorityGoesOnAfterALongPause(t *testing.T) {
+	knownbug.Expect(t, "restart-in-a-bare-majority", "never happened: us-east serves", func(t *testing.T) {
+		withWatermarks(t, 3, func(g *group) {
+			g.crash(g.hosts[2])
+			wake(g.hosts[0])
+			time.Sleep(time.Second)
+			g.awaitServing(g.hosts[0])
+		})
+	})
+}
+
 func TestALoneVoterRestartsWithoutItsDeadLearner(t *testing.T) {
 	knownbug.Expect(t, "lone-voter-waits-for-learner", "never happened: us-east serves", func(t *testing.T) {
 		withGroup(t, 1, func(g *group) {
@@ -51,7 +62,7 @@ func TestAWholeMembershipThatIsPutBackAcknowledgesNothing(t *testing.T) {
 	})
 }
 
-// The machine's clocks are put back too, so the voter's watermark is still good.
+// The machine has lost too little time to show, so the voter's watermark is still good.
 func TestAVoterThatIsPutBackWithItsMemoryAndRestartedAtOnceAcknowledgesNothing(t *testing.T) {
 	knownbug.Expect(t, "reused-revisions", "acknowledged a write", func(t *testing.T) {
 		withWatermarks(t, 3, func(g *group) {
