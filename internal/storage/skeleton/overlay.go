@@ -118,7 +118,8 @@ func (all overlays) apply(v Vertex, d Direction) {
 // mostAppliedEdits can be put together for each check. More links go into the record at once.
 const mostAppliedEdits = MaxSubjectCost / EditCost
 
-// applyForReader cannot fail, since the reader may hold a view of a graph that has been given up.
+// applyForReader gives a vertex its links, even in a graph that has been given up. If there is no
+// room for them, it makes the reader's view no longer exact.
 func (o *overlay) applyForReader(v Vertex, d Direction) {
 	f, g, run := o.follower, o.follower.graph, o.links.of(v, d)
 	isCrowded := int(f.keeper.sizeBytes.Load())+run.len()*editBytes > f.keeper.config.MaxBytes
@@ -127,10 +128,29 @@ func (o *overlay) applyForReader(v Vertex, d Direction) {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if o.isListed && o.lacks(v, d) {
+	if o.isListed && o.lacks(v, d) && o.makeRoom(run.len()*editBytes+run.recordBytes(g.width)) {
 		g.insertEdits(v, d, run, o.revision)
 		o.noteApplied(v, d)
+		if f.ctx.Err() == nil {
+			f.reserve(g.Bytes)
+		}
 	}
+}
+
+// makeRoom is the writer's. It does beforehand what checkSize would do after some edits, and reports
+// whether they may then be made. If not, no view has the overlay's part any longer.
+func (o *overlay) makeRoom(sizeBytes int) bool {
+	f, g := o.follower, o.follower.graph
+	fits := func() bool { return g.Bytes+sizeBytes <= withSlack(f.keeper.config.MaxBytes) }
+	if !fits() && f.keepsSubjects && f.ctx.Err() == nil {
+		f.shedSubjects(errCrowded)
+	}
+	if o.isListed && !fits() {
+		g.raiseOldest(o.part, ever)
+		f.end(errCrowded)
+		return false
+	}
+	return o.isListed
 }
 
 // writeRecord puts a vertex's links in its record, and so gives up the snapshots before the import.

@@ -188,6 +188,41 @@ func TestAGraphThatHasBeenGivenUpStillAppliesItsOverlays(t *testing.T) {
 	}
 }
 
+// While an earlier read is under way a reader can only make edits, which take ten times the room.
+func TestAReaderAppliesNoMoreOfAnOverlayThanThereIsRoomFor(t *testing.T) {
+	const maxBytes, count = 4 << 20, 400
+	forms := map[string]struct{ row, query string }{
+		"subjects": {"group:t%d#member@user:%d", "group:t0#member@user:%d"},
+		"groups":   {"group:t%d#member@group:u%d#member", "group:t%d#member@user:bob"},
+	}
+	for name, form := range forms {
+		t.Run(name, func(t *testing.T) {
+			inOffice(t, maxBytes, func(w *world) {
+				settle()
+				var rows []string
+				for i := range count * count * 3 / 4 {
+					rows = append(rows, fmt.Sprintf(form.row, i/count, i%count))
+				}
+				first, second := w.announce(teams(3)), w.announce(testcluster.Touch(rows...))
+				w.busy.Store(true)
+				defer w.busy.Store(false)
+				w.commitStaged(first, asLarge)
+				imported := w.commitStaged(second, asLarge)
+				view := w.View(imported.Snapshot)
+				if w.Overlays() < 3 {
+					t.Fatalf("there are only %d overlays", w.Overlays())
+				}
+				for i := range count {
+					w.compare(imported, query(fmt.Sprintf(form.query, i)))
+				}
+				if view.Graph.Bytes > maxBytes+maxBytes/4 {
+					t.Errorf("readers have taken the graph to %d bytes", view.Graph.Bytes)
+				}
+			})
+		})
+	}
+}
+
 func TestAnOverlayOutlastsTheFailureOfAnEarlierRead(t *testing.T) {
 	inOffice(t, roomy, func(w *world) {
 		settle()
