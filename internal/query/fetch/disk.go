@@ -192,6 +192,7 @@ type diskReader struct {
 }
 
 func (d *diskReader) addToBatch(view *resident.View, name *list.Name) bool {
+	defer fault.Contain(new(error)) // Then read meets the same bug, and fails the request.
 	isOwnList := name.Widening == 0 && name.Side != list.Probe && view.Owns(name.ID)
 	return isOwnList && view.Layers.AddToBatch(&d.lists.Batch, name.Ref(), view.Revision)
 }
@@ -210,8 +211,9 @@ func (d *diskReader) deliver() {
 	}
 }
 
-// read returns a list at the view's revision.
-func (d *diskReader) read(view *resident.View, name *list.Name) (resident.Reading, error) {
+// read returns a list at the view's revision. A panic fails only this read.
+func (d *diskReader) read(view *resident.View, name *list.Name) (_ resident.Reading, err error) {
+	defer fault.Contain(&err)
 	if name.Widening > 0 {
 		return d.build(view, name)
 	}

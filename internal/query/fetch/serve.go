@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/platform/mesh"
@@ -249,12 +250,18 @@ func (f *Fetcher) answerWith(a *asking, r *subproblem.Result, p *plan.Plan) resp
 }
 
 func (out *responder) giveList(a *asking, name *list.Name, view *resident.View) bool {
-	out.scratch.Reset()
-	r, ok := view.Find(name, &out.scratch)
+	r, ok := out.find(name, view)
 	if ok {
 		out.add(a.answer(r))
 	}
 	return ok
+}
+
+// find looks in memory. A panic only leaves the request to the disk, which refuses it.
+func (out *responder) find(name *list.Name, view *resident.View) (resident.Reading, bool) {
+	defer fault.Contain(new(error))
+	out.scratch.Reset()
+	return view.Find(name, &out.scratch)
 }
 
 // resolve names the list that a request asks for, under the plan of the request's schema.
