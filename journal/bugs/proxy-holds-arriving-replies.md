@@ -1,6 +1,6 @@
 # Large replies on a slow link take a proxy past its memory
 
-State: open.
+State: fixed for each connection. A proxy still does not charge for the replies that are arriving.
 
 Found by an independent tester (a model), working on the system at its limits.
 
@@ -8,6 +8,15 @@ Found by an independent tester (a model), working on the system at its limits.
 
 **Cause.** A reply is received whole before it is charged, and HTTP/2 interleaves the replies.
 
-**What is left to try.** Charge by a message's length prefix, before its body is read. Nothing has been tried.
+**Fix.** A port sends at most four messages of over 64 KiB at a time on one connection. The others wait at the node, which has charged for them. A message that waits for its own stream's window does not count, and nor do the answers on a stream of checks. A call that waits for its turn is not taken for idle while the others go on.
 
-**Test.** It has no expected failure. One would need a node and a proxy in separate processes, with about 2 GB of replies in flight.
+| Other ways | Verdict, by reading |
+|---|---|
+| Charge by a message's length prefix | grpc-go has no hook between the prefix and the body. The proxy would have to parse HTTP/2 beneath it, in both directions, and could then only refuse |
+| Charge a window for each call that may have large replies | It would refuse the 65th small Expand, and would not bound large ones |
+
+**What remains.** A proxy can hold a few unfinished replies for each node and key. With dozens of nodes that all send it large replies over a slow link, or behind a balancer that ends HTTP/2 and buffers them, that can still be hundreds of megabytes. Nodes of version 7 interleave as before.
+
+**Cost.** A large reply can wait behind four others on its connection. Speed was not measured.
+
+**Tests.** `TestAClientOnASlowLinkHoldsPartsOfOnlyAFewLargeReplies`: without the fix the client holds 2.6 to 3.2 MB of the 5.2 MB, where the bound is 0.5. `TestLargeRepliesThatAreUnreadOrCancelledHoldUpNoOther` holds the other side.

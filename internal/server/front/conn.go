@@ -112,6 +112,7 @@ type conn struct {
 	lastReset uint32
 	// replies holds the calls in the replying stage, oldest first.
 	replies list.List
+	large   largeMessages
 	// keyed is set once a call has had a key, whose budget then pays for held.
 	keyed     bool
 	bandwidth bandwidthProbe

@@ -67,6 +67,9 @@ func (call *Call) look() {
 	if call.closed || c.failed || !awaitsClient {
 		return
 	}
+	if s != nil && s.waitsForOthers() {
+		call.stalled = 0
+	}
 	deadline, ok := call.Deadline()
 	late, idle := ok && time.Until(deadline) <= 0, call.stalled >= budget.Patience
 	switch handling := s != nil && !s.finished; {

@@ -39,6 +39,7 @@ type stream struct {
 	// These are guarded by the connection's lock.
 	header, trailer metadata.MD
 	headerSent      bool
+	large           largeMessage
 	// answered says that the stream is counted in its visit's watches.
 	answered bool
 	// reading is set while the handler waits for more of the request.
@@ -276,7 +277,7 @@ func (s *stream) send(data []byte, wake bool) error {
 	ended := func() bool { return s.finished || errors.Is(s.failure, ErrIdle) }
 	if !ended() {
 		s.sendHeader()
-		s.call.unsent = data
+		s.beginMessage(data)
 	}
 	if ended() || !s.sendRest(ended) {
 		return cmp.Or(s.failure, status.FromContextError(cmp.Or(s.ctx.Err(), context.Canceled)).Err())
@@ -291,13 +292,14 @@ func (s *stream) send(data []byte, wake bool) error {
 // sendRest reports whether it sent all that is unsent before the client went or giveUp said so.
 func (s *stream) sendRest(giveUp func() bool) bool {
 	call, c := s.call, s.call.conn
+	defer s.setFlowing(false)
 	for !giveUp() {
 		switch {
 		case len(call.unsent) == 0:
 			return true
 		case call.closed || c.failed:
 			return false
-		case !call.sendData() && !c.flush():
+		case !s.sendInTurn() && !c.flush():
 			c.changed.Wait()
 		}
 	}
