@@ -16,6 +16,9 @@ func (c *checking) Allows(links int) bool {
 	return c.budget >= 0
 }
 
+// Affords implements Budget. The links that a check may follow bound its memory.
+func (*checking) Affords(int) bool { return true }
+
 // readNarrowed returns those of a long record's links that may put the subject in a union, until another check is narrowed.
 // If those are not few, it leaves the check undecided.
 func (e *Evaluator) readNarrowed(c *checking, o *opened, u *union) skeleton.Links {

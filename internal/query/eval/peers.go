@@ -31,7 +31,8 @@ func (ps *peers) index(i int) int {
 	return i
 }
 
-// peersOf reports false if the object's list is wanted. Unless the target is nil, it may leave out peers on which that cannot hold.
+// peersOf reports false if the object's list is wanted, or the pass has ended. Unless the target is
+// nil, it may leave out peers on which that cannot hold.
 func (p *Pass) peersOf(o *object, kind *plan.Kind, target *plan.Relation) (ps peers, ok bool) {
 	if !p.reader.Holds(kind) {
 		ps.run, ok = p.resourceRun(o, kind)
@@ -46,7 +47,8 @@ func (p *Pass) peersOf(o *object, kind *plan.Kind, target *plan.Relation) (ps pe
 	if !p.narrows(target) {
 		target = nil
 	}
-	return peers{links: p.reader.LongRun(o.vertex, kind, target)}, true
+	ps.links = p.reader.LongRun(o.vertex, kind, target)
+	return ps, p.ended == nil
 }
 
 // hasFewLinks reports whether an object has so few in the skeleton that they have all been read.

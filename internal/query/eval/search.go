@@ -14,6 +14,9 @@ const LinksPerStep = 4
 // search is forgotten, so each of its ways may cost as much again, whereas a walk visits a set once.
 const maxUndecidedSteps = 1 << 12
 
+// quickStepBytes is the memory that a quick pass may take at once, for each of its steps.
+const quickStepBytes = 1 << 10
+
 // searching is how a pass hands the skeleton the sets that are unions, such as groups and most folders. They
 // are most of what a check visits, and need no gate and no memory of the path.
 type searching struct {
@@ -33,6 +36,15 @@ type searching struct {
 func (s *spending) Allows(links int) bool {
 	s.steps += links / LinksPerStep
 	return !s.exhausted()
+}
+
+// Affords implements search.Budget. A pass that has no pauses is not charged, so it takes only as
+// much as suits its steps.
+func (s *spending) Affords(sizeBytes int) bool {
+	if s.ended == nil && s.effort.Pause == nil && sizeBytes/quickStepBytes > s.effort.Steps {
+		s.ended = ErrTooLong
+	}
+	return s.pause() == nil
 }
 
 func (p *Pass) searches(r *plan.Relation) bool {

@@ -79,6 +79,8 @@ type Bidirectional struct {
 	scratch skeleton.Scratch
 	// Conditions is nil unless it is in a batch.
 	Conditions Conditions
+	// payer is the reader that it searches for, unless it is in a batch.
+	payer *Reader
 
 	labelEpoch uint64
 	labelled   bool
@@ -227,7 +229,7 @@ func (bi *Bidirectional) mayLieBelowARoot(g *skeleton.Graph, l skeleton.Label) b
 }
 
 func (bi *Bidirectional) markEnds(g *skeleton.Graph) {
-	bi.marks.reset()
+	bi.marks.reset(bi.payer)
 	for _, s := range bi.roots {
 		bi.descendTo(&bi.below, s)
 	}
@@ -412,7 +414,7 @@ func (c *chosenGroup) onlyMove(v *skeleton.View, d skeleton.Direction) *skeleton
 }
 
 func (bi *Bidirectional) eachNested(v *skeleton.View, from *chosenGroup, d skeleton.Direction, each func(Membership)) {
-	eachNested(v, from.Set, d, bi.scratch.Read(from.words, from.at, v.Revision), bi.Conditions, each)
+	eachNested(v, from.Set, d, bi.payer.read(&bi.scratch, v, from.words, from.at), bi.Conditions, each)
 	bi.scratch.Reset()
 }
 

@@ -110,7 +110,7 @@ func (r *Reader) goOn(c *climb, links int) bool {
 }
 
 func (r *Reader) beginClimb(c *climb) {
-	c.marks.reset()
+	c.marks.reset(r)
 	c.begun, c.sets, c.vertices, c.unnumbered, c.left = true, c.sets[:0], c.vertices[:0], c.unnumbered[:0], 0
 	seeds, count := r.Layout.GroupSeeds, r.groupCount
 	if c.scope != groupScope {

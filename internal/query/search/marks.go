@@ -12,6 +12,8 @@ type marks struct {
 	// cells is probed linearly, and at most half full. A cell is a set above a flag, the side and a vertex.
 	cells []uint64
 	count int
+	// payer is asked before the table grows. It may be nil.
+	payer *Reader
 }
 
 const (
@@ -33,14 +35,14 @@ const (
 )
 
 // reset removes all marks. It must precede their first use.
-func (m *marks) reset() {
+func (m *marks) reset(payer *Reader) {
 	if m.cells == nil || cap(m.cells) > keptMarks {
 		m.cells = make([]uint64, firstMarks)
 	} else if m.count > 0 {
 		m.cells = m.cells[:firstMarks] // A short search then touches few cache lines.
 		clear(m.cells)
 	}
-	m.count = 0
+	m.count, m.payer = 0, payer
 }
 
 func markOf(s skeleton.Userset) uint64 {
@@ -62,7 +64,8 @@ func (m *marks) size() int { return len(m.cells) }
 // has reports whether a set has a mark from either side.
 func (m *marks) has(s skeleton.Userset) bool { return *m.cell(markOf(s)) != 0 }
 
-// mark marks a set from one side, unless it has a mark.
+// mark marks a set from one side, unless it has a mark. Once the search has been refused a larger
+// table, every new set seems to have one.
 func (m *marks) mark(s skeleton.Userset, side skeleton.Direction) markResult {
 	c, sided := m.cell(markOf(s)), markOf(s)|uint64(side)<<markSideBit
 	switch *c {
@@ -74,16 +77,22 @@ func (m *marks) mark(s skeleton.Userset, side skeleton.Direction) markResult {
 	}
 	*c = sided
 	m.count++
-	if 2*m.count > len(m.cells) {
-		m.grow()
+	if 2*m.count > len(m.cells) && !m.grow() {
+		*c, m.count = 0, m.count-1
+		return markedAlready
 	}
 	return unmarked
 }
 
-// grow keeps the marks beyond the end of the larger table meanwhile.
-func (m *marks) grow() {
+// grow keeps the marks beyond the end of the larger table meanwhile. It pays for the table, and for
+// a place in a queue for each mark that will fit. It reports false if that is refused.
+func (m *marks) grow() bool {
 	size := 4 * len(m.cells)
-	if room := size + m.count + 1; cap(m.cells) < room {
+	room := size + m.count + 1
+	if !m.payer.affords(room*markBytes + (size/2-m.count)*2*stateBytes) {
+		return false
+	}
+	if cap(m.cells) < room {
 		m.cells = append(make([]uint64, 0, room), m.cells...)
 	}
 	moved := m.cells[size:size]
@@ -95,4 +104,5 @@ func (m *marks) grow() {
 	for _, c := range moved {
 		*m.cell(c &^ (1 << markSideBit)) = c
 	}
+	return true
 }

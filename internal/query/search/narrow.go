@@ -158,6 +158,9 @@ func (r *Reader) readRun(into *skeleton.Scratch, record loaded, l skeleton.Lane,
 		}
 	}
 	r.spend(links / skeleton.CopiedPerLink)
+	if edits := links - run.Len(); !r.affords(skeleton.GatheredBytes(edits) + run.ReadBytes(edits)) {
+		return g.NoLinks()
+	}
 	edits := into.RunEdits(g, chain, r.Revision, l)
 	defer clear(edits)
 	return into.Merge(into.Decode(run), edits)

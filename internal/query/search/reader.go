@@ -28,6 +28,9 @@ const (
 type Budget interface {
 	// Allows is told of some links that are to be followed. It may block.
 	Allows(links int) bool
+	// Affords is asked before much memory is taken at once. The reader's SizeBytes includes that
+	// meanwhile. It may block.
+	Affords(sizeBytes int) bool
 }
 
 // Reader reads one view, for one subject. It is reused, by one goroutine at a time.
@@ -65,8 +68,10 @@ type Reader struct {
 	seeds  []Membership
 	seeded bool
 	narrowing
-	work   int
-	loaded loadedSets
+	work int
+	// comingBytes is what the budget is being asked for.
+	comingBytes int
+	loaded      loadedSets
 	// chosen holds what NarrowList has returned.
 	chosen []int
 	// walked holds what Few and LongRun have returned, and searched the links of one vertex.
@@ -106,27 +111,12 @@ func (r *Reader) Reset(v skeleton.View, budget Budget) {
 	r.budget, r.subjectType, r.subject, r.work, r.refused = budget, nil, skeleton.Subject{}, 0, false
 	r.walked.Reset()
 	r.forgetClimbs()
-	r.marks.reset()
+	r.marks.reset(r)
 	r.chosen, r.led = r.chosen[:0], nil
 	r.queue, r.deferred, r.roots, r.seeds = r.queue[:0], r.deferred[:0], r.roots[:0], r.seeds[:0]
 	if max(cap(r.queue), cap(r.deferred), cap(r.roots), cap(r.seeds), cap(r.chosen)) > skeleton.KeptScratch {
 		r.queue, r.deferred, r.roots, r.namedIDs, r.named, r.chosen, r.seeds = nil, nil, nil, nil, nil, nil, nil
 	}
-}
-
-// SizeBytes estimates the memory that the searches since Reset have filled, with the slack of slices that double.
-func (r *Reader) SizeBytes() int {
-	const markBytes, stateBytes, wayBytes = 8, 8, 80
-	cells, states := r.marks.size(), len(r.queue)+len(r.deferred)+len(r.roots)+2*len(r.seeds)
-	if m := &r.bidirectional; m.begun {
-		cells += m.marks.size() + m.marks.count
-		states += 2 * (len(m.below) + len(m.beside) + len(m.roots) + len(m.sown) + len(m.climbed) + len(m.seeds))
-	}
-	climbBytes := r.groups.sizeBytes()
-	for i := range r.scopeCount {
-		climbBytes += r.scopes[i].sizeBytes()
-	}
-	return climbBytes + cells*markBytes + 2*(states*stateBytes+len(r.ways)*wayBytes+r.walked.SizeBytes())
 }
 
 // Release lets go of the view, and ends the life of the links that the reader has returned.

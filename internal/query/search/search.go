@@ -32,7 +32,7 @@ func (r *Reader) Search() (bool, []Way) {
 			break
 		}
 		settled := r.meet(try < triesWithLabels)
-		r.marks.reset()
+		r.marks.reset(r)
 		if settled {
 			break
 		}
@@ -47,7 +47,7 @@ func (r *Reader) Search() (bool, []Way) {
 	}
 	// The sets that a fruitless search has marked need not be searched again.
 	if r.found || len(r.ways) > 0 {
-		r.marks.reset()
+		r.marks.reset(r)
 	}
 	return r.found, r.ways
 }
@@ -57,6 +57,7 @@ func (r *Reader) meet(mayUseLabels bool) bool {
 	m := &r.bidirectional
 	r.seed()
 	m.Begin(&r.View, r.deferred, r.seeds, mayUseLabels)
+	m.payer = r
 	defer m.Release()
 	r.Counts.Bidirectional++
 	if !m.labelled {
@@ -228,7 +229,7 @@ func (r *Reader) descendFrom(from skeleton.SetIndex, record loaded, weight int) 
 		r.queue = r.expandPlain(r.queue, set, record.at.ShortEdges(record.words, new([8]byte)))
 		return
 	case weight <= firstEffort || (set.Nested && !r.groups.complete):
-		r.follow(set, r.searched.Read(record.words, record.at, r.Revision))
+		r.follow(set, r.read(&r.searched, &r.View, record.words, record.at))
 	default:
 		for _, m := range set.Moves[skeleton.Down] {
 			r.follow(set, r.readRun(&r.searched, record, m.Lane, m.To))
@@ -256,7 +257,7 @@ func (r *Reader) expand(states []skeleton.Userset, from *skeleton.Set, links ske
 			if s := &r.Layout.Sets[to]; link.Caveat == "" {
 				states = r.reach(states, skeleton.Userset{Vertex: v, Set: to})
 			} else if s.Everyone == r.subjectType || (s.Relation != nil && !r.rulesOut(skeleton.Userset{Vertex: v, Set: to})) {
-				r.ways = append(r.ways, Way{Payload: link.Payload, Relation: s.Relation, Vertex: v})
+				r.addWay(Way{Payload: link.Payload, Relation: s.Relation, Vertex: v})
 			}
 		}
 	}

@@ -73,7 +73,8 @@ func TestLongRunsOfAListMatchTheReferenceInABatch(t *testing.T) {
 
 type unlimited struct{}
 
-func (unlimited) Allows(int) bool { return true }
+func (unlimited) Allows(int) bool  { return true }
+func (unlimited) Affords(int) bool { return true }
 
 func TestNarrowingKeepsAGroupThatIsNumberedAfterTheClimb(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

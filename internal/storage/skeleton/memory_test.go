@@ -1,6 +1,7 @@
 package skeleton_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"runtime"
@@ -8,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/reference"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/query/eval"
@@ -59,31 +59,47 @@ func TestABatchLeavesACheckWithLargeContextsToAPass(t *testing.T) {
 	})
 }
 
-// A node charges a pass at its pauses, for what the pass then says that it takes.
+// A node charges a pass at its pauses, for what the pass then says that it takes, and may refuse.
 func TestASearchOfWideGroupsIsChargedBeforeItTakesMuchMemory(t *testing.T) {
-	knownbug.Expect(t, "searches-of-wide-groups-pass-limit", "between two charges", func(t *testing.T) {
-		const groups, mostStepBytes = 40_000, 256 << 10
-		inOffice(t, roomy, func(w *world) {
-			rows := []string{"doc:wide#parent@folder:wide", "folder:wide#viewer@group:top#member", "group:desk#member@user:eve"}
-			rows = append(rows, "group:below0#member@group:between#member", "group:between#member@group:above0#member")
-			for i := range groups {
-				rows = append(rows, fmt.Sprintf("group:top#member@group:below%d#member", i), fmt.Sprintf("group:above%d#member@group:desk#member", i))
-			}
-			w.write(testcluster.Touch(rows...))
-			time.Sleep(10 * time.Second)
-			chargedBytes, stepBytes := 0, 0
-			charge := func() error {
-				stepBytes, chargedBytes = max(stepBytes, w.pass.SizeBytes()-chargedBytes), w.pass.SizeBytes()
-				return nil
-			}
-			graph := graphOf(source{w.head, &w.gets}, w.View(w.head.Snapshot))
-			outcome := w.pass.Run(w.resolve(w.head, query("doc:wide#view@user:eve")), graph, new(eval.Fetched), eval.Effort{Steps: math.MaxInt32, Pause: charge})
-			if answer := answerOf(outcome); answer != "yes" {
-				t.Fatalf("it answered %s", answer)
-			}
-			if _ = charge(); stepBytes > mostStepBytes {
-				t.Errorf("the pass grew by %d bytes between two charges", stepBytes)
-			}
+	const groups, slackBytes = 40_000, 256 << 10
+	// A slice that grows by quarters leaves behind four times its size, for the collector.
+	const allocatedPerHeld = 5
+	for name, terms := range map[string]string{"plain": "", "expiring": "[expiration:2040-01-01T00:00:00Z]"} {
+		t.Run(name, func(t *testing.T) {
+			inOffice(t, roomy, func(w *world) {
+				rows := []string{"doc:wide#parent@folder:wide", "folder:wide#viewer@group:top#member", "group:desk#member@user:eve"}
+				rows = append(rows, "group:below0#member@group:between#member", "group:between#member@group:above0#member")
+				for i := range groups {
+					rows = append(rows, fmt.Sprintf("group:top#member@group:below%d#member%s", i, terms), fmt.Sprintf("group:above%d#member@group:desk#member%s", i, terms))
+				}
+				w.write(testcluster.Touch(rows...))
+				time.Sleep(10 * time.Second)
+				graph, q := graphOf(source{w.head, &w.gets}, w.View(w.head.Snapshot)), w.resolve(w.head, query("doc:wide#view@user:eve"))
+				errNoRoom := errors.New("no room")
+				for roomBytes := 32 << 10; ; roomBytes *= 2 {
+					pass, chargedBytes, outcome := new(eval.Pass), 0, eval.Outcome{}
+					charge := func() error {
+						if pass.SizeBytes() > roomBytes {
+							return errNoRoom
+						}
+						chargedBytes = max(chargedBytes, pass.SizeBytes())
+						return nil
+					}
+					allocated := allocatedBy(func() {
+						outcome = pass.Run(q, graph, new(eval.Fetched), eval.Effort{Steps: math.MaxInt32, Pause: charge})
+					})
+					pass.Release()
+					if allocated > allocatedPerHeld*chargedBytes+slackBytes {
+						t.Errorf("with room for %d bytes, the pass allocated %d and was charged for %d", roomBytes, allocated, chargedBytes)
+					}
+					if !errors.Is(outcome.Err, errNoRoom) {
+						if answer := answerOf(outcome); answer != "yes" || roomBytes < slackBytes {
+							t.Errorf("with room for %d bytes, it answered %s", roomBytes, answer)
+						}
+						return
+					}
+				}
+			})
 		})
-	})
+	}
 }

@@ -59,6 +59,9 @@ func (s *Scratch) readUnguarded(words *SlabTable, at Entry, revision tuple.Revis
 	return s.Merge(Links{Plain: s.Stored(words, record).plain}, edits).Plain
 }
 
+// GatheredBytes returns the memory that a scratch takes to gather so many edits.
+func GatheredBytes(edits int) int { return 2 * edits * int(unsafe.Sizeof(Edit{})) }
+
 // GatherEdits returns the entry beneath a vertex's edits, and those of them that count at a revision.
 func (s *Scratch) GatherEdits(words *SlabTable, at Entry, revision tuple.Revision) (Entry, []Edit) {
 	s.edits = s.edits[:0]

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -67,6 +68,16 @@ func (r Stored) seek(e Edge) (i int, link []uint32) {
 		link = link[storedWords(link):]
 	}
 	return i, link
+}
+
+// ReadBytes estimates the memory that a scratch takes to decode the links, and to merge so many
+// edits with them. Plain links that have no edits are read where they lie.
+func (r Stored) ReadBytes(edits int) int {
+	decodedBytes := (r.end - r.first) * int(unsafe.Sizeof(Link{}))
+	if edits == 0 {
+		return decodedBytes
+	}
+	return 2*decodedBytes + len(r.plain.packed()) + edits*int(unsafe.Sizeof(Link{}))
 }
 
 // Decode returns all the links.
