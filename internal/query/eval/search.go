@@ -15,6 +15,7 @@ const LinksPerStep = 4
 const maxUndecidedSteps = 1 << 12
 
 // quickStepBytes is the memory that a quick pass may take at once, for each of its steps.
+// It may always take that of stepsPerPause.
 const quickStepBytes = 1 << 10
 
 // searching is how a pass hands the skeleton the sets that are unions, such as groups and most folders. They
@@ -41,7 +42,7 @@ func (s *spending) Allows(links int) bool {
 // Affords implements search.Budget. A pass that has no pauses is not charged, so it takes only as
 // much as suits its steps.
 func (s *spending) Affords(sizeBytes int) bool {
-	if s.ended == nil && s.effort.Pause == nil && sizeBytes/quickStepBytes > s.effort.Steps {
+	if s.ended == nil && s.effort.Pause == nil && sizeBytes/quickStepBytes > max(s.effort.Steps, stepsPerPause) {
 		s.ended = ErrTooLong
 	}
 	return s.pause() == nil
