@@ -11,7 +11,7 @@ A label is the least hash that has spread to a group, and names its hierarchy's 
 
 The hash has no salt, so a hierarchy that has not changed keeps its home. Checks are referred by the old labels until the new have settled and been introduced.
 
-A node begins a generation only if some label has changed since the last. It waits 30 minutes, or 50 times what the last took. It waits only 15 s, or three times that, if its labels have grown by half or its halo does not fit. A hierarchy that really is too large would repeat that for ever, so the short pause doubles while the halo stays cut.
+A node begins a generation only if some label, or [some link](bugs/parted-groups-keep-one-home.md), has changed since the last. It waits 30 minutes, or 50 times what the last took. It waits only 15 s, or three times that, if its labels have grown by half or its halo does not fit. A hierarchy that really is too large would repeat that for ever, so the short pause doubles while the halo stays cut.
 
 **Cost.** A node holds two sets of labels meanwhile, at 32 bytes a group, and the halo makes room. Each round scans the node's own links between groups. The cost on a large cell was not measured.
 

@@ -146,6 +146,8 @@ type Counts struct {
 	// Read counts the lists that have come from their owners, and Restored those from the saved file.
 	Read, Restored           uint64
 	Saves, Sweeps, Subgraphs uint64
+	// EndedCuts counts the times that a sweep has made room in a halo that was cut.
+	EndedCuts uint64
 	// Extended counts the objects that Extend has added.
 	Extended uint64
 }

@@ -86,6 +86,7 @@ func (h *Halo) sweepIfDue(ctx context.Context, t *table, background *sync.WaitGr
 			h.counts.Sweeps++
 			if t.cut && !t.isFull() {
 				t.cut = false
+				h.counts.EndedCuts++
 				h.forgetRoots() // Some may have been left out.
 			}
 		})

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Labels that have changed are made afresh after usualRenewal. If they have grown by a part in grownShare, that
+	// If labels or links have changed, labels are made afresh after usualRenewal. If they have grown by a part in grownShare, that
 	// is after promptRenewal. So it is too if the halo does not fit, but the pause doubles for as long as that lasts.
 	usualRenewal, promptRenewal = 30 * time.Minute, 15 * time.Second
 	grownShare                  = 2
@@ -35,6 +35,30 @@ type labelling struct {
 	began, ended time.Time
 	endedLabels  int
 	hasChanged   bool
+	// relinked is set once any node of the cell has found that its links have changed. A deleted one
+	// changes no label, and the node that it concerns is the home, whose halo may not fit.
+	relinked bool
+}
+
+// noteLinks takes a digest of all the links that a round has followed.
+func (h *Homes) noteLinks(digest uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.rounds > 0 || h.referred != nil {
+		h.relinked = h.relinked || digest != h.linksDigest
+	}
+	h.linksDigest = digest
+}
+
+// shareRelinked takes another node's word on a generation, and returns this one's.
+func (h *Homes) shareRelinked(g generation, relinked bool) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if g != h.generation {
+		return false
+	}
+	h.relinked = h.relinked || relinked
+	return h.relinked
 }
 
 // begin drops the labels that are being made. The caller holds the lock.
@@ -82,7 +106,7 @@ func (h *Homes) renewIfDue(isCut bool) {
 	if !isCut {
 		h.vainRenewals = 0
 	}
-	if h.hasChanged && time.Since(h.ended) >= rest {
+	if (h.hasChanged || h.relinked) && time.Since(h.ended) >= rest {
 		h.vainRenewals = min(h.vainRenewals+1, mostVainRenewals)
 		h.begin(h.generation + 1)
 	}

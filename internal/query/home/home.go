@@ -73,6 +73,8 @@ type Homes struct {
 	referred map[ident.ID]label
 	// vainRenewals counts the generations that the node has begun since its halo last fitted.
 	vainRenewals int
+	// linksDigest is that of the last whole round.
+	linksDigest uint64
 }
 
 // stage is how far the labels of the tangled types have come.
@@ -134,6 +136,7 @@ func (h *Homes) Of(id ident.ID) (ident.Slot, bool) {
 // Run finds the tangled types and keeps their labels, until the context ends.
 func (h *Homes) Run(ctx context.Context) {
 	var weighed time.Time
+	var last halo.State
 	for rest := time.Second; ; {
 		select {
 		case <-time.After(rest):
@@ -147,7 +150,10 @@ func (h *Homes) Run(ctx context.Context) {
 		}
 		rest = time.Second
 		if tangled := h.addTangled(found); tangled != nil {
-			h.renewIfDue(h.config.Halo.State().Cut)
+			// A home that has too many guests drops them, so its halo is cut only now and then.
+			now := h.config.Halo.State()
+			h.renewIfDue(now.Cut || now.EndedCuts != last.EndedCuts)
+			last = now
 			began := time.Now()
 			rest = h.endRound(h.round(pace.HealIf(ctx, h.State().Labelling), tangled, h.stageNow() >= settled), time.Since(began))
 		}

@@ -49,6 +49,8 @@ type labelRequest struct {
 	Cell       cell
 	Offers     []byte
 	Generation generation
+	// Relinked is as in labelling, and so it is in the reply.
+	Relinked bool
 }
 
 type cell struct {
@@ -68,6 +70,7 @@ func (labelRequest) ExpectsBulk() {}
 type labelReply struct {
 	Labels     []byte
 	Generation generation
+	Relinked   bool
 }
 
 // offer returns an own object's label, once it has taken the offered one if that is less. The caller holds the lock.
@@ -88,6 +91,7 @@ func (h *Homes) round(ctx context.Context, tangled []string, settled bool) error
 	r := h.config.Replica
 	head, most := r.Head(), min(max(h.config.MemoryBytes/(exchangeShare*linkBytes), leastExchange), mostExchange)
 	var links []link
+	var digest uint64 // It is a sum, since links come in any order.
 	for _, name := range tangled {
 		flush := func() {
 			if h.exchange(ctx, tangled, links); settled {
@@ -99,6 +103,7 @@ func (h *Homes) round(ctx context.Context, tangled []string, settled bool) error
 		err := r.EachOwnEdge(ctx, replica.EdgeQuery{Revision: head.Revision, Kinds: kinds}, r.Routes().Served(), func(edges []list.Edge) error {
 			for i := range edges {
 				links = append(links, link{edges[i].Resource, edges[i].Subject})
+				digest += edges[i].Resource.Lo * (edges[i].Subject.Hi | 1)
 			}
 			if len(links) >= most {
 				flush()
@@ -110,6 +115,7 @@ func (h *Homes) round(ctx context.Context, tangled []string, settled bool) error
 		}
 		flush()
 	}
+	h.noteLinks(digest)
 	return nil
 }
 
@@ -121,6 +127,7 @@ func (h *Homes) exchange(ctx context.Context, tangled []string, links []link) {
 		Method: labelMethod, Local: h.serveLabels, Slot: func(l *link) ident.Slot { return l.to.Slot() },
 		Request: func(links []*link) labelRequest {
 			q := labelRequest{Tangled: tangled, Cell: h.ownCell(), Generation: h.generationNow(), Offers: make([]byte, 0, len(links)*offerBytes)}
+			q.Relinked = h.shareRelinked(q.Generation, false)
 			h.inSlices(len(links), func(i int) {
 				l := links[i]
 				q.Offers = le.AppendUint32(appendID(q.Offers, l.to), uint32(h.ownLabel(l.from)))
@@ -129,6 +136,7 @@ func (h *Homes) exchange(ctx context.Context, tangled []string, links []link) {
 		},
 		Take: func(links []*link, reply labelReply) {
 			h.meet(reply.Generation)
+			h.shareRelinked(reply.Generation, reply.Relinked)
 			h.inSlices(min(len(links), len(reply.Labels)/labelBytes), func(i int) {
 				if h.takes(reply.Generation) {
 					h.offer(links[i].from, label(le.Uint32(reply.Labels[i*labelBytes:])))
@@ -158,7 +166,9 @@ func (h *Homes) serveLabels(_ context.Context, q labelRequest) (reply labelReply
 		return reply, errNoHomes
 	}
 	if h.meet(q.Generation); q.Generation != 0 {
+		h.shareRelinked(q.Generation, q.Relinked)
 		reply.Generation = h.generationNow()
+		reply.Relinked = h.shareRelinked(reply.Generation, false)
 	}
 	h.inSlices(len(q.Offers)/offerBytes, func(i int) {
 		if b := q.Offers[i*offerBytes:]; h.takes(q.Generation) {

@@ -323,3 +323,38 @@ func TestDeletedGroupsLoseTheirLabels(t *testing.T) {
 		m.compareLattices(m.edit())
 	})
 }
+
+func TestHierarchiesThatAreJoinedAndPartedHaveTheirOwnHomesAgain(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	inTangle(t, func(m tangled) {
+		homes := func() (count int) {
+			var before []uint64
+			for _, p := range m.Nodes {
+				before = append(before, p.Node.Engine.Stats().Homes.Searched)
+			}
+			m.compareLattices(m.edit())
+			for i, p := range m.Nodes {
+				if p.Node.Engine.Stats().Homes.Searched > before[i] {
+					count++
+				}
+			}
+			return count
+		}
+		var joints []string
+		for lattice := range lattices {
+			joints = append(joints, fmt.Sprintf("team:all#member@%s#within", latticeGroup(lattice, 0, 0)))
+		}
+		apart := homes()
+		m.write(testcluster.Touch(joints...))
+		time.Sleep(3 * time.Minute)
+		joined := homes()
+		m.write(testcluster.Delete(joints...))
+		for range 24 { // Only checks show the home that its halo does not fit.
+			m.compareLattices(m.asker.Node.Replica.Head())
+			time.Sleep(5 * time.Second)
+		}
+		if parted := homes(); joined > apart/2 || parted < apart-1 {
+			m.Errorf("%d nodes were homes at first, %d once the hierarchies were joined, and %d once they were parted", apart, joined, parted)
+		}
+	})
+}
