@@ -14,6 +14,7 @@ We first suspected the latest changes to the governor. The meter is older than t
 
 **Cost.** A watched long pass reads the clock once more at each pause. A stream whose checks are costly indeed, but get under a second of a saturated node's time, now ends too, where only those checks failed.
 
-**What remains.** The meter reads the wall clock. So it still counts time in which the kernel withholds the core, or the process is paused, in the middle of a step. Steps of over 1 ms came to 0.05 s and 0.09 s in those two cases.
+**A pause.** The meter reads the wall clock, so it also counted a pause of the process in the middle of a step. A step should take about 0.1 ms, and now counts for at most 25. The process's own processor time was the alternative, but that needs a system call at each step, and includes the other threads'.
+The meter still counts shorter times in which the kernel withholds the core. Steps of over 1 ms came to 0.05 s and 0.09 s in those two cases.
 
-**Test.** `TestAWaitForTheGovernorIsNotMeteredAsWork`. Without the fix, its check is charged for 2.8 s.
+**Test.** `TestAWaitForTheGovernorIsNotMeteredAsWork`. Without the fix, its check is charged for 2.8 s. `TestAPauseInTheMiddleOfAStepIsNotMeteredAsWork` tests only the meter, since a step takes no time on the simulated clock.

@@ -52,7 +52,7 @@ func (t *task) runLong() {
 			return eval.ErrTooLong
 		}
 		if meter != nil { // The step may wait for the governor, and that is no work.
-			meter.Add(e.clock() - metered)
+			meter.addStep(e.clock() - metered)
 		}
 		step()
 		metered = e.clock()

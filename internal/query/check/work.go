@@ -29,6 +29,12 @@ func (m *WorkMeter) Add(work time.Duration) {
 	}
 }
 
+// longestStep is hundreds of times what a step should take. One that took longer has been paused,
+// or denied its processor, and that is the node's fault.
+const longestStep = 25 * time.Millisecond
+
+func (m *WorkMeter) addStep(took time.Duration) { m.Add(min(took, longestStep)) }
+
 // Total returns the work since the last Reset.
 func (m *WorkMeter) Total() time.Duration { return time.Duration(m.total.Load()) }
 
