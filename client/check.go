@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -100,6 +101,9 @@ func (done callback) Checked(answer *checkstream.Reply, err error) { done(result
 
 // wait takes the end of a check that Check began, and has room for it.
 type wait chan outcome
+
+// Cancelled implements router.Cancellable.
+func (wait) Cancelled(ctx context.Context) bool { return errors.Is(ctx.Err(), context.Canceled) }
 
 type outcome struct {
 	Result

@@ -70,6 +70,9 @@ func isInert(name, value string) bool {
 	}
 }
 
+// Cancelled implements router.Cancellable.
+func (g *gatheredCheck) Cancelled(context.Context) bool { return g.call.Cancelled() }
+
 // Checked ends the call.
 func (g *gatheredCheck) Checked(answer *checkstream.Reply, err error) {
 	g.key.release()

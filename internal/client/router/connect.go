@@ -49,8 +49,8 @@ const WindowBytes = 1 << 20
 type greeting struct {
 	cluster, history, secret string
 	stopping, level2         bool
-	// takesTimeouts is as checkstream.TimeoutsHeader says.
-	takesTimeouts bool
+	// These are as checkstream.TimeoutsHeader and CancellationsHeader say.
+	takesTimeouts, takesCancellations bool
 	// idSince and head are tokens, and relation is the verdict on the client's position.
 	identity      succession.Identity
 	idSince, head string
@@ -180,6 +180,7 @@ func greetingOf(header metadata.MD, cluster string) greeting {
 		idSince: valueOf(header, checkstream.IDSinceHeader), takesTimeouts: valueOf(header, checkstream.TimeoutsHeader) != "",
 		head: valueOf(header, checkstream.NewestHeader), relation: succession.Relation(valueOf(header, checkstream.RelationHeader)),
 	}
+	g.takesCancellations = valueOf(header, checkstream.CancellationsHeader) != ""
 	awaits, err := strconv.ParseBool(valueOf(header, checkstream.AwaitsPromotionHeader))
 	g.awaitsPromotion, g.tellsOfPromotion = awaits, err == nil
 	for _, id := range strings.Fields(strings.ReplaceAll(valueOf(header, checkstream.ReplacesHeader), ",", " ")) { // A balancer may join them.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -145,6 +146,10 @@ type hedge struct {
 	first, second Check
 	// to is the second's link.
 	to *link
+
+	// ending keeps the original from being ended while its receiver is asked, and guards cancelled.
+	ending    sync.Mutex
+	cancelled bool
 }
 
 func newHedge(r *Router, k *Check, to *link) *hedge {
@@ -159,7 +164,10 @@ func newHedge(r *Router, k *Check, to *link) *hedge {
 
 // Checked ends the caller's check, unless the other copy has.
 func (h *hedge) Checked(answer *checkstream.Reply, err error) {
-	if k := h.original.Swap(nil); k != nil {
+	h.ending.Lock()
+	k := h.original.Swap(nil)
+	h.ending.Unlock()
+	if k != nil {
 		h.router.finish(k, answer, err)
 	}
 }

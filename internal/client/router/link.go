@@ -75,6 +75,8 @@ type link struct {
 	pending  pending
 	unsent   outbox
 	standard int
+	// noticeDue has the sender tell the node of the cancelled checks.
+	noticeDue bool
 	// holders counts the stream and the standard calls. At zero the connection is closed.
 	holders  int
 	watching bool
@@ -171,16 +173,22 @@ func (l *link) end() {
 // resend takes some checks off the link. Those that have expired fail.
 func (l *link) resend(leaves func(*Check) bool) {
 	l.mu.Lock()
-	leaving := l.pending.take(leaves)
-	if len(leaving) > 0 {
-		l.unread.Add(-int32(l.unsent.drop(l.pending.withdraw)))
-	}
+	leaving := l.takeOff(leaves)
 	l.pending.trim()
 	l.mu.Unlock()
-	l.held.Add(-int32(len(leaving)))
 	for i := range leaving {
 		l.node.router.resend(&leaving[i], l.node)
 	}
+}
+
+// takeOff removes some checks, and those of their queries that are unsent. The caller holds l.mu.
+func (l *link) takeOff(leaves func(*Check) bool) []Check {
+	leaving := l.pending.take(leaves)
+	if len(leaving) > 0 {
+		l.unread.Add(-int32(l.unsent.drop(l.pending.withdraw)))
+		l.held.Add(-int32(len(leaving)))
+	}
+	return leaving
 }
 
 // addStandard counts standard calls to the node, so that it is watched while it has any.
@@ -221,10 +229,11 @@ func (l *link) ping(ctx context.Context) bool {
 func (l *link) watch() {
 	now := time.Now()
 	l.resend(func(k *Check) bool { return now.After(k.deadline()) })
+	awaitsCancelled := l.endCancelled()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	owed := int(l.held.Load()) + l.standard + len(l.queue.unread)
-	l.watching = owed > 0 && l.ctx.Err() == nil
+	l.watching = (owed > 0 || awaitsCancelled) && l.ctx.Err() == nil
 	if !l.watching {
 		return
 	}

@@ -92,7 +92,7 @@ func (l *link) takeUnsent(sent []queries) (batches []queries, now time.Time) {
 	batches, now = l.unsent.exchange(sent), time.Now()
 	counts := &l.node.router.group.Counts
 	counts.Messages.Add(uint64(len(batches)))
-	if len(batches) == 0 {
+	if batches = l.appendNotice(batches); len(batches) == 0 {
 		batches = append(batches, queries{})
 	}
 	for _, batch := range batches {

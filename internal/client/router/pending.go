@@ -20,6 +20,8 @@ type pending struct {
 	// taken has a bit for each ID. Its first full words have no free one.
 	taken []uint64
 	full  int
+	// cancelled counts the waiters that are.
+	cancelled int
 }
 
 // waiter repeats the parts of a check that an answer needs.
@@ -30,6 +32,8 @@ type waiter struct {
 	// hash is the target's.
 	hash                     uint64
 	counted, fullyConsistent bool
+	// cancelled is set once the check has left, if the node is to be told.
+	cancelled bool
 }
 
 // keptChecks is how many checks a link may keep room for, however few it holds.
@@ -73,6 +77,9 @@ func (p *pending) answered(id uint64) (w waiter) {
 		p.taken[id/64] &^= 1 << (id % 64)
 		p.full = min(p.full, int(id/64))
 		w, p.waiters[id] = p.waiters[id], waiter{}
+	}
+	if w.cancelled {
+		p.cancelled--
 	}
 	return w
 }

@@ -46,6 +46,8 @@ const (
 	LevelHeader = "pemba-stream-level"
 	// TimeoutsHeader is set by a node that takes a query's timeout. Any other would end the stream at one.
 	TimeoutsHeader = "pemba-stream-timeouts"
+	// CancellationsHeader is set by a node that takes notices of queries that have been cancelled.
+	CancellationsHeader = "pemba-stream-cancellations"
 	// ClockHeader is the node's Clock at the greeting. On a standard call, it is what the client expects that to show.
 	ClockHeader = "pemba-clock"
 	// ArriveByHeader is on a change that a proxy passes on. It has readings of nodes' Clocks, with

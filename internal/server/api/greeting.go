@@ -117,6 +117,7 @@ func (s *greeter) greeting(cluster succession.Cluster, level2 bool, routingKey s
 	if level2 {
 		md.Set(checkstream.LevelHeader, "2")
 		md.Set(checkstream.TimeoutsHeader, "1")
+		md.Set(checkstream.CancellationsHeader, "1")
 	}
 	if routingKey != "" {
 		md.Set(s.answerRoutingKey(routingKey))

@@ -56,7 +56,8 @@ type checkStream struct {
 	// placement is the revision of the last directory sent.
 	placement atomic.Uint64
 	// waiting counts the checks that wait, as for a token, in memory that the node can spare. They never keep the stream from being read.
-	waiting atomic.Int32
+	waiting    atomic.Int32
+	cancellers cancellers
 	// Only the reader uses these.
 	batch     portBatch
 	takeTurn  func() (end func())

@@ -72,6 +72,9 @@ func (c *checkStream) readBatch(message string) (*streamBatch, error) {
 	if err != nil {
 		return nil, err
 	}
+	if queries, err = checkstream.ReadNotice(queries, c.cancellers.cancel); err != nil {
+		return nil, invalid(err)
+	}
 	b := idleBatches.Get(len(queries))
 	if b.queries, err = checkstream.ReadQueries(b.queries, b.message.Hold(queries)); err != nil {
 		return nil, invalid(err)
@@ -161,7 +164,7 @@ func (b *streamBatch) refuse(q *checkstream.Query, err error) {
 	b.release()
 }
 
-// Context ends with the stream, or at a query's deadline.
+// Context ends with the stream, at a query's deadline, or once the client has cancelled that.
 func (b *streamBatch) Context(i int) context.Context {
 	ctx, stop := b.contextOf(&b.queries[i])
 	b.mu.Lock()
@@ -170,11 +173,14 @@ func (b *streamBatch) Context(i int) context.Context {
 	return ctx
 }
 
-func (b *streamBatch) contextOf(q *checkstream.Query) (context.Context, context.CancelFunc) {
+func (b *streamBatch) contextOf(q *checkstream.Query) (ctx context.Context, stop context.CancelFunc) {
 	if q.Timeout == 0 {
-		return b.ctx, func() {}
+		ctx, stop = context.WithCancel(b.ctx)
+	} else {
+		ctx, stop = context.WithDeadline(b.ctx, b.arrived.Add(q.Timeout.Duration()))
 	}
-	return context.WithDeadline(b.ctx, b.arrived.Add(q.Timeout.Duration()))
+	b.cancellers.add(q.ID, stop)
+	return ctx, stop
 }
 
 // Checked takes the outcome of a query.
@@ -264,6 +270,7 @@ func (b *streamBatch) answer(q *checkstream.Query, answer v1.CheckPermissionResp
 	}
 	took := time.Since(b.arrived)
 	b.checks.calls.Observe(r.Code, took)
+	b.cancellers.remove(q.ID)
 	b.replies.add(&r)
 	return took
 }
