@@ -3,6 +3,7 @@ package check
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/condition"
 	"quillhouse.example/pemba/internal/query/eval"
@@ -20,6 +21,9 @@ const (
 	mostSubproblems = 256
 	// keptRequests bounds the room that an idle turn holds.
 	keptRequests = 1 << 10
+	// A check joins no standing queue that is longer than longestQueue, or than would let it make
+	// roundsInTime rounds by its deadline. That allows for an error in the estimate too.
+	longestQueue, roundsInTime = time.Second, 2
 )
 
 // turn is one goroutine's work on some checks. Their requests go out together at its end, so no round ends before that.
@@ -63,6 +67,7 @@ func (t *task) ask(wants []eval.Want, u *turn) {
 	t.awaited, t.trips = 0, 0
 	isMany := len(wants) > plainWants
 	t.fansOut = t.fansOut || len(wants) > mostSubproblems || (isMany && t.resultBytes > subproblem.DefaultMaxBytes/2)
+	within := t.roundLimit()
 	var held list.List
 	if t.referrals != nil && !t.fansOut {
 		var ok bool
@@ -84,9 +89,21 @@ func (t *task) ask(wants []eval.Want, u *turn) {
 		default:
 			t.awaited++
 			isOneOfMany := isMany && w.Side != list.Subject // Every check reads its subject's list.
-			u.requests = append(u.requests, fetch.Request{Name: w.Name, Relation: w.Relation, View: t.view, Costly: isWide || isOneOfMany, Waiter: t})
+			u.requests = append(u.requests, fetch.Request{Name: w.Name, Relation: w.Relation, View: t.view, Costly: isWide || isOneOfMany, Within: within, Waiter: t})
 		}
 	}
+}
+
+// roundLimit returns the longest queue that is worth joining, or zero for any. Checks in bulk and
+// those of lookups are as many as their callers allow, so they only slow those down.
+func (t *task) roundLimit() time.Duration {
+	if !t.single || t.request.Client == "" || !t.engine.fetcher.HasBacklog() {
+		return 0
+	}
+	if deadline, ok := t.context().Deadline(); ok {
+		return min(max(time.Until(deadline)/roundsInTime, 1), longestQueue)
+	}
+	return longestQueue
 }
 
 // recallResult gives the task a result that the node has kept, and reports whether there was one.

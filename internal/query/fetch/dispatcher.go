@@ -70,6 +70,8 @@ type dispatcher struct {
 	resting []*flight
 	// gaveUpAt is when a flight last waited in vain for holders that were lost.
 	gaveUpAt time.Time
+	// backlogAt is when a queue was last found to stand at a source, or zero if that is forgotten.
+	backlogAt time.Time
 
 	// tickWanted is how soon the events since the last tick need the next, and tickAt is when that is set for. Either may be zero.
 	tickWanted time.Duration
@@ -82,6 +84,7 @@ type source struct {
 	// peer is nil for the disk.
 	peer    *peer
 	pending pending
+	backlog backlog
 	// swept is when its requests were last looked through, and wasSlow what it was at the last tick.
 	swept   time.Time
 	wasSlow bool
@@ -119,8 +122,11 @@ func newDispatcher() dispatcher {
 // start begins some flights, or hands their waiters to ones that are under way.
 func (d *dispatcher) start(flights []*flight) {
 	for _, fl := range flights {
-		fl.started = d.now
-		if !fl.isShared() || !d.join(fl) {
+		switch fl.started = d.now; {
+		case fl.isShared() && d.join(fl):
+		case d.cannotWait(fl):
+			d.finish(fl, &Arrival{Err: errBacklog})
+		default:
 			d.proceed(fl)
 		}
 	}
@@ -243,6 +249,9 @@ func (d *dispatcher) ask(fl *flight) bool {
 
 // settle takes a source's replies, once they have been judged.
 func (d *dispatcher) settle(from *source, replies []reply) {
+	if from.backlog.note(replies, d.now) {
+		d.backlogAt = d.now
+	}
 	for i := range replies {
 		r := &replies[i]
 		switch fl := r.flight; {
@@ -298,6 +307,9 @@ func (d *dispatcher) abandon() {
 // tick does all that depends on the time.
 func (d *dispatcher) tick() {
 	d.tickAt = time.Time{}
+	if d.now.Sub(d.backlogAt) > backlogMemory {
+		d.backlogAt = time.Time{}
+	}
 	d.sweep(&d.disk)
 	d.tendPeers()
 	for _, p := range d.order {

@@ -22,6 +22,7 @@ type stage struct {
 	dispatcher
 	near, far      []*placement.Member
 	onDisk, costly bool
+	within         time.Duration
 	// sent has the name of a peer for each frame that was not empty, and landed the arrivals.
 	sent   []string
 	landed []*Arrival
@@ -74,7 +75,7 @@ func (s *stage) request(subjectName string) {
 	at := &replica.Snapshot{Plan: new(plan.Plan)}
 	name := list.Name{Side: list.Probe, Type: new(plan.Type), Kind: new(plan.Kind), SubjectName: subjectName}
 	s.step(func() {
-		s.start([]*flight{{question: question{Name: name, at: at, costly: s.costly}, view: resident.View{Snapshot: at}}})
+		s.start([]*flight{{question: question{Name: name, at: at, costly: s.costly}, view: resident.View{Snapshot: at}, within: s.within}})
 	})
 }
 

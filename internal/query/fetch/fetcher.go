@@ -38,6 +38,8 @@ type Request struct {
 	View     resident.View
 	// Costly marks one of many requests, or one for a widened list. Any disk reads it in the time that other checks leave.
 	Costly bool
+	// Within, unless it is zero, has the request refused at once if the queues at its sources are longer.
+	Within time.Duration
 	Waiter Waiter
 }
 
@@ -100,6 +102,8 @@ type Fetcher struct {
 	batchWanted                             chan struct{}
 	// These are parts of Counts.
 	diskReads, solved, stale atomic.Uint64
+	// hasBacklog repeats whether the dispatcher knows of one.
+	hasBacklog atomic.Bool
 
 	mu         sync.Mutex // Guards the rest. Nothing that may wait is done under it.
 	dispatcher dispatcher
@@ -203,6 +207,9 @@ func (f *Fetcher) step(event func(*dispatcher)) {
 	d := &f.dispatcher
 	d.now, d.routes, d.self, d.work, d.stopped = time.Now(), routes, routes.Self, w, f.ctx.Err() != nil
 	event(d)
+	if hasBacklog := !d.backlogAt.IsZero(); hasBacklog != f.hasBacklog.Load() {
+		f.hasBacklog.Store(hasBacklog)
+	}
 	if wait, sooner := d.nextTick(); sooner && !d.stopped {
 		f.ticker.Reset(wait)
 	}

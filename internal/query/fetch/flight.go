@@ -46,6 +46,8 @@ type flight struct {
 	hot bool
 	// outdated is set if the node has a long copy, which a disk reader can bring up to date.
 	outdated bool
+	// within is as in Request.
+	within time.Duration
 
 	// The rest is the dispatcher's, until it is done.
 	started time.Time
@@ -67,7 +69,7 @@ func (f *Fetcher) newFlight(r *Request) *flight {
 	fl := flights.Get().(*flight)
 	*fl = flight{
 		question: question{Name: r.Name, relation: r.Relation, at: r.View.Snapshot, costly: r.Costly},
-		key:      flightKey{r.Key(), r.Widening, r.Relation}, view: r.View,
+		key:      flightKey{r.Key(), r.Widening, r.Relation}, view: r.View, within: r.Within,
 		hot: r.Widening == 0 && f.Cache.Admits(&r.Name), waiters: append(fl.waiters, r.Waiter),
 	}
 	fl.SubjectName = strings.Clone(fl.SubjectName) // A source that is late reads it after the check has ended.

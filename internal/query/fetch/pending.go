@@ -12,13 +12,21 @@ type request struct {
 	sent     time.Time
 }
 
+func (r *request) plainCount() int {
+	if r.flight.costly {
+		return 0
+	}
+	return 1
+}
+
 // pending holds a source's unanswered requests. Both ends number them as they pass, from zero, and
 // nearly all are answered in that order. The zero value is empty.
 type pending struct {
 	// ring holds the requests from first to before next. Its length is zero or a power of two.
 	ring        []request
 	first, next uint64
-	open        int
+	// open counts those that have not been taken, and plain those of them that are not costly.
+	open, plain int
 }
 
 func (p *pending) at(number uint64) *request { return &p.ring[number&uint64(len(p.ring)-1)] }
@@ -34,6 +42,7 @@ func (p *pending) add(r request) {
 	*p.at(p.next) = r
 	p.next++
 	p.open++
+	p.plain += r.plainCount()
 }
 
 // take removes a request and returns it. It has no flight if it has been taken before.
@@ -44,6 +53,7 @@ func (p *pending) take(number uint64) request {
 	r := *p.at(number)
 	*p.at(number) = request{}
 	p.open--
+	p.plain -= r.plainCount()
 	for p.first < p.next && p.at(p.first).flight == nil {
 		p.first++
 	}
