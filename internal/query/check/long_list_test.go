@@ -139,3 +139,19 @@ func TestALongListIsReadOnlyOnceTheNodeHasRoomForIt(t *testing.T) {
 		}
 	})
 }
+
+func TestASubjectsLongListIsReadOnlyOnceTheNodeHasRoomForIt(t *testing.T) {
+	options := testcluster.Options{MemoryBytes: 2 << 20, RequestBytes: budget.LeastRoomFor(0)}
+	testcluster.Simulate(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		c := cluster.Nodes[0].Client()
+		c.MustWriteSchema(strings.Replace(paddedSchema, "member: user }", "member: user with padded }", 1))
+		importRows(t, c, append(paddedRows("group:", "#member@user:ana", 400), paddedRows("doc:plan#owner@group:", "", 1)...))
+		other := cluster.Nodes[0].Node.Budget.Open("other", budget.Checks)
+		must.Do(other.Take(160 << 20))
+		expectNoRoom(t, c)
+		other.Close()
+		if !c.MustAllow(wire.Latest(), "doc:plan#view@user:ana") || c.MustAllow(wire.Latest(), "doc:plan#view@user:bo") {
+			t.Error("an answer is wrong")
+		}
+	})
+}

@@ -214,15 +214,15 @@ func (d *diskReader) deliver() {
 // read returns a list at the view's revision. A panic fails only this read.
 func (d *diskReader) read(view *resident.View, name *list.Name) (_ resident.Reading, err error) {
 	defer fault.Contain(&err)
+	defer d.endRead()
 	if name.Widening > 0 {
 		return d.build(view, name)
 	}
 	if r, ok := view.Find(name, new(store.Scratch)); ok {
 		return r, nil
 	}
-	if name.Side == list.Resource {
-		defer d.endRead()
-		if err := d.admit(name, d.fetcher.Replica.Store().ResourceBytes(name.Type.Name, name.ID)); err != nil {
+	if name.Side != list.Probe {
+		if err := d.admit(name, d.fetcher.Replica.Store().StoredBytes(name)); err != nil {
 			return resident.Reading{}, err
 		}
 	}
@@ -252,10 +252,11 @@ func (d *diskReader) admit(name *list.Name, sizeBytes int) error {
 	}
 	if err := d.grant.Await(f.ctx, readCopies*(sizeBytes-d.admittedBytes)); err != nil {
 		if fault.From(err).Code == codes.ResourceExhausted { // It will never fit, unless a merge drops rows that were deleted or replaced.
-			f.Replica.Store().MergeSoon(name.Type.Name, name.ID)
+			f.Replica.Store().MergeSoon(name)
 		}
-		return fmt.Errorf("this node has no room to read %d MiB of its subgroups, parents and groups; "+
-			"divide them among several objects, or raise the process's memory limit", sizeBytes>>20)
+		contents := map[list.Side]string{list.Resource: "subgroups, parents and groups", list.Subject: "memberships and grants"}
+		return fmt.Errorf("this node has no room to read %d MiB of its %s; "+
+			"divide them among several objects, or raise the process's memory limit", sizeBytes>>20, contents[name.Side])
 	}
 	d.admittedBytes = sizeBytes
 	return nil
@@ -275,10 +276,7 @@ func (d *diskReader) build(view *resident.View, name *list.Name) (_ resident.Rea
 	if !view.Reaches(at) {
 		return r, resident.ErrBehind
 	}
-	var admit func(int) error
-	if name.Side == list.Resource { // After a new arrow, no index has its size.
-		admit = func(sizeBytes int) error { return d.admit(name, sizeBytes) }
-	}
+	admit := func(sizeBytes int) error { return d.admit(name, sizeBytes) } // No index has its size.
 	if r.List, err = node.BuildList(view.Plan, name, at, admit); err != nil {
 		return r, err
 	}

@@ -69,7 +69,7 @@ func (b *Builder) Add(e Entry) bool {
 		b.overflow, b.tooLong = true, b.tooLong || !b.limited
 		return false
 	}
-	b.runBytes += entryBytes(e.Payload)
+	b.runBytes += EntryBytes(e.Payload)
 	if b.payloadBytes += payloadBytes(e.Payload); b.SizeOnly {
 		b.count++
 		return true

@@ -47,10 +47,11 @@ func WalkedBytes(kind *plan.Kind, p tuple.Payload) int {
 	if kind == nil || !kind.Walked {
 		return 0
 	}
-	return entryBytes(p)
+	return EntryBytes(p)
 }
 
-func entryBytes(p tuple.Payload) int {
+// EntryBytes returns what an entry adds to a list.
+func EntryBytes(p tuple.Payload) int {
 	if p == (tuple.Payload{}) {
 		return idBytes
 	}

@@ -17,32 +17,33 @@ import (
 func (s *Store) ObjectBytes(object tuple.Object) int {
 	v := s.layers.Load()
 	id := v.cluster.Of(object)
-	size, merged := v.resourceBytes(object.Type, id)
+	size, merged := v.listBytes(list.Resource, object.Type, id)
 	if !merged && size > s.limits.MaxObjectBytes()/4*3 {
 		s.merger.reportDead(id.Slot())
 	}
 	return size
 }
 
-// ResourceBytes is ObjectBytes for a reader. It asks for no merge.
-func (s *Store) ResourceBytes(typeName string, id ident.ID) int {
-	size, _ := s.layers.Load().resourceBytes(typeName, id)
+// StoredBytes returns about the size of a resource's or a subject's list, if it is long. Unlike
+// ObjectBytes, it asks for no merge.
+func (s *Store) StoredBytes(name *list.Name) int {
+	size, _ := s.layers.Load().listBytes(name.Side, name.Type.Name, name.ID)
 	return size
 }
 
-// MergeSoon asks for the merge of a resource's list, if that has parts above its base. It may then be shorter.
-func (s *Store) MergeSoon(typeName string, id ident.ID) {
-	if _, merged := s.layers.Load().resourceBytes(typeName, id); !merged {
-		s.merger.reportDead(id.Slot())
+// MergeSoon asks for the merge of a list, if that has parts above its base. It may then be shorter.
+func (s *Store) MergeSoon(name *list.Name) {
+	if _, merged := s.layers.Load().listBytes(name.Side, name.Type.Name, name.ID); !merged {
+		s.merger.reportDead(name.ID.Slot())
 	}
 }
 
-func (v *Layers) resourceBytes(typeName string, id ident.ID) (size int, merged bool) {
+func (v *Layers) listBytes(side list.Side, typeName string, id ident.ID) (size int, merged bool) {
 	t := v.plan.Type(typeName)
 	if t == nil {
 		return 0, true
 	}
-	ref := list.RefOf(list.Resource, t, id)
+	ref := list.RefOf(side, t, id)
 	st, size, merged := v.stacks[ref.ID.Slot()], 0, true
 	for _, l := range st.layers {
 		if table := l.tables[ref.Table].Table; table != nil {
@@ -52,7 +53,11 @@ func (v *Layers) resourceBytes(typeName string, id ident.ID) (size int, merged b
 	}
 	var e delta.Edit
 	for chain := st.delta.Newest(ref.Key()); !chain.Empty(); merged = false {
-		if chain.Next(&e); !e.Remove && e.Revision > st.base {
+		switch chain.Next(&e); {
+		case e.Remove || e.Revision <= st.base:
+		case side == list.Subject:
+			size += list.EntryBytes(e.Payload)
+		default:
 			size += list.WalkedBytes(v.plan.Tagged(e.Tag), e.Payload)
 		}
 	}
