@@ -26,7 +26,7 @@ func (c *core) cost() time.Duration {
 }
 
 func (c *core) unfitToLead() bool {
-	return c.election.resigned || c.outrun() || c.syncTime() > slowDiskTime || c.fitness.OnProbation()
+	return c.election.resigned || c.outrun() || c.syncTime() > slowDiskTime || c.onProbation()
 }
 
 // successor returns the best voter that this one could hand over to, or nil if there is none or it does not lead.

@@ -19,6 +19,7 @@ var dismissalContext = []byte("dismissal")
 // judging is the voter's part in replacing a slow leader.
 type judging struct {
 	fitness fitness.Judge
+	calm    calm
 	// vacantTerm is the last that a dismissal or a cold start began. It has no candidate, so nobody waits for its election.
 	vacantTerm uint64
 }
@@ -28,6 +29,7 @@ func (c *core) tickFitness() {
 		return
 	}
 	act := c.fitness.Step(c.fitnessView())
+	c.tickCalm()
 	if act.Trial != nil {
 		c.sendTrial(act.Trial)
 	}

@@ -49,7 +49,7 @@ type Status struct {
 	ChangingVotes bool `cbor:",omitempty"`
 	// Outpaced is set while its disk has stalled, and a majority would do much better without it.
 	Outpaced bool
-	// Late is set while commits reach it late, and OnProbation from when it loses the lead until it has proved itself.
+	// Late is set while commits reach it late, and OnProbation from when it loses the lead until it may have it again.
 	Late, OnProbation bool
 	// Weakness says how it is much slower than the others, if it is.
 	Weakness fitness.Weakness
@@ -163,7 +163,7 @@ func (c *core) publishStatus() {
 	}
 	s.Displaced, s.FormerAddrs, s.DoubtsAddress, s.AmongCopies = own.Displaced, own.FormerAddrs, own.DoubtsAddress, own.AmongCopies
 	s.Stranger = own.Stranger
-	s.Late, s.OnProbation, s.Weakness = c.fitness.Late(), c.fitness.OnProbation(), c.fitness.Weakness()
+	s.Late, s.OnProbation, s.Weakness = c.fitness.Late(), c.onProbation(), c.fitness.Weakness()
 	_, _, swapping := c.life.Membership().Swap()
 	s.ChangingVotes = swapping || (c.changingMembers() && c.proposed.Voters() != c.members.Voters())
 	s.Impairment, s.Outnumbered = c.impairment(c.id), survey.Present() < survey.Quorum()
