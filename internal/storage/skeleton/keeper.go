@@ -214,6 +214,7 @@ type State struct {
 	// Subjects is set while it has every subject.
 	Subjects bool
 	// AwaitsSubjects is set until it has first read them all, or has decided to do without.
+	// A later try of subjects that it has shed is not awaited, since they will probably not fit.
 	AwaitsSubjects bool
 	// Omitted counts the types that do not fit, in whole or in part.
 	Omitted int
@@ -247,7 +248,7 @@ func (k *Keeper) State() (s State) {
 	s.Filling = s.Reading && hopeful
 	s.Lacking = s.Filling && (f.awaitsRead(innerPart) || f.replaying || f.arrears[innerPart].lacksLinks.Load())
 	s.Bare = s.Lacking && (!f.filled.Load() || f.replaying)
-	s.AwaitsSubjects = hopeful && f.awaitsSubjects()
+	s.AwaitsSubjects = hopeful && f.awaitsSubjects() && !f.retriesSubjects()
 	for _, r := range f.reads[innerPart] {
 		s.Behind = s.Behind || (r.imported && r.isAwaited())
 	}

@@ -26,6 +26,8 @@ type crowd struct {
 	neededBytes, roomBytes, peakBytes atomic.Int64
 	// readings counts the times that its memberships have been asked for.
 	readings atomic.Int64
+	// readingTime is how long each of those takes.
+	readingTime time.Duration
 }
 
 func (c *crowd) EachEdge(_ context.Context, q replica.EdgeQuery, visit func([]list.Edge) error) error {
@@ -35,6 +37,7 @@ func (c *crowd) EachEdge(_ context.Context, q replica.EdgeQuery, visit func([]li
 	}
 	if !q.Kinds[0].Walked {
 		c.readings.Add(1)
+		time.Sleep(c.readingTime)
 	}
 	const pageEdges = 500
 	random := rand.New(rand.NewPCG(1, 2))
@@ -142,6 +145,24 @@ func TestSubjectsCanBecomeSetsUnderANewSchema(t *testing.T) {
 			}
 			w.expect(w.head, anaViews, "yes", true)
 			w.expect(w.head, "doc:plan#view@user:cy", "no", true)
+		}
+	})
+}
+
+// A node that awaits its subjects counts as impaired, and may send its clients to others. Those
+// lack them too, if they do not fit.
+func TestOnlyTheFirstTryOfSubjectsThatDoNotFitIsAwaited(t *testing.T) {
+	c := &crowd{users: 70_000, groupsEach: 1, readingTime: 20 * time.Second}
+	c.keep(t, 1<<20, func(k *skeleton.Keeper) {
+		if !k.State().AwaitsSubjects {
+			t.Error("the first try is not awaited")
+		}
+		time.Sleep(c.readingTime)
+		for ; c.readings.Load() < 3; time.Sleep(time.Second) {
+			if k.State().AwaitsSubjects {
+				t.Errorf("try %d is awaited", c.readings.Load())
+				return
+			}
 		}
 	})
 }

@@ -41,6 +41,11 @@ func (f *follower) awaitsSubjects() bool {
 	return !f.filled.Load() || slices.ContainsFunc(f.reads[subjectPart], isFirst)
 }
 
+// retriesSubjects reports whether subjects have been shed, and have not been whole since.
+func (f *follower) retriesSubjects() bool {
+	return f.filled.Load() && f.subjectsPause > 0 && f.wholeSince.IsZero()
+}
+
 // servesBetterThan reports whether it has subjects that its successor is still reading, and has given up no inner object's links.
 func (f *follower) servesBetterThan(successor *follower) bool {
 	successor.mu.Lock()
