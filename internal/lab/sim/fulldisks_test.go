@@ -13,8 +13,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"google.golang.org/grpc/metadata"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/platform/disk"
 )
@@ -36,7 +38,11 @@ func (d hogged) GetDiskUsage(string) (vfs.DiskUsage, error) {
 // symptoms are how a full disk shows. A wait for a mutex stops the simulated clock, which rules some out:
 // a node's store holds one while it writes, and so does a busy log while it begins a journal, for which a
 // voter that sees its disk to be full would wait as it frees space.
-type symptoms struct{ failsWrites, reportsNoRoom bool }
+type symptoms struct {
+	failsWrites, reportsNoRoom bool
+	// sparesJournal leaves the log's present journal the room that it has set aside.
+	sparesJournal bool
+}
 
 // hog restarts a process on such a disk, which it uses as the real program does.
 func hog(ctx context.Context, p *testcluster.Process, shows symptoms) (full *atomic.Bool) {
@@ -44,7 +50,8 @@ func hog(ctx context.Context, p *testcluster.Process, shows symptoms) (full *ato
 	refuse := errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind { //nolint:exhaustive // The rest take no space.
 		case errorfs.OpCreate, errorfs.OpMkdirAll, errorfs.OpLink, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
-			if shows.failsWrites && full.Load() {
+			spared := shows.sparesJournal && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".log")
+			if shows.failsWrites && !spared && full.Load() {
 				return syscall.ENOSPC
 			}
 		}
@@ -136,7 +143,34 @@ func TestStatusSaysThatAVotersDiskIsFull(t *testing.T) {
 	})
 }
 
-// A proof of freshness needs a commit.
+func TestChecksGoOnAndWritesAreRefusedWhileOnlyTheJournalHasRoom(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, c *testcluster.Cluster) {
+		full := hog(t.Context(), c.Voters[0], symptoms{failsWrites: true, reportsNoRoom: true, sparesJournal: true})
+		c.Await("the voter to serve", func() bool { return c.Voters[0].Voter.Log.Status().Serving })
+		c.AwaitServing()
+		client := c.Nodes[0].Client()
+		client.MustWriteSchema("definition user {}\ndefinition receipt { relation owner: user }")
+		write := func(key string) error {
+			ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), "idempotency-key", key), time.Second)
+			defer cancel()
+			_, err := client.Write(ctx, testcluster.Touch("receipt:"+key+"#owner@user:0"))
+			return err
+		}
+		must.Do(write("before"))
+		full.Store(true)
+		for range 18 {
+			time.Sleep(10 * time.Second)
+			if err := write("meanwhile"); !c.Nodes[0].Node.API.Serving() || !strings.Contains(fmt.Sprint(err), "space") {
+				t.Fatalf("the node serves: %t, and a write gave %v", c.Nodes[0].Node.API.Serving(), err)
+			}
+		}
+		full.Store(false)
+		time.Sleep(time.Second)
+		must.Do(write("after"))
+	})
+}
+
+// A proof of freshness needs a commit, and this disk has no room even in the journal.
 func TestChecksGoOnWhileTheVotersDisksAreFullToTheLastByte(t *testing.T) {
 	knownbug.Expect(t, "full-voters-stop-checks", "the node refuses checks", func(t *testing.T) {
 		testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, c *testcluster.Cluster) {

@@ -216,6 +216,9 @@ func (v *Voter) findKey(ctx context.Context, named change.Idempotency, readAt tu
 			return change.Receipt{}, errStopped
 		}
 	}
+	if v.keys.IsBehind() && v.room.Least() == change.Essential { // The search would wait for room.
+		return change.Receipt{}, change.ErrNoRoom
+	}
 	return v.keys.Find(ctx, named)
 }
 

@@ -18,6 +18,11 @@ const (
 	retryGap = 250 * time.Millisecond
 	// CompactTimeout is how long Compact waits for room.
 	CompactTimeout = time.Minute
+	// On a disk that is nearly full, a journal sets aside idleJournalBytes, or 1/idleJournalShare of what
+	// is free. An idle log then goes on committing if another program takes the rest.
+	idleJournalBytes, idleJournalShare = 1 << 20, 8
+	// newJournalBytes covers the small files that are written as a journal is begun.
+	newJournalBytes = 64 << 10
 )
 
 // keepWithinDisk has a database leave the floor of upkeep free. A flush cannot be refused, so its write buffers are
@@ -31,7 +36,7 @@ func keepWithinDisk(dir string, o *pebble.Options) {
 	}
 }
 
-// thriftyFS cancels a compaction that does not fit, and sets no space aside for a journal on a disk that is nearly full.
+// thriftyFS cancels a compaction that does not fit, and sets little space aside for a journal on a disk that is nearly full.
 type thriftyFS struct {
 	vfs.FS
 	dir         string
@@ -92,13 +97,20 @@ func (f *thriftyFile) Write(p []byte) (int, error) {
 	return f.File.Write(p)
 }
 
-// Preallocate only saves time, and where it fails it may have taken all that was free.
+// Preallocate takes only a little of a disk that is nearly full. The file grows past that as it is written.
 func (f *thriftyFile) Preallocate(offset, length int64) error {
 	if space := Measure(f.fs, f.fs.dir); space.Leaves(space.ReserveBytes()+length) != nil {
-		return nil //nolint:nilerr // The file grows as it is written.
+		length = min(length, idleJournalBytes, space.FreeBytes/idleJournalShare)
+	}
+	if length == 0 {
+		return nil
 	}
 	return f.File.Preallocate(offset, length)
 }
+
+// FitsJournal reports whether a database could begin a new journal, as it does for every flush.
+// Until one that is begun has room, all commits wait, even if the last journal had room for them.
+func (s Space) FitsJournal() bool { return s.Leaves(newJournalBytes) == nil }
 
 // Compact frees the space of what has been deleted between two keys, which Pebble otherwise does only as more is written.
 // It gives up, without an error, if the context ends or the disk has no room for what is left.

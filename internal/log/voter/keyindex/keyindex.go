@@ -282,6 +282,13 @@ func (x *Index) AwaitIncomplete(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
+// IsBehind reports whether Find would first have to write to the disk.
+func (x *Index) IsBehind() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.unwrittenAge() > maxAge
+}
+
 // settle returns the log's position, once the disk has all but its newest keys.
 func (x *Index) settle(ctx context.Context, age time.Duration) (position, error) {
 	x.mu.Lock()

@@ -143,7 +143,11 @@ func (d *rows) firstOnDisk() (uint64, error) {
 
 // Reclaim frees the space of the entries that have been cut. It first drops the tables that hold nothing else, which takes no
 // room: a compaction must write what it keeps before it frees anything.
+// It does nothing on a disk that is full to the last byte, where it would only stop the commits.
 func (d *rows) Reclaim(ctx context.Context) error {
+	if !disk.Measure(d.fs, d.dir).FitsJournal() {
+		return nil
+	}
 	defer d.upkeep.Hurry()()
 	first, err := d.firstOnDisk()
 	d.open.RLock()
