@@ -24,8 +24,6 @@ const (
 
 // WaitForRoom returns a file system on which a change that finds the disk full waits until it fits,
 // or the context ends. To its users the disk is then only slow, and a Gauge refuses new writes meanwhile.
-//
-// A sync is never tried again, since the kernel may have dropped the pages that it could not write.
 func WaitForRoom(ctx context.Context, fs vfs.FS, logger *slog.Logger) vfs.FS {
 	return &patientFS{FS: fs, ctx: ctx, logger: logger, warnings: rate.Sometimes{Interval: fullWarningGap}}
 }
@@ -58,23 +56,28 @@ func (fs *patientFS) retry(change func() error) error {
 	}
 }
 
-func (fs *patientFS) open(open func() (vfs.File, error)) (file vfs.File, _ error) {
+// begin opens a file that is written from its start.
+func (fs *patientFS) begin(open func() (vfs.File, error)) (file vfs.File, _ error) {
 	if err := fs.retry(func() (err error) { file, err = open(); return err }); err != nil {
 		return nil, err
 	}
-	return patientFile{file, fs}, nil
+	return &rewritingFile{patientFile: patientFile{file, fs}}, nil
 }
 
 func (fs *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.open(func() (vfs.File, error) { return fs.FS.Create(name, category) })
-}
-
-func (fs *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return fs.open(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, options...) })
+	return fs.begin(func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
 func (fs *patientFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.open(func() (vfs.File, error) { return fs.FS.ReuseForWrite(from, to, category) })
+	return fs.begin(func() (vfs.File, error) { return fs.FS.ReuseForWrite(from, to, category) })
+}
+
+// OpenReadWrite gives a file whose syncs do not wait, since others may have written to it.
+func (fs *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (file vfs.File, _ error) {
+	if err := fs.retry(func() (err error) { file, err = fs.FS.OpenReadWrite(name, category, options...); return err }); err != nil {
+		return nil, err
+	}
+	return patientFile{file, fs}, nil
 }
 
 func (fs *patientFS) Link(from, to string) error {
@@ -92,27 +95,4 @@ func (fs *patientFS) MkdirAll(dir string, mode os.FileMode) error {
 func (fs *patientFS) Lock(name string) (lock io.Closer, _ error) {
 	err := fs.retry(func() (err error) { lock, err = fs.FS.Lock(name); return err })
 	return lock, err
-}
-
-type patientFile struct {
-	vfs.File
-	fs *patientFS
-}
-
-func (f patientFile) Write(p []byte) (written int, _ error) {
-	for {
-		n, err := f.File.Write(p[written:])
-		if written += n; !f.fs.waits(err) {
-			return written, err
-		}
-	}
-}
-
-func (f patientFile) WriteAt(p []byte, offset int64) (written int, _ error) {
-	for {
-		n, err := f.File.WriteAt(p[written:], offset+int64(written))
-		if written += n; !f.fs.waits(err) {
-			return written, err
-		}
-	}
 }

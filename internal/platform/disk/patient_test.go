@@ -1,6 +1,7 @@
 package disk_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -21,20 +22,17 @@ var errFull = &os.PathError{Op: "write", Path: "f", Err: syscall.ENOSPC}
 // crampedFS has room for only three bytes of each write, and for every second file.
 type crampedFS struct {
 	vfs.FS
-	creates, syncs int
+	creates int
 }
 
 func (fs *crampedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if fs.creates++; fs.creates%2 == 1 {
 		return nil, errFull
 	}
-	return crampedFile{must.Get(fs.FS.Create(name, category)), fs}, nil
+	return crampedFile{must.Get(fs.FS.Create(name, category))}, nil
 }
 
-type crampedFile struct {
-	vfs.File
-	fs *crampedFS
-}
+type crampedFile struct{ vfs.File }
 
 func partly(p []byte, write func([]byte) (int, error)) (int, error) {
 	n := must.Get(write(p[:min(len(p), 3)]))
@@ -50,12 +48,9 @@ func (f crampedFile) WriteAt(p []byte, offset int64) (int, error) {
 	return partly(p, func(part []byte) (int, error) { return f.File.WriteAt(part, offset) })
 }
 
-func (f crampedFile) Sync() error {
-	f.fs.syncs++
-	return errFull
-}
+func (crampedFile) Sync() error { return errFull }
 
-func TestAWriteWaitsForRoomAndASyncDoesNot(t *testing.T) {
+func TestAWriteWaitsForRoomUntilTheProcessStops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -65,12 +60,87 @@ func TestAWriteWaitsForRoomAndASyncDoesNot(t *testing.T) {
 		if got := string(must.Get(disk.ReadFile(cramped, "f"))); got != "01234abcdefg" || written != 17 {
 			t.Errorf("%d bytes were written, and the file has %q", written, got)
 		}
-		if err := file.Sync(); !errors.Is(err, syscall.ENOSPC) || cramped.syncs != 1 {
-			t.Errorf("%d syncs gave %v", cramped.syncs, err)
+		if err := file.Sync(); !errors.Is(err, syscall.ENOSPC) || ctx.Err() == nil {
+			t.Errorf("a sync that never had room gave %v", err)
 		}
-		<-ctx.Done()
 		if n, err := file.Write([]byte("0123456789")); n != 3 || !errors.Is(err, syscall.ENOSPC) {
 			t.Errorf("once the process is stopping, a write gave %d, %v", n, err)
 		}
 	})
+}
+
+// lateFS finds that it is full only at a sync. It then drops what was not synced, and says so once.
+type lateFS struct {
+	vfs.FS
+	fullUntil time.Time
+	syncs     int
+	// duringSync, if it is set, is called once, as a sync begins.
+	duringSync func()
+}
+
+func (fs *lateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return &lateFile{File: must.Get(fs.FS.Create(name, category)), fs: fs, name: name}, nil
+}
+
+type lateFile struct {
+	vfs.File
+	fs      *lateFS
+	name    string
+	durable []byte
+}
+
+func (f *lateFile) SyncData() error {
+	if during := f.fs.duringSync; during != nil {
+		f.fs.duringSync = nil
+		during()
+	}
+	f.fs.syncs++
+	held := must.Get(disk.ReadFile(f.fs, f.name))
+	if time.Now().Before(f.fs.fullUntil) && !bytes.Equal(held, f.durable) {
+		clear(held)
+		copy(held, f.durable)
+		must.Get(f.WriteAt(held, 0))
+		f.durable = held
+		return errFull
+	}
+	f.durable = held
+	return nil
+}
+
+func TestASyncThatFindsTheDiskFullWritesItsBytesAgainOnceThereIsRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		late := &lateFS{FS: vfs.NewMem()}
+		file := must.Get(disk.WaitForRoom(t.Context(), late, slog.New(slog.DiscardHandler)).Create("f", vfs.WriteCategoryUnspecified))
+		must.Get(file.Write(bytes.Repeat([]byte("-"), 1<<20)))
+		must.Do(file.SyncData())
+		late.fullUntil = time.Now().Add(time.Minute)
+		must.Get(file.Write([]byte("0123456789")))
+		must.Get(file.WriteAt([]byte("abc"), 1<<20+2))
+		late.duringSync = func() { must.Get(file.Write([]byte("later"))) }
+		if err := file.SyncData(); err != nil || time.Now().Before(late.fullUntil) {
+			t.Errorf("the sync gave %v, %v before there was room", err, time.Until(late.fullUntil))
+		}
+		if got := string(must.Get(disk.ReadFile(late, "f"))[1<<20-1:]); got != "-01abc56789later" {
+			t.Errorf("the file ends with %q", got)
+		}
+	})
+}
+
+func TestASyncIsNotTriedAgainUnlessAllItsBytesCanBe(t *testing.T) {
+	for _, duringSync := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			late := &lateFS{FS: vfs.NewMem(), fullUntil: time.Now().Add(time.Minute)}
+			file := must.Get(disk.WaitForRoom(t.Context(), late, slog.New(slog.DiscardHandler)).Create("f", vfs.WriteCategoryUnspecified))
+			must.Get(file.Write([]byte("small")))
+			writeMuch := func() { must.Get(file.Write(bytes.Repeat([]byte("-"), 1<<20))) }
+			if duringSync {
+				late.duringSync = writeMuch
+			} else {
+				writeMuch()
+			}
+			if err := file.SyncData(); !errors.Is(err, syscall.ENOSPC) || late.syncs != 1 {
+				t.Errorf("%d syncs gave %v", late.syncs, err)
+			}
+		})
+	}
 }
