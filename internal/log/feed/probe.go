@@ -119,7 +119,7 @@ func (c *Client) prove(addr string) {
 			for _, l := range c.lanes {
 				l.noteTrip(time.Since(asked))
 			}
-			c.subscriptions.allowance.Store(int64(r.Number()))
+			c.subscriptions.allowance.Store(int64(r.RelayAllowance()))
 			c.subscriptions.expect(r.Revision)
 		}
 		c.following.reassure()

@@ -76,7 +76,8 @@ type Reply struct {
 	Cluster ClusterName
 	// Revision is a commit index, or a proposal's place in the log.
 	Revision tuple.Revision
-	// Encoded holds records or numbers: a receipt's result, or the delay that large records excuse, a voter.Timing and a MembershipIndex.
+	// Encoded holds records or numbers: a receipt's result, or the delay that large records excuse,
+	// a voter.Timing, a MembershipIndex and a delay that only relays are excused.
 	Encoded []byte
 	// Voters lists the answering voter, and then the others, nearest first.
 	Voters []Address
@@ -99,7 +100,7 @@ func (r Reply) Number() uint64 {
 }
 
 // numbers returns those in the reply to a standing probe.
-func (r Reply) numbers() (numbers [5]uint64) {
+func (r Reply) numbers() (numbers [6]uint64) {
 	encoded := bytes.NewReader(r.Encoded)
 	for i := range numbers {
 		numbers[i], _ = binary.ReadUvarint(encoded) // One that is left out is zero.
@@ -115,6 +116,13 @@ func (r Reply) Timing() voter.Timing {
 
 // MembershipIndex returns the voter.Status.MembershipIndex in the reply to a standing probe.
 func (r Reply) MembershipIndex() uint64 { return r.numbers()[4] }
+
+// RelayAllowance returns how late the reply to a standing probe lets a node's relay be. Its first
+// number excuses the voter and the relays, and its last only the relays.
+func (r Reply) RelayAllowance() time.Duration {
+	numbers := r.numbers()
+	return time.Duration(max(numbers[0], numbers[5]))
+}
 
 // Address says where a voter is.
 type Address struct {

@@ -232,12 +232,13 @@ func (s *Server) probe(ctx context.Context, req message.Request) (message.Reply,
 // fullReply answers a probe with all that the voter knows of time and of the members.
 func (s *Server) fullReply(head voter.Confirmed) message.Reply {
 	status := s.log.Status()
-	excused := excuse(status)
+	var relaysExcused uint64
 	// When the voter is late, so are all relays, and their children turn to it. Feeding them would keep it late.
+	// It is not excused itself, since the relays must be free to leave it.
 	if s.audience.hasBypassedRelays() {
-		excused = uint64(longestExcuse)
+		relaysExcused = uint64(longestExcuse)
 	}
-	numbers := message.EncodeNumbers(excused, uint64(head.Lag), uint64(head.Now), uint64(head.Offset), status.MembershipIndex)
+	numbers := message.EncodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset), status.MembershipIndex, relaysExcused)
 	return message.Reply{Revision: head.Revision, Voters: nearestFirst(status), Encoded: numbers}
 }
 
