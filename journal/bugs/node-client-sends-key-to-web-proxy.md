@@ -10,6 +10,8 @@ State: fixed.
 
 **Fix.** No client or command uses a web proxy without TLS.
 
+Another independent tester (a model) later read that a bucket at an `http://` endpoint still heeded `http_proxy`. It no longer does (`TestOnlyABucketWithTLSIsReachedThroughAWebProxy`).
+
 **Cost.** A setup that sent plaintext through a web proxy on purpose must use TLS.
 
 **Tests.** `TestNoCallInPlaintextGoesToAWebProxy`, and the test of that name in Node.js, fail without the fix.

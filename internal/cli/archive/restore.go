@@ -24,7 +24,8 @@ func (im *Importer) Restore(ctx context.Context, m *Moment) (_ Totals, err error
 			return Totals{}, err
 		}
 		defer file.Close()
-		files = append(files, File{Name: join(dir, relationshipsFile), Reader: file})
+		file.release()
+		files = append(files, File{Name: join(dir, relationshipsFile), Reader: resting{file}})
 	}
 	overwriting := *im
 	overwriting.Overwrite = true // As the cluster will, having nothing else.

@@ -66,12 +66,25 @@ func join(dir, name string) string {
 type storedFile struct {
 	*io.SectionReader
 	io.Closer
+	// release frees the memory of a bucket's object until it is next read.
+	release func()
+}
+
+// resting is one of many files that are read in turn. It holds no memory once it has been read.
+type resting struct{ storedFile }
+
+func (r resting) Read(into []byte) (int, error) {
+	n, err := r.storedFile.Read(into)
+	if err != nil {
+		r.release()
+	}
+	return n, err
 }
 
 func (s Storage) openRaw(path string) (storedFile, error) {
 	if s.Bucket != nil {
 		content, err := s.Bucket.Open(path)
-		return storedFile{content, io.NopCloser(nil)}, err
+		return storedFile{content.SectionReader, io.NopCloser(nil), content.Release}, err
 	}
 	file, err := os.Open(path)
 	if err != nil {
@@ -81,7 +94,7 @@ func (s Storage) openRaw(path string) (storedFile, error) {
 	if err != nil {
 		return storedFile{}, errors.Join(err, file.Close())
 	}
-	return storedFile{io.NewSectionReader(file, 0, info.Size()), file}, nil
+	return storedFile{io.NewSectionReader(file, 0, info.Size()), file, func() {}}, nil
 }
 
 // ageMark begins every encrypted file.

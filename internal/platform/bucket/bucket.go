@@ -103,7 +103,10 @@ func Open(stopping context.Context, path string, getenv func(string) string) (*B
 		b.address = "https://" + name + ".s3." + b.region + ".amazonaws.com"
 	}
 	// With its own TLS settings it speaks only HTTP/1.1, in which a try that is given up closes its connection.
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: new(tls.Config), DisableCompression: true, IdleConnTimeout: time.Minute}
+	transport := &http.Transport{TLSClientConfig: new(tls.Config), DisableCompression: true, IdleConnTimeout: time.Minute}
+	if strings.HasPrefix(b.address, "https://") { // Otherwise a web proxy would see the data, and any session token.
+		transport.Proxy = http.ProxyFromEnvironment
+	}
 	if file := getenv("AWS_CA_BUNDLE"); file != "" {
 		authorities, err := credentials.ReadAuthorities(file)
 		if err != nil {

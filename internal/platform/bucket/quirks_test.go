@@ -84,6 +84,43 @@ func (s *oneObject) open(t *testing.T) *Bucket {
 	return b
 }
 
+func TestOnlyABucketWithTLSIsReachedThroughAWebProxy(t *testing.T) {
+	for endpoint, want := range map[string]bool{"http://127.0.0.1:1": false, "https://127.0.0.1:1": true} {
+		if heeds := openAt(t, endpoint).client.Transport.(*http.Transport).Proxy != nil; heeds != want {
+			t.Errorf("a bucket at %s heeds a web proxy: %v", endpoint, heeds)
+		}
+	}
+}
+
+// fixedObject serves the same bytes under a version that a test may change.
+type fixedObject struct {
+	version string
+	fetches int
+}
+
+func (s *fixedObject) RoundTrip(r *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	w.Header().Set("ETag", s.version)
+	s.fetches++
+	http.ServeContent(w, r, "", time.Time{}, strings.NewReader("rows"))
+	return w.Result(), nil
+}
+
+func TestAReleasedObjectIsFetchedAgainUnlessItWasReplaced(t *testing.T) {
+	b, server := openAt(t, "http://127.0.0.1:1"), &fixedObject{version: `"1"`}
+	b.client.Transport = server
+	r := must.Get(b.Open("s3://test/part"))
+	r.Release()
+	if text := must.Get(io.ReadAll(r)); string(text) != "rows" || server.fetches != 2 {
+		t.Errorf("%d fetches gave %q", server.fetches, text)
+	}
+	r.Release()
+	server.version = `"2"`
+	if _, err := r.ReadAt(make([]byte, 1), 0); err == nil {
+		t.Error("another version was read")
+	}
+}
+
 func TestWritesSuitTheWaysOfOtherServers(t *testing.T) {
 	for name, server := range map[string]*oneObject{
 		"Object Lock": {needsChecksum: true}, "Ceph": {needsBareETag: true}, "a slow completion": {completion: 3 * time.Minute},

@@ -82,14 +82,23 @@ type object struct {
 	heldFrom int64
 }
 
+// Reader reads an object.
+type Reader struct {
+	*io.SectionReader
+	object *object
+}
+
+// Release frees what has been fetched. A later read fetches it again, and fails if the object has been replaced.
+func (r Reader) Release() { r.object.held = nil }
+
 // Open returns an object. One that fits in a part is read at once, so a later write does not disturb its reader.
-func (b *Bucket) Open(path string) (*io.SectionReader, error) {
+func (b *Bucket) Open(path string) (Reader, error) {
 	o := &object{bucket: b, key: b.key(path)}
 	if err := o.fetch(0); err != nil {
-		return nil, err
+		return Reader{}, err
 	}
 	b.noteSeen(o.key, o.version)
-	return io.NewSectionReader(o, 0, o.sizeBytes), nil
+	return Reader{io.NewSectionReader(o, 0, o.sizeBytes), o}, nil
 }
 
 func (o *object) fetch(from int64) error {
