@@ -6,6 +6,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -30,24 +31,24 @@ func (r *Replica) BoundEdges(of *plan.Type) (EdgeCount, bool) {
 	return EdgeCount{min(own.Objects, own.Lists+own.Entries) * ident.Slots / slots, own.Entries * ident.Slots / slots}, true
 }
 
-// SampleEdges estimates what EachEdge would visit, from the first few. IDs are uniform and are visited in order, so the
-// last resource tells what share of all have been.
+// SampleEdges estimates how many of those that EachEdge would visit have not expired by now, from the first few.
+// IDs are uniform and are visited in order, so the last resource tells what share of all have been.
 func (r *Replica) SampleEdges(ctx context.Context, q EdgeQuery) (EdgeCount, error) {
 	slots := r.Routes().Served()
 	if slots.Empty() {
 		slots.Add(0) // One owner gives it, so it is in order too.
 	}
-	var s edgeSample
+	s := edgeSample{now: r.Head().Time}
 	errEnough := errors.New("the sample is large enough")
 	err := r.EachOwnEdge(ctx, q, slots, func(edges []list.Edge) error {
-		if s.add(edges); s.resources >= sampledResources || s.edges >= sampledEdges {
+		if s.add(edges); s.resources >= sampledResources || s.visited >= sampledEdges {
 			return errEnough
 		}
 		return nil
 	})
 	covered := float64(slots.Len())
 	if errors.Is(err, errEnough) {
-		covered, err = slotsBefore(s.last, slots), nil
+		covered, err = slotsBefore(s.reached, slots), nil
 	}
 	// One resource may have most of the sample's relationships, and nothing says that others like it exist.
 	scaled := func(count int) int { return int(float64(count) * ident.Slots / covered) }
@@ -59,6 +60,11 @@ func (r *Replica) SampleEdges(ctx context.Context, q EdgeQuery) (EdgeCount, erro
 }
 
 type edgeSample struct {
+	now tuple.Time
+	// So many have been visited, up to the resource reached. The rest is of those that have not expired.
+	visited int
+	reached ident.ID
+
 	resources, edges, withinType int
 	// The last resource has so many edges, and none has more than longest.
 	last            ident.ID
@@ -68,6 +74,9 @@ type edgeSample struct {
 func (s *edgeSample) add(edges []list.Edge) {
 	for i := range edges {
 		e := &edges[i]
+		if s.visited, s.reached = s.visited+1, e.Resource; e.ExpiredAt(s.now) {
+			continue
+		}
 		if e.Resource != s.last {
 			s.last, s.ofLast = e.Resource, 0
 			s.resources++

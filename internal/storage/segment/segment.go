@@ -120,6 +120,8 @@ type Table struct {
 	resident    atomic.Pointer[Resident]
 	// longestListBytes leaves out those in TooLong.
 	longestListBytes int
+	// These are of a sample. A list ends with its last entry.
+	listExpiries, entryExpiries expiries
 	// savedBytes is what numbers spared its lists when they were last in memory.
 	savedBytes atomic.Int64
 	// firstRows maps the blocks that searches within one long anchor have passed through to their first positions.
@@ -174,6 +176,9 @@ func Open(file File, sizeBytes int64, cluster *ident.Cluster) (*Segment, error) 
 	}
 	if first.err != nil {
 		return nil, first.err
+	}
+	for number := range s.Tables {
+		s.sampleExpiries(number)
 	}
 	return s, nil
 }

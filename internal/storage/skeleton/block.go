@@ -201,6 +201,7 @@ func (g *Graph) installRecords(a *blockRewriting, records []laidOutRecord, words
 		if Entry(place.Load()) == r.old {
 			place.Store(uint64(at))
 			g.count(a.direction, r.grown)
+			g.Lost += a.drafts[r.place].lost(r.grown)
 		} else {
 			a.others, unused, unusedRoom = append(a.others, r.place), position, r.room
 		}

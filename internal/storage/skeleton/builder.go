@@ -38,7 +38,13 @@ type draft struct {
 	Stored
 	// alone, unless it is nil, is an array that already has the form of the record.
 	alone []uint32
+	// expired counts the links that it has left out for that.
+	expired int
 }
+
+// lost returns about the most objects that may die as it replaces a record, if that adds so many links.
+// A removal counts as a link until it is folded, so a link that expires counts twice too.
+func (d *draft) lost(grown int) int { return max(-grown-d.expired, 0) + 2*d.expired }
 
 // builder makes records by merging links as they lie, so it needs no more memory than they take.
 // The drafts that it returns last until it is reset.
@@ -59,7 +65,7 @@ type builder struct {
 	room  [8]byte
 }
 
-type recordCounts struct{ plain, guarded, linkWords int }
+type recordCounts struct{ plain, guarded, linkWords, expired int }
 
 // sortedEdit stands for an edit while those of its chain are sorted. Age counts the later ones.
 type sortedEdit struct {
@@ -83,7 +89,7 @@ func (b *builder) build(add func()) draft {
 	plain, index, links := len(b.plain), len(b.index), len(b.links)
 	b.counts = recordCounts{}
 	add()
-	return draft{Stored: Stored{
+	return draft{expired: b.counts.expired, Stored: Stored{
 		plain: b.graph.width.edgesOf(b.plain[plain:]), end: b.counts.guarded, index: b.index[index:], words: b.links[links:],
 	}}
 }
@@ -134,10 +140,14 @@ func (b *builder) addEdges(edges Edges) {
 
 // addGuarded takes exactly the words of one link.
 func (b *builder) addGuarded(link []uint32) {
-	if hasExpired(link, b.time) || !b.keeps(linkEdge(link)) {
+	n := &b.counts
+	if hasExpired(link, b.time) {
+		n.expired++
 		return
 	}
-	n := &b.counts
+	if !b.keeps(linkEdge(link)) {
+		return
+	}
 	if !b.isCounting {
 		if n.guarded > 0 && n.guarded%indexStride == 0 {
 			b.index = append(b.index, uint32(n.linkWords))

@@ -277,6 +277,8 @@ func (d *blockDecoder) finish() {
 func (g *Graph) index(d *description) {
 	g.restoreBanks(d.Banks)
 	g.wear, g.labelled, g.parts, g.garbage = d.Wear, d.Labelled, d.Parts, d.Garbage
+	// The file leaves out the links that had expired.
+	g.Lost += 2 * max(d.Usage.links()-g.links(), 0)
 	var mu sync.Mutex // Guards g.Bytes and g.unflooded.
 	numbered, all := d.census(), crew{workers(g.maxBytes), func() func() { return func() {} }}
 	all.eachPaced(dictionaryShards, func(shard int) bool {

@@ -50,6 +50,7 @@ type follower struct {
 	// blurred is set while floods have raised so many labels that searches are costly.
 	blurred atomic.Bool
 	arrears [parts]arrears
+	expiry  expiryPace
 	wake    chan struct{}
 	// cluttered is sent the snapshot of an import that has left so many edits that they had better be folded at once.
 	cluttered  chan *replica.Snapshot

@@ -109,6 +109,7 @@ func (g *Graph) draftLarge(b *builder, r *rewriting, c *charge) (draft, error) {
 func (g *Graph) replaceRecord(r *rewriting, d draft) {
 	words, old := g.entry(r.vertex, r.direction)
 	if old.IsEmpty() && d.Len() == 0 { // A chain may have outlived its page, which must not be made again.
+		g.Lost += d.lost(0)
 		return
 	}
 	at, edits := g.writeRecord(r.direction, old, d), 0
@@ -126,7 +127,7 @@ func (g *Graph) replaceRecord(r *rewriting, d draft) {
 	g.setEntry(r.vertex, r.direction, at)
 	grown := d.Len() + edits - old.Weight(words)
 	g.count(r.direction, grown)
-	g.Lost += max(-grown, 0)
+	g.Lost += d.lost(grown)
 	for old.edited() {
 		before, _, link := old.lastEdit(words)
 		g.freeEdit(old.position(), editHeader+storedWords(link))

@@ -90,6 +90,9 @@ func (f *follower) weighSubjects() {
 			invariants.Assert(f.graph.lacksSubjects(), "some links of subjects have outlived their shedding")
 		}
 		f.keepsSubjects = true
+		if f.subjectsPause > 0 { // Any of those that were shed may have lost their links since.
+			f.graph.Lost += f.graph.subjectBlocks * BlockSize
+		}
 		f.graph.raiseOldest(subjectPart, f.through.Revision)
 		f.extendPart(subjectPart, nil)
 		f.reveal()

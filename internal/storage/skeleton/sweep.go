@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"quillhouse.example/pemba/internal/platform/pause"
 )
@@ -15,13 +16,42 @@ const sweptShare = 32
 func (f *follower) keepSweeping() error {
 	for ticks := 1; pause.For(f.ctx, tick); ticks++ {
 		f.relieveDictionary()
+		forExpiry := ticks%expiryTicks == 0 || f.expiry.isDue.Load()
 		for p := range parts {
-			if err := f.sweep(p, ticks%expiryTicks == 0, f.pacer(f.arrears[p].isLittered.Load)); err != nil {
+			heals := func() bool { return f.arrears[p].isLittered.Load() || f.expiry.isOverdue.Load() }
+			if err := f.sweep(p, forExpiry, f.pacer(heals)); err != nil {
 				return err
 			}
 		}
+		if forExpiry {
+			_ = f.write(func() { f.expiry.leastBytes = f.graph.usedBytes(); f.weighExpiry() }) // The loop ends with the graph.
+		}
 	}
 	return f.ctx.Err()
+}
+
+// expiryPace has expired links looked for as a collector is paced, by what has been added since the last time.
+// Links take no more room for having expired, so they do harm only once others come in their place.
+type expiryPace struct {
+	// leastBytes is the least that the graph has used since then. It is the writer's.
+	leastBytes       int
+	isDue, isOverdue atomic.Bool
+}
+
+// usedBytes returns about what the objects and the links in records take, without any garbage that is known.
+func (g *Graph) usedBytes() int {
+	return g.Objects*deadBytes + (g.records[innerPart].live+g.records[subjectPart].live)*wordBytes
+}
+
+// weighExpiry is the writer's. A first reading has left out what had expired.
+func (f *follower) weighExpiry() {
+	e, usedBytes := &f.expiry, f.graph.usedBytes()
+	if e.leastBytes == 0 || usedBytes < e.leastBytes || !f.filled.Load() {
+		e.leastBytes = usedBytes
+	}
+	grownBytes, allowedBytes := usedBytes-e.leastBytes, f.allowedDead()*deadBytes
+	e.isDue.Store(grownBytes > allowedBytes/4)
+	e.isOverdue.Store(grownBytes > allowedBytes/2)
 }
 
 // sweep empties a part's sparse slabs. If it has none, it goes through the records only to drop the links that have expired.

@@ -16,7 +16,7 @@ const (
 	// A snapshot can be read for keptTicks after the next has come.
 	tick      = time.Second
 	keptTicks = 4
-	// Links that have expired are looked for every expiryTicks.
+	// Links that have expired are looked for every expiryTicks, and whenever the graph has grown (expiryPace).
 	expiryTicks = 600
 	// Labels are recomputed for at most this share of the time.
 	relabelShare, urgentRelabelShare = 20, 2
@@ -133,6 +133,7 @@ func (f *follower) weighAtTick() *replica.Snapshot {
 		f.weighAheads()
 		f.weighSubjects()
 		f.weighArrears()
+		f.weighExpiry()
 	}
 	return f.through
 }

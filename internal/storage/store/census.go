@@ -2,6 +2,7 @@ package store
 
 import (
 	"quillhouse.example/pemba/internal/model/ident"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
@@ -65,16 +66,20 @@ func (s *Store) IsLarge(typeName string) bool {
 	return s.Layers().CensusOf(typeName).Entries/largeMerges >= s.mergeRowsAtLeast
 }
 
-// Census counts the lists.
-func (v *Layers) Census() (c Census) {
+// Census counts the lists, but for about as many as have expired by a time.
+func (v *Layers) Census(now tuple.Time) (c Census) {
+	part := func(count int, share float64) int { return int(float64(count) * share) }
 	for _, l := range v.all {
 		for i, t := range l.tables {
-			switch {
-			case t.Table == nil:
+			if t.Table == nil {
+				continue
+			}
+			switch lists, entries := t.LiveShares(now); {
 			case (list.Ref{Table: uint32(i)}).Side() == list.Subject:
-				c.SubjectBytes, c.Subjects, c.Memberships = c.SubjectBytes+t.ResidentBytes(), c.Subjects+t.Lists, c.Memberships+t.Entries
+				c.SubjectBytes += part(t.ResidentBytes(), entries)
+				c.Subjects, c.Memberships = c.Subjects+part(t.Lists, lists), c.Memberships+part(t.Entries, entries)
 			case v.plan.Types[i/2].Starts():
-				c.ResourceBytes += t.ListBytes
+				c.ResourceBytes += part(t.ListBytes, entries)
 			}
 		}
 	}
