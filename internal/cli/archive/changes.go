@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
@@ -158,6 +159,7 @@ type changesWriter struct {
 	first, last           trail.Change
 	wholeBytes, sizeBytes int64
 	ahead                 ahead
+	markedAfter           tuple.Revision
 }
 
 func newChangesWriter(in Storage, dir string) *changesWriter {
@@ -306,7 +308,7 @@ func (w *changesWriter) commit() error {
 	if isInFuture(&w.last, w.now()) {
 		w.ahead = ahead{w.last.Token, w.last.Time.UTC()}
 	}
-	return progress{Token: w.last.Token, Time: w.last.Time.UTC(), Ahead: w.ahead}.save(w.in, w.dir)
+	return progress{Token: w.last.Token, Time: w.last.Time.UTC(), Ahead: w.ahead, MarkedAfter: w.markedAfter}.save(w.in, w.dir)
 }
 
 func (w *changesWriter) makeDurable() error {

@@ -24,6 +24,9 @@ const (
 	lockFile         = "lock"
 	basePattern      = "base-%020d"
 	changesPattern   = "changes-%020d"
+	// finishedFile follows the manifest of a base in a bucket, so that a lost manifest does not pass
+	// for an unfinished base.
+	finishedFile = "finished"
 	// These are renamed when they are whole.
 	unfinishedBase = "unfinished-base"
 	unfinishedFile = "unfinished"
@@ -60,6 +63,7 @@ type changesFile struct {
 	path      string
 	after     tuple.Revision
 	sizeBytes int64
+	version   string
 	// startBytes is where reading begins, if what comes before is damaged and not needed.
 	startBytes int64
 }
@@ -71,6 +75,9 @@ type progress struct {
 	Token  string    `json:"token,omitempty"`
 	Time   time.Time `json:"time,omitzero"`
 	Ahead  ahead     `json:"ahead,omitzero"`
+	// MarkedAfter is the revision of a base with keys, which may have been removed. Later changes are of
+	// format 5 or above, and so show any doubt about their times. Version 7 does not say.
+	MarkedAfter tuple.Revision `json:"marked_after,omitzero"`
 }
 
 // ahead names the last change whose time was in the future by the follower's clock when it was saved. The log marks such
@@ -115,8 +122,10 @@ func (s Storage) listContinuous(dir string) (c continuous, _ error) {
 	for _, entry := range entries {
 		path := join(dir, entry.Name)
 		if revision, ok := revisionIn(entry.Name, basePattern); ok {
-			manifest, err := s.readManifest(path)
+			manifest, err := s.readBaseManifest(path)
 			switch {
+			case bucket.IsOutage(err):
+				return c, err
 			case s.Bucket != nil && errors.Is(err, errUnfinished):
 				c.unfinished = append(c.unfinished, base{dir: path, revision: revision})
 			case err != nil:
@@ -127,10 +136,26 @@ func (s Storage) listContinuous(dir string) (c continuous, _ error) {
 				c.bases = append(c.bases, base{Manifest: manifest, in: s, dir: path, revision: revision})
 			}
 		} else if after, ok := revisionIn(entry.Name, changesPattern); ok {
-			c.changes = append(c.changes, changesFile{in: s, path: path, after: after, sizeBytes: entry.SizeBytes})
+			c.changes = append(c.changes, changesFile{in: s, path: path, after: after, sizeBytes: entry.SizeBytes, version: entry.Version})
 		}
 	}
 	return c, nil
+}
+
+// readBaseManifest fails with errUnfinished only for a base that has not been finished, or is being removed.
+func (s Storage) readBaseManifest(dir string) (Manifest, error) {
+	m, err := s.readManifest(dir)
+	if s.Bucket == nil || !errors.Is(err, errUnfinished) {
+		return m, err
+	}
+	entries, listErr := s.list(dir)
+	switch {
+	case listErr != nil || !hasEntry(entries, finishedFile):
+		return m, cmp.Or(listErr, err)
+	case hasEntry(entries, manifestFile): // It has been finished meanwhile.
+		return s.readManifest(dir)
+	}
+	return m, fmt.Errorf("%s has lost its %s", dir, manifestFile)
 }
 
 // hasChanges reports whether a directory holds a file of changes.

@@ -55,6 +55,12 @@ type Follower struct {
 	unfinished base
 	// reached is the last whole change that is on the disk.
 	reached atomic.Pointer[trail.Change]
+	// appended is what has been committed of the last file of changes, unless that is written whole at
+	// each commit. endsFile asks for another file, since that one is damaged.
+	appended atomic.Pointer[changesFile]
+	endsFile atomic.Bool
+	// markedAfter is for the progress, and is set only once.
+	markedAfter atomic.Uint64
 	// quotaDue is when a base's call, which the key's quota has refused, will be made again. Polls give
 	// way until then, or they could take all of a small rate.
 	quotaDue atomic.Pointer[time.Time]
@@ -120,7 +126,8 @@ func (f *Follower) claim() (io.Closer, error) {
 
 func (f *Follower) resume(ctx context.Context, w *changesWriter) error {
 	c, err := f.Storage.listContinuous(f.Dir)
-	w.ahead = c.reached.Ahead
+	w.ahead, w.markedAfter = c.reached.Ahead, c.reached.MarkedAfter
+	f.markedAfter.Store(uint64(w.markedAfter))
 	switch {
 	case err != nil:
 		return err
@@ -263,6 +270,8 @@ func (f *Follower) takeBase(ctx context.Context, request loading.Backup) (b base
 	}
 	if err == nil && unfinished != b.dir {
 		err = rename(unfinished, b.dir)
+	} else if err == nil {
+		_, err = f.Storage.writeFile(b.dir, finishedFile, func(io.Writer) error { return nil })
 	}
 	if err != nil {
 		return b, err
@@ -353,13 +362,17 @@ func (f *Follower) follow(ctx context.Context, w *changesWriter) error {
 			})
 		}
 		f.reached.Store(new(w.last))
+		if f.Storage.canAppend() {
+			f.appended.Store(&changesFile{in: f.Storage, path: join(f.Dir, w.name), sizeBytes: w.wholeBytes})
+		}
 	}
 	return ctx.Err()
 }
 
 // poll saves the changes that a node has, as far as they are whole.
 func (f *Follower) poll(ctx context.Context, node grpc.ClientConnInterface, silence time.Duration, w *changesWriter) error {
-	if w.isFull() || w.last.Time.UTC().Sub(w.first.Time.UTC()) > f.Keep/4 {
+	w.markedAfter = tuple.Revision(f.markedAfter.Load())
+	if f.endsFile.Swap(false) || w.isFull() || w.last.Time.UTC().Sub(w.first.Time.UTC()) > f.Keep/4 {
 		if err := w.begin(w.last); err != nil {
 			return err
 		}

@@ -237,6 +237,8 @@ func (m *Moment) inheritedOf(c trail.Change) *trail.Change {
 	}
 	if c.Revision() <= m.doubtedThrough {
 		c.Latest = change.Ahead
+	} else if c.Revision() <= m.unmarkedThrough {
+		c.Latest = max(c.Latest, tuple.TimeOf(m.files.bases[0].Time))
 	}
 	c.Schema, c.Lineage = "", nil
 	return &c

@@ -1,74 +1,112 @@
 package archive
 
 import (
+	"bufio"
 	"cmp"
+	"errors"
 	"fmt"
-	"maps"
+	"io"
+	"slices"
+	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/bucket"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
 
-// inventory has the sizes of the files that a restore of the present needs, as they were last seen.
+// inventory watches the files that a restore of the present needs: those of the newest base, and the
+// finished files of changes after it.
+//
+// Invariant: a file counts as sound only if it has been read whole since its size or version last
+// changed. Damage that alters neither is found when all are read again.
 type inventory struct {
-	base  tuple.Revision
-	sizes map[string]int64
+	// rereadEvery is how often that is.
+	rereadEvery time.Duration
+
+	base   tuple.Revision
+	readAt time.Time
+	// baseFiles is nil until the base has been read.
+	baseFiles []bucket.Entry
+	// ends has the last revision of each file of changes that has been read.
+	ends map[changesVersion]tuple.Revision
+	loss error
 }
 
-// compare reports a file of the newest base, or of the changes after it, that has gone or been cut short.
-// It goes on reporting that until there is a newer base.
+type changesVersion struct {
+	path, version string
+	sizeBytes     int64
+}
+
+// compare reports a file that is lost or damaged, and goes on doing so until the newest base is another.
+// It reports a bucket.IsOutage only once.
 func (v *inventory) compare(c continuous) error {
 	if len(c.bases) == 0 {
 		return nil
 	}
-	newest, now := c.bases[len(c.bases)-1], map[string]int64{}
-	if v.sizes == nil { // Nobody has watched them yet.
-		if err := c.readFrom(newest); err != nil {
-			return err
-		}
+	newest := c.bases[len(c.bases)-1]
+	if v.ends == nil || v.base != newest.revision || (v.loss == nil && time.Since(v.readAt) >= v.rereadEvery) {
+		*v = inventory{rereadEvery: v.rereadEvery, base: newest.revision, readAt: time.Now(), ends: map[changesVersion]tuple.Revision{}}
 	}
-	if v.sizes == nil || v.base != newest.revision {
-		v.base, v.sizes = newest.revision, map[string]int64{}
+	if v.loss != nil {
+		return v.loss
 	}
-	for name := range newest.SHA256 {
-		path := join(newest.dir, name)
-		sizeBytes, err := newest.in.size(path)
-		if err != nil {
-			return nil //nolint:nilerr // needsBase sees that too.
-		}
-		now[path] = sizeBytes
+	err := v.checkBase(newest)
+	if err == nil {
+		err = v.checkChanges(newest, c.changesFrom(newest.revision))
 	}
-	changes := c.changesFrom(newest.revision)
-	if len(changes) > 0 && changes[0].after > newest.revision {
-		return fmt.Errorf("no file has the changes between %s and %s", newest.dir, changes[0].path)
+	if !bucket.IsOutage(err) {
+		v.loss = err
 	}
-	for i, file := range changes {
-		if now[file.path] = file.sizeBytes; i == len(changes)-1 {
-			now[file.path] = 0 // Its writer may cut off half a change, and notices any other loss itself.
-		}
-	}
-	for path, was := range v.sizes {
-		if is, exists := now[path]; !exists || is < was {
-			return fmt.Errorf("%s has gone, or has been cut short", path)
-		}
-	}
-	maps.Copy(v.sizes, now)
-	return nil
+	return err
 }
 
-// readFrom reads a base and the finished files of changes after it, and reports the first damage or gap.
-func (c *continuous) readFrom(b base) error {
+func (v *inventory) checkBase(b base) error {
+	files, err := b.in.list(b.dir)
+	if err != nil || (v.baseFiles != nil && slices.Equal(files, v.baseFiles)) {
+		return err
+	}
 	if _, err := b.in.VerifyBackup(b.dir); err != nil {
 		return err
 	}
-	for files := c.changesFrom(b.revision); len(files) > 1; files = files[1:] {
-		end, err := files[0].read(func(*trail.Chunk) error { return nil })
-		if err = cmp.Or(err, end.flaw); err != nil {
-			return err
+	v.baseFiles = files
+	return nil
+}
+
+// checkChanges leaves the last file to its writer, and to checkCommitted.
+func (v *inventory) checkChanges(b base, files []changesFile) error {
+	if len(files) > 0 && files[0].after > b.revision {
+		return fmt.Errorf("no file has the changes between %s and %s", b.dir, files[0].path)
+	}
+	for ; len(files) > 1; files = files[1:] {
+		seen := changesVersion{files[0].path, files[0].version, files[0].sizeBytes}
+		if _, wasRead := v.ends[seen]; !wasRead {
+			end, err := files[0].read(func(*trail.Chunk) error { return nil })
+			if err = cmp.Or(err, end.flaw); err != nil {
+				return err
+			}
+			if end.last != nil {
+				v.ends[seen] = end.last.Revision()
+			}
 		}
-		if end.last == nil || end.last.Revision() != files[1].after {
+		if v.ends[seen] != files[1].after {
 			return fmt.Errorf("no file has the changes just before %s", files[1].path)
 		}
 	}
 	return nil
+}
+
+// checkCommitted reads the frames in the first sizeBytes of a file that is being appended to. Those never change.
+func (f changesFile) checkCommitted() error {
+	file, err := f.in.open(f.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for frames := bufio.NewReader(io.LimitReader(file, f.sizeBytes)); err == nil; {
+		_, err = readFrame(frames)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return fmt.Errorf("%s is damaged: %w", f.path, err)
 }

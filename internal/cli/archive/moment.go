@@ -11,6 +11,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/bucket"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
@@ -51,6 +52,8 @@ type Moment struct {
 	heritage
 	// The changes through doubtedThrough may bear wrong times, even if they have no mark of that.
 	doubtedThrough tuple.Revision
+	// Those through unmarkedThrough come before the oldest base, and nothing shows their format.
+	unmarkedThrough tuple.Revision
 	// schemaChanged is set if the base's schema is not the moment's.
 	schemaChanged bool
 	baseSchema    string
@@ -139,8 +142,8 @@ func (c *continuous) lastSoundBase(dir string, until Until) (*Moment, error) {
 			continue
 		}
 		m, err := momentOf(b)
-		if err == nil {
-			return m, nil
+		if err == nil || bucket.IsOutage(err) {
+			return m, err
 		}
 		c.setAside(b.revision, err)
 	}

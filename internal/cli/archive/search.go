@@ -10,6 +10,7 @@ import (
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/bucket"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
 )
@@ -53,11 +54,16 @@ func (s *search) run() error {
 		if errors.Is(err, errReached) {
 			break
 		}
+		if bucket.IsOutage(err) {
+			return err
+		}
 		if err != nil {
 			return s.advise(err)
 		}
 	}
-	s.findDoubts()
+	if err := s.findDoubts(); err != nil {
+		return err
+	}
 	s.chooseTrail()
 	s.chooseKeys(maxInheritedKeys, s.followedSince())
 	return s.settle()
@@ -191,7 +197,7 @@ func (s *search) noteAhead(c *trail.Change) {
 }
 
 // findDoubts looks past the moment for what casts doubt on the times until then.
-func (s *search) findDoubts() {
+func (s *search) findDoubts() error {
 	// A base has keys from format.Level5 on, and the follower takes such a base as soon as it can.
 	if !s.base.hasKeys() {
 		s.doubtedThrough = s.end
@@ -199,20 +205,26 @@ func (s *search) findDoubts() {
 	} else if first := slices.IndexFunc(s.files.bases, base.hasKeys); first > 0 {
 		s.doubtedThrough = max(s.doubtedThrough, s.files.bases[first].revision)
 	}
+	oldest := s.files.bases[0].revision
+	s.unmarkedThrough = min(cmp.Or(s.files.reached.MarkedAfter, oldest), oldest)
 	if seen := s.files.reached.Ahead; seen.Token != "" {
 		s.noteAhead(&trail.Change{Token: seen.Token, Time: tuple.TimeOf(seen.Time), Latest: change.Ahead})
 	}
 	if s.until == (Until{}) {
-		return
+		return nil
 	}
 	for _, file := range s.files.changesFrom(s.read) {
-		_, _ = file.read(func(chunk *trail.Chunk) error { // The moment does not need these, so it is not refused for their damage.
+		_, err := file.read(func(chunk *trail.Chunk) error {
 			for i := range chunk.Changes {
 				s.noteAhead(&chunk.Changes[i])
 			}
 			return nil
 		})
+		if bucket.IsOutage(err) { // The moment does not need these, so it is not refused for their damage.
+			return err
+		}
 	}
+	return nil
 }
 
 // followedSince returns the time from which the moment has every change.
@@ -236,10 +248,12 @@ func (s *search) chooseTrail() {
 // settle checks that the moment is the one that was asked for, and decides which tokens it holds.
 func (s *search) settle() error {
 	asked, through := token.RevisionOf(s.until.Token), s.end
-	if s.next != nil {
+	switch {
+	case asked == 0 && s.until.Time.Equal(s.Time): // It must be the same moment once the backup has grown.
+	case s.next != nil:
 		// Checks may have been given tokens between the two changes, and those name the same data.
 		through = cmp.Or(asked, s.next.Revision()-1)
-	} else if asked > s.end || s.until.Time.After(s.Time) {
+	case asked > s.end || s.until.Time.After(s.Time):
 		return fmt.Errorf("the backup does not reach that far: it ends at %s, with the token %s; leave out --until to restore all of it",
 			timeText(&s.last), s.last.Token)
 	}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"filippo.io/age"
@@ -139,6 +140,9 @@ func (d decrypted) ReadAt(into []byte, at int64) (int, error) {
 }
 
 func errUndecrypted(path string, cause error) error {
+	if bucket.IsOutage(cause) {
+		return cause
+	}
 	return &fs.PathError{Op: "read", Path: path, Err: errors.New(fmt.Sprint(cause))}
 }
 
@@ -174,7 +178,7 @@ func (s Storage) list(dir string) (entries []bucket.Entry, err error) {
 	for _, entry := range listed {
 		switch info, err := entry.Info(); {
 		case err == nil:
-			entries = append(entries, bucket.Entry{Name: entry.Name(), SizeBytes: info.Size()})
+			entries = append(entries, bucket.Entry{Name: entry.Name(), SizeBytes: info.Size(), Version: strconv.FormatInt(info.ModTime().UnixNano(), 10)})
 		case !errors.Is(err, fs.ErrNotExist): // A follower may have just renamed it.
 			return nil, err
 		}
@@ -273,7 +277,7 @@ func (s Storage) discard(path string) error {
 // removeFromBucket removes a base for good.
 func (s Storage) removeFromBucket(dir string) error {
 	s.Bucket.AbortUploads(dir, snapshotFiles...)
-	for _, name := range snapshotFiles {
+	for _, name := range slices.Concat([]string{finishedFile}, snapshotFiles) {
 		if err := s.Bucket.Remove(join(dir, name)); err != nil {
 			return err
 		}

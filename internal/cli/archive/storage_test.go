@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -206,6 +207,29 @@ func TestBackupsInABucket(t *testing.T) {
 			f.wantRestored(s, dir, Until{}, rows[1:])
 		})
 	}
+
+	t.Run("a lost manifest, and a failure that may pass", func(t *testing.T) {
+		f, s, dir := start(t, testSchema), open(t, nil), testbucket.URL+"/manifests"
+		follower := &Follower{Nodes: f.Nodes, Storage: s, Dir: dir, Logger: slog.New(slog.DiscardHandler)}
+		must.Do(f.followUntil(s, dir, time.Hour, func() *v1.ZedToken { return f.client.MustWrite(testcluster.Touch(rows...)) }, nil))
+		f.client.MustWrite(testcluster.Delete(rows[0]))
+		newest := must.Get(follower.takeBase(t.Context(), loading.Backup{})) // As after a gap.
+		for _, file := range []string{manifestFile, relationshipsFile} {
+			misrouting := open(t, func(r *http.Request) testbucket.Fault {
+				if strings.HasSuffix(r.URL.Path, join(path.Base(newest.dir), file)) {
+					return testbucket.Misrouted
+				}
+				return testbucket.None
+			})
+			if _, err := misrouting.Open(dir, Until{}); !bucket.IsOutage(err) || strings.Contains(err.Error(), "lose the rest") {
+				t.Errorf("a failure to get %s gave %v", file, err)
+			}
+		}
+		must.Do(s.remove(join(newest.dir, manifestFile)))
+		if _, err := s.Open(dir, Until{}); err == nil || !strings.Contains(err.Error(), "has lost its "+manifestFile) {
+			t.Errorf("a restore without the last base's revocation gave %v", err)
+		}
+	})
 
 	t.Run("a continuous one", func(t *testing.T) {
 		f, dir := start(t, testSchema), testbucket.URL+"/live"

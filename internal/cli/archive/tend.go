@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/bucket"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
@@ -22,36 +23,52 @@ const (
 
 // tend takes new bases and removes what is too old, beside the following.
 func (f *Follower) tend(ctx context.Context) error {
-	var needed inventory
+	needed := inventory{rereadEvery: f.Keep / 4}
 	for pause.For(ctx, min(tendInterval, f.Keep/4)) {
-		c, err := f.Storage.listContinuous(f.Dir)
-		if err != nil {
-			return err
-		}
-		for revision, damage := range f.damage {
-			c.setAside(revision, damage)
-		}
-		reached := f.reached.Load()
-		oldest := reached.Time.UTC().Add(-f.Keep)
-		loss := needed.compare(c)
-		if loss != nil {
-			f.Logger.Warn("the backup is damaged, so a new base is being taken", "cause", loss)
-		}
-		if loss != nil || c.needsBase(reached.Revision(), oldest) || f.canAddKeys(ctx, c, reached) {
-			// A base that was ahead of the changes might be of a history that the cluster then loses, and they do not follow.
-			switch _, err := f.takeBase(ctx, loading.Backup{After: reached.Token, Exactly: true}); {
-			case err == nil || ctx.Err() != nil:
-			case loss != nil || !slices.ContainsFunc(c.bases, base.hasItsFiles): // To follow on would tell the cluster that it has a backup.
-				return fmt.Errorf("the backup in %s has no sound base, and no new one could be taken: %w", f.Dir, err)
-			default:
-				f.Logger.Warn("no new base could be taken, so the changes go on growing", "cause", err)
-			}
-		}
-		if err := f.prune(c, oldest); err != nil {
+		switch err := f.tendOnce(ctx, &needed); {
+		case bucket.IsOutage(err): // If the changes cannot be written either, that ends the backup.
+			f.Logger.Warn("the backup's files could not be looked after, and will be tried again", "cause", err)
+		case err != nil:
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+func (f *Follower) tendOnce(ctx context.Context, needed *inventory) error {
+	if last := f.appended.Load(); last != nil && last.checkCommitted() != nil {
+		f.endsFile.Store(true) // A later look finds it among the finished ones.
+	}
+	c, err := f.Storage.listContinuous(f.Dir)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(c.bases, base.hasKeys); i >= 0 {
+		f.markedAfter.CompareAndSwap(0, uint64(c.bases[i].revision))
+	}
+	for revision, damage := range f.damage {
+		c.setAside(revision, damage)
+	}
+	loss := needed.compare(c)
+	if bucket.IsOutage(loss) {
+		return loss
+	}
+	if loss != nil {
+		f.Logger.Warn("the backup is damaged, so a new base is being taken", "cause", loss)
+	}
+	reached := f.reached.Load()
+	oldest := reached.Time.UTC().Add(-f.Keep)
+	if loss != nil || c.needsBase(reached.Revision(), oldest) || f.canAddKeys(ctx, c, reached) {
+		// A base that was ahead of the changes might be of a history that the cluster then loses, and they do not follow.
+		switch _, err := f.takeBase(ctx, loading.Backup{After: reached.Token, Exactly: true}); {
+		case err == nil || ctx.Err() != nil:
+		case loss != nil || len(c.bases) == 0: // To follow on would tell the cluster that it has a backup.
+			return fmt.Errorf("the backup in %s has no sound base, and no new one could be taken: %v", f.Dir, err) //nolint:errorlint // No outage excuses this.
+		default:
+			f.Logger.Warn("no new base could be taken, so the changes go on growing", "cause", err)
+		}
+	}
+	return f.prune(c, oldest)
 }
 
 func (c *continuous) needsBase(reached tuple.Revision, oldest time.Time) bool {
@@ -64,7 +81,7 @@ func (c *continuous) needsBase(reached tuple.Revision, oldest time.Time) bool {
 	}
 	baseBytes, err := newest.sizeBytes()
 	if err != nil {
-		return true
+		return !bucket.IsOutage(err)
 	}
 	var changesBytes int64
 	for _, file := range c.changesFrom(newest.revision) {
@@ -82,11 +99,6 @@ func (b base) sizeBytes() (total int64, _ error) {
 		total += sizeBytes
 	}
 	return total, nil
-}
-
-func (b base) hasItsFiles() bool {
-	_, err := b.sizeBytes()
-	return err == nil
 }
 
 // canAddKeys reports whether the newest base lacks the idempotency keys that a new one would have, as after an upgrade.
@@ -151,7 +163,9 @@ func (f *Follower) prune(c continuous, oldest time.Time) error {
 	if !kept.Time.Before(oldest) || len(bases)+len(changes) == 0 {
 		return nil
 	}
-	if _, err := f.Storage.VerifyBackup(kept.dir); err != nil {
+	if _, err := f.Storage.VerifyBackup(kept.dir); bucket.IsOutage(err) {
+		return err
+	} else if err != nil {
 		f.Logger.Warn("a base is damaged, so what comes before it is kept", "cause", err)
 		f.damage[kept.revision] = err
 		return nil

@@ -152,6 +152,14 @@ func (r *refusal) Is(target error) bool {
 	return target == fs.ErrNotExist && r.status == http.StatusNotFound && (r.ofHead || r.Code == "NoSuchKey" || r.Code == "NoSuchUpload")
 }
 
+// outage is a failure that may pass, and that has outlasted a request's tries.
+type outage struct{ error }
+
+func (o outage) Unwrap() error { return o.error }
+
+// IsOutage reports whether an error says only that the server could not answer, and nothing of an object.
+func IsOutage(err error) bool { return errors.As(err, new(outage)) }
+
 func statusOf(err error) int {
 	if r, refused := errors.AsType[*refusal](err); refused {
 		return r.status
@@ -185,8 +193,12 @@ func (b *Bucket) do(r request) (response, error) {
 			return answer, nil
 		}
 		if !b.mayPass(err) || time.Since(began) > patience || b.stopping.Err() != nil {
+			isOutage := b.mayPass(err) || (statusOf(err) == http.StatusNotFound && !errors.Is(err, fs.ErrNotExist))
 			if statusOf(err) == 0 {
 				err = errors.New(err.Error()) // A reader must not take a connection that was cut for the end of a file.
+			}
+			if isOutage {
+				err = outage{err}
 			}
 			return answer, &fs.PathError{Op: strings.ToLower(r.method), Path: b.root + "/" + cmp.Or(r.key, r.query.Get("prefix")), Err: err}
 		}

@@ -52,7 +52,11 @@ func TestAgainstARealServer(t *testing.T) {
 		if !bytes.Equal(get(b, dir+"/large"), large) {
 			t.Error("the large object has changed")
 		}
-		if got := fmt.Sprint(must.Get(b.List(dir))); got != "[{empty 0} {large 11534336} {small 94} {sub 0}]" {
+		var got string
+		for _, e := range must.Get(b.List(dir)) {
+			got += fmt.Sprintf("{%s %d %v}", e.Name, e.SizeBytes, e.Version != "")
+		}
+		if got != "{empty 0 true}{large 11534336 true}{small 94 true}{sub 0 false}" {
 			t.Errorf("the pages of the listing add up to %s", got)
 		}
 		must.Do(cmp.Or(b.Remove(dir+"/small"), b.Remove(dir+"/small")))

@@ -17,6 +17,8 @@ import (
 type Entry struct {
 	Name      string
 	SizeBytes int64
+	// Version changes whenever an object is written.
+	Version string
 }
 
 // List returns what is directly under a prefix, with the objects in order and then the prefixes.
@@ -28,8 +30,8 @@ func (b *Bucket) List(dir string) (entries []Entry, _ error) {
 		var page struct {
 			XMLName  xml.Name `xml:"ListBucketResult"`
 			Contents []struct {
-				Key  string
-				Size int64
+				Key, ETag string
+				Size      int64
 			}
 			CommonPrefixes        []struct{ Prefix string }
 			IsTruncated           bool
@@ -40,7 +42,7 @@ func (b *Bucket) List(dir string) (entries []Entry, _ error) {
 		}
 		for _, object := range page.Contents {
 			if object.Key != prefix { // A console makes an empty object to show a folder.
-				entries = append(entries, Entry{strings.TrimPrefix(object.Key, prefix), object.Size})
+				entries = append(entries, Entry{strings.TrimPrefix(object.Key, prefix), object.Size, object.ETag})
 			}
 		}
 		for _, common := range page.CommonPrefixes {
