@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 // favoredMark is offered as a protocol by whoever opens a favored stream, and is never chosen. It is
@@ -40,6 +41,10 @@ type guest struct {
 	net.Conn
 	host  string
 	spoke atomic.Bool
+	// While the connection is inLobby, answered says that it has been written to, and awaitedSince is when
+	// a read began that has not ended, or nil.
+	inLobby, answered atomic.Bool
+	awaitedSince      atomic.Pointer[time.Time]
 
 	// ctx ends when the connection is closed.
 	ctx     context.Context
@@ -117,7 +122,7 @@ func (g *guest) imitateHandshake(takesTurns bool) error {
 
 func (g *guest) Read(into []byte) (int, error) {
 	g.passTurn()
-	n, err := g.Conn.Read(into)
+	n, err := g.await(into)
 	if n == 0 {
 		return n, err
 	}
@@ -132,7 +137,18 @@ func (g *guest) Read(into []byte) (int, error) {
 	return n, err
 }
 
+func (g *guest) await(into []byte) (int, error) {
+	if g.inLobby.Load() {
+		g.awaitedSince.Store(new(time.Now()))
+		defer g.awaitedSince.Store(nil)
+	}
+	return g.Conn.Read(into)
+}
+
 func (g *guest) Write(p []byte) (int, error) {
+	if g.inLobby.Load() {
+		g.answered.Store(true)
+	}
 	if g.passTurn(); g.isAt(called) {
 		if err := g.takeTurn(calling); err != nil {
 			return 0, err

@@ -1,10 +1,12 @@
 package mesh
 
 import (
+	"io"
+	"net"
 	"testing"
 	"testing/synctest"
+	"time"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 )
 
@@ -31,15 +33,34 @@ func TestConnectionsWithoutCredentialsShutNoPeerOut(t *testing.T) {
 }
 
 func TestConnectionsThatStallOnAPeersOwnHostDoNotShutItOut(t *testing.T) {
-	knownbug.Expect(t, "silent-connections-shut-peers-out", "connection to b lost", func(t *testing.T) {
-		simulate(t, func(t *testing.T, network *Memory, a, b *Endpoint) {
-			for range maxGreeting {
-				conn := must.Get(network.Host("a").Dial(t.Context(), b.Addr()))
-				defer conn.Close()
-				_, _ = conn.Write([]byte{0}) // It may have been turned away.
-				synctest.Wait()
+	simulate(t, func(t *testing.T, network *Memory, a, b *Endpoint) {
+		for range maxGreeting {
+			conn := must.Get(network.Host("a").Dial(t.Context(), b.Addr()))
+			defer conn.Close()
+			_, _ = conn.Write([]byte{0}) // It may have been turned away.
+			synctest.Wait()
+		}
+		open(t, a, b, "echo")
+	})
+}
+
+func TestAHandshakeThatHasBeenAnsweredGivesWayOnlyOnceItHasStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		own, peer := net.Pipe()
+		defer peer.Close()
+		l, first := &lobby{limit: 1}, newGuest(own, new(turns))
+		l.enter(first)
+		go func() { _, _ = io.Copy(first, first) }() // It ends when either side closes.
+		must.Get(peer.Write([]byte{0}))
+		must.Get(peer.Read(make([]byte, 1)))
+		for _, c := range []struct {
+			wait time.Duration
+			want bool
+		}{{stallTime, false}, {time.Millisecond, true}} {
+			time.Sleep(c.wait)
+			if entered := l.enter(newGuest(peer, new(turns))); entered != c.want {
+				t.Errorf("after %v more, a newcomer has entered: %v", c.wait, entered)
 			}
-			open(t, a, b, "echo")
-		})
+		}
 	})
 }
