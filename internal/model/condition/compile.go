@@ -95,7 +95,7 @@ func (c *Compiled) examine(env *cel.Env, tree *cel.Ast) (err error) {
 	if tree, err = check(env, tree); err != nil {
 		return err
 	}
-	laidOut, err := cel.AstToString(tree)
+	laidOut, err := layOut(tree)
 	if err != nil {
 		return err
 	}
@@ -176,7 +176,7 @@ func (c *Compiled) prepare() (*program, error) {
 
 func (c *Compiled) layOut() string {
 	if _, tree, err := c.parse(); err == nil {
-		if text, err := cel.AstToString(tree); err == nil {
+		if text, err := layOut(tree); err == nil {
 			return text
 		}
 	}
@@ -186,8 +186,8 @@ func (c *Compiled) layOut() string {
 // String returns the expression in a standard layout, without comments.
 func (c *Compiled) String() string { return c.expression() }
 
-// SameExpression reports whether two expressions differ at most in their layout. Their Strings cannot tell that alone,
-// since both -(a.b) and (-a).b are laid out as -a.b.
+// SameExpression reports whether two expressions differ at most in their layout. It does not rely on their
+// Strings alone, since CEL's layout has dropped parentheses that matter before.
 func (c *Compiled) SameExpression(other *Compiled) bool {
 	return c.source == other.source || (c.String() == other.String() && c.structure() == other.structure())
 }
