@@ -43,6 +43,8 @@ type Poster struct {
 	// Key is the name of its key.
 	Key    string
 	Secret SecretDigest
+	// Purpose is what that digest is for. A node of version 7 does not say.
+	Purpose []byte
 }
 
 // SecretDigest stands for one of a key's secrets, with its access.
@@ -65,8 +67,8 @@ type board struct {
 
 type postedOffer struct {
 	loading.Offer
-	secret SecretDigest
-	at     time.Time
+	by Poster
+	at time.Time
 }
 
 // Join gives a post to every node, and returns what they know of its load. The name is that of the load's board for the poster's key.
@@ -103,6 +105,25 @@ func (im *Importer) Join(ctx context.Context, name loading.ID, post loading.Post
 	return view, ctx.Err()
 }
 
+// PostersOf returns who has offered any of the parts under a key's name, once for each secret.
+func (im *Importer) PostersOf(key string, parts []loading.ID) map[SecretDigest]Poster {
+	named, posters := make(map[loading.ID]bool, len(parts)), map[SecretDigest]Poster{}
+	for _, part := range parts {
+		named[part] = true
+	}
+	im.boards.mu.Lock()
+	defer im.boards.mu.Unlock()
+	im.boards.sweep(time.Now(), key)
+	for _, b := range im.boards.byName {
+		for _, o := range b.offers {
+			if b.key == key && o.by.Purpose != nil && slices.ContainsFunc(o.Parts, func(part loading.ID) bool { return named[part] }) {
+				posters[o.by.Secret] = o.by
+			}
+		}
+	}
+	return posters
+}
+
 func (im *Importer) servePost(_ context.Context, post signedPost) (*loading.Verdict, error) {
 	return im.boards.post(time.Now(), post)
 }
@@ -122,7 +143,7 @@ func (bs *boards) post(now time.Time, p signedPost) (*loading.Verdict, error) {
 			return nil, fault.New(codes.InvalidArgument, "", "this is part %v of the load, but another machine has sent part %v; they must agree on the number of parts", p.Offer.Member, other.Member)
 		}
 	}
-	b.offers[p.Offer.Index] = postedOffer{p.Offer, p.By.Secret, now}
+	b.offers[p.Offer.Index] = postedOffer{p.Offer, p.By, now}
 	if p.Verdict != nil && !b.verdict.Committed() {
 		b.verdict, b.verdictAt = p.Verdict, now
 	}
@@ -201,7 +222,7 @@ func (bs *boards) view(name loading.ID, own *loading.Offer, verdicts []*loading.
 	for index := range own.Of {
 		o, posted := b.offers[index]
 		answered := slices.ContainsFunc(verdicts, func(v *loading.Verdict) bool { return v.Answers(&o.Offer) })
-		if offers = append(offers, o.Offer); !posted || answered || !slices.Contains(valid, o.secret) {
+		if offers = append(offers, o.Offer); !posted || answered || !slices.Contains(valid, o.by.Secret) {
 			view.Missing = append(view.Missing, index)
 		}
 	}

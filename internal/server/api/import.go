@@ -6,7 +6,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"maps"
 	"path"
+	"slices"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
@@ -168,8 +170,25 @@ func (s *importService) joinLoad(ctx context.Context, post loading.Post) (loadin
 	// The commit is authorized and audited as its caller's alone, so each key has boards of its own.
 	spill, key := mask.spill(post.Load), callerOf(ctx).lastKey()
 	board := sha256.Sum256(append(spill[:], key.Name...))
-	poster := bulk.Poster{Key: key.Name, Secret: key.Digest(board[:])}
+	poster := bulk.Poster{Key: key.Name, Secret: key.Digest(board[:]), Purpose: board[:]}
 	return s.Importer.Join(ctx, loading.ID(board[:]), post, poster, s.Keys.Digests(key.Name, board[:]))
+}
+
+// requireOfferers ends a commit once a secret is withdrawn with which another machine has offered some of its parts.
+func (s *importService) requireOfferers(c *caller, parts []loading.ID) error {
+	others := s.Importer.PostersOf(c.keyName, parts)
+	if own := c.lastKey(); own != nil {
+		maps.DeleteFunc(others, func(_ bulk.SecretDigest, p bulk.Poster) bool { return own.Digest(p.Purpose) == p.Secret })
+	}
+	_, err := c.require(func(key *auth.Key) error {
+		for _, p := range others {
+			if !slices.Contains(s.Keys.Digests(key.Name, p.Purpose), p.Secret) {
+				return fault.New(codes.PermissionDenied, "", "the secret of one of the load's machines has been withdrawn or changed; run every part again")
+			}
+		}
+		return nil
+	})
+	return err
 }
 
 func (s *importService) keepParts(ctx context.Context, request loading.Keep) (struct{}, error) {
@@ -221,6 +240,9 @@ func (s *importService) commitLoad(ctx context.Context, request loading.Commit) 
 func (s *importService) commit(ctx context.Context, load bulk.Load, spill loading.ID, parts []loading.ID) (loading.Outcome, error) {
 	mask, err := s.partMaskOf(ctx)
 	if err != nil {
+		return loading.Outcome{}, err
+	}
+	if err := s.requireOfferers(callerOf(ctx), parts); err != nil {
 		return loading.Outcome{}, err
 	}
 	load.Spill, load.Parts = mask.spill(spill), mask.stored(parts)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -87,6 +88,37 @@ func TestOnlyTheKeyThatCommitsASharedLoadCanAddToIt(t *testing.T) {
 func TestAnOfferGoesWithTheSecretThatMadeIt(t *testing.T) {
 	t.Run("revoked", func(t *testing.T) { shareALoadAmongKeys(t, "import", "loader", "") })
 	t.Run("narrowed", func(t *testing.T) { shareALoadAmongKeys(t, "import", "loader", "loader check other\n") })
+}
+
+func TestAPartIsNotCommittedOnceTheSecretThatOfferedItIsWithdrawn(t *testing.T) {
+	const first = "loader import first"
+	withKeyFile(t, testcluster.Options{}, first+"\nloader import second", func(r rekeyed) {
+		load := loading.ID{1}
+		join := func(secret string, index int, row string) error {
+			ctx, cancel := context.WithTimeout(r.Context(), 30*time.Second)
+			defer cancel()
+			client := loading.Client{Conn: r.as(secret).Conn, Spill: load}
+			group := loading.Group{Load: load, Call: func(call func(loading.Client) error) error { return call(client) }}
+			own := loading.Offer{Member: loading.Member{Index: index, Of: 2}, Parts: []loading.ID{must.Get(stageRow(r.T, client, tuple.MustParse(row)))}}
+			_, err := group.Commit(ctx, own, func(offers []loading.Offer) (result loading.Result, err error) {
+				r.Voters[0].Stop() // The commit waits for the log.
+				var changing sync.WaitGroup
+				defer changing.Wait()
+				changing.Go(func() {
+					time.Sleep(100 * time.Millisecond)
+					r.change(first)
+					r.Voters[0].Start()
+				})
+				result.Outcome, err = client.Commit(ctx, loading.Commit{Load: load, Spill: load}.Of(offers))
+				return result, err
+			})
+			return err
+		}
+		var second sync.WaitGroup
+		defer second.Wait()
+		second.Go(func() { _ = join("second", 1, "doc:plan#viewer@user:eve") })
+		r.wantDenied("the commit", join("first", 0, anaViews))
+	})
 }
 
 // shareALoadAmongKeys has a secret of the named key make an offer. Its line is then replaced.
