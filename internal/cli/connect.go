@@ -148,7 +148,10 @@ func (f *clientFlags) dialOptions(endpoint string) ([]grpc.DialOption, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := []grpc.DialOption{grpc.WithPerRPCCredentials(wire.Bearer(key)), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes))}
+	options := []grpc.DialOption{
+		grpc.WithPerRPCCredentials(wire.Bearer(key)), grpc.WithPerRPCCredentials(wire.WallClock(time.Now)),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
+	}
 	if !f.usesTLS(endpoint) { // A web proxy would see the key.
 		return append(options, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy()), nil
 	}

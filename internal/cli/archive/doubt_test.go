@@ -3,6 +3,7 @@ package archive
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
@@ -21,6 +24,7 @@ import (
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/trail"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/node"
 )
 
@@ -239,26 +243,43 @@ func TestNoTimeMisplacesAWriteFromBeforeThreeClocksWerePutRight(t *testing.T) {
 	})
 }
 
+// selectWithWrongClocks sets some clocks 30 s fast, and asks with the true time what was written until then.
+func selectWithWrongClocks(t *testing.T, wrong func(*testcluster.Cluster) []*testcluster.Process, options ...grpc.DialOption) {
+	testcluster.Simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		f := through(t, cluster.Nodes[0], timelessSchema)
+		conn := testcluster.Connect(t, cluster.Nodes[0].API, testcluster.Key, append(options, grpc.WithContextDialer(cluster.Nodes[0].Dial))...)
+		f.client, f.Nodes = conn, []grpc.ClientConnInterface{conn.Conn}
+		for _, p := range wrong(cluster) {
+			p.Skew.Store(int64(30 * time.Second))
+		}
+		time.Sleep(5 * time.Second)
+		written := f.client.MustWrite(testcluster.Touch("doc:dated#viewer@user:ana"))
+		time.Sleep(2 * time.Second)
+		lines, err := f.trail(trail.ListMethod, trail.Request{Object: "doc:dated", Until: time.Now()})
+		if !isDoubt(err) && (err != nil || !strings.Contains(fmt.Sprint(lines), "doc:dated#")) {
+			t.Errorf("the audit leaves out a write that was made by then, with error %v", err)
+		}
+		snapshot, err := loading.Client{Conn: conn.Conn}.Backup(t.Context(), loading.Backup{AsOf: time.Now()})
+		if !isDoubt(err) && token.RevisionOf(snapshot.Token) < testcluster.Revision(written) {
+			t.Errorf("the backup leaves out a write that was made by then, with error %v", err)
+		}
+		must.Get(f.trail(trail.ListMethod, trail.Request{Until: time.Now(), AcceptTimes: true}))
+	})
+}
+
+func TestNoTimeMisplacesAWriteWhileTheVotersClocksAreWrongAlike(t *testing.T) {
+	selectWithWrongClocks(t, func(c *testcluster.Cluster) []*testcluster.Process { return c.Voters })
+}
+
+func TestNoTimeMisplacesAWriteWhileOnlyTheCallersClockIsRight(t *testing.T) {
+	selectWithWrongClocks(t, (*testcluster.Cluster).Processes, grpc.WithPerRPCCredentials(wire.WallClock(time.Now)))
+}
+
 // Nothing has contradicted these clocks yet.
 func TestNoTimeMisplacesAWriteWhileAllClocksAreWrongAlike(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
 	knownbug.Expect(t, "doubted-time-dates-writes-late", "leaves out a write that was made by then", func(t *testing.T) {
-		testcluster.Simulate(t, testcluster.Options{Regions: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
-			f := through(t, cluster.Nodes[0], timelessSchema)
-			for _, voter := range cluster.Voters {
-				voter.Skew.Store(int64(30 * time.Second))
-			}
-			time.Sleep(5 * time.Second)
-			f.client.MustWrite(testcluster.Touch("doc:dated#viewer@user:ana"))
-			time.Sleep(2 * time.Second)
-			lines, err := f.trail(trail.ListMethod, trail.Request{Object: "doc:dated", Until: time.Now()})
-			if isDoubt(err) {
-				return
-			}
-			if must.Do(err); !strings.Contains(fmt.Sprint(lines), "doc:dated#") {
-				t.Error("the audit leaves out a write that was made by then")
-			}
-		})
+		selectWithWrongClocks(t, (*testcluster.Cluster).Processes)
 	})
 }
 
@@ -392,5 +413,67 @@ func TestNoTimeMisplacesADoubtedWriteFromBeforeFormat5(t *testing.T) {
 			}
 		}
 		d.wantAccepted(0, 1, 2)
+	})
+}
+
+// The changes before the oldest base may be from below format 5, unless the follower has noted otherwise.
+func TestATimeBeforeTheOldestBaseIsInheritedOnlyIfItsFormatIsKnown(t *testing.T) {
+	withFollower(t, testcluster.Options{}, 24*time.Hour, func(f *followed) {
+		d := &dated{followed: f}
+		d.write()
+		d.write()
+		time.Sleep(2 * tendInterval)
+		f.settle()
+		f.addBase()
+		must.Do(os.RemoveAll(f.list().bases[0].dir))
+		f.follow()
+		d.write()
+		d.mark()
+		f.settle()
+		if got, err := d.selectors(false)["inherited audit --until"](d.moments[1]); err != nil || got != 1 {
+			f.Errorf("with the follower's note, got %d, %v", got, err)
+		}
+		reached := f.list().reached
+		reached.MarkedAfter = 0
+		must.Do(reached.save(local, f.dir))
+		selected := d.selectors(false)["inherited audit --until"]
+		if got, err := selected(d.moments[1]); !isDoubt(err) {
+			f.Errorf("without it, got %d, %v", got, err)
+		}
+		if got, err := selected(d.moments[3]); err != nil || got != 3 {
+			f.Errorf("after the base, got %d, %v", got, err)
+		}
+	})
+}
+
+func TestATimeInATrailThatWasInheritedBelowFormat6IsRefused(t *testing.T) {
+	withFollower(t, testcluster.Options{}, 24*time.Hour, func(f *followed) {
+		d := &dated{followed: f}
+		d.write()
+		d.write()
+		f.settle()
+		cluster := testcluster.Start(f.T, testcluster.Options{Format: format.Level5})
+		heir := through(f.T, cluster.Nodes[0], "")
+		must.Get(heir.restoreUntil(f.dir, Until{}))
+		cluster.RaiseFormat()
+		if _, err := heir.trail(trail.ListMethod, trail.Request{Until: d.moments[1]}); !isDoubt(err) {
+			f.Errorf("a time before the restore gave %v", err)
+		}
+		must.Get(heir.trail(trail.ListMethod, trail.Request{Since: time.Now()}))
+	})
+}
+
+func TestTheTimeOfABackupsLastChangeNamesTheSameMomentOnceItHasGrown(t *testing.T) {
+	withFollower(t, testcluster.Options{}, 24*time.Hour, func(f *followed) {
+		f.settle()
+		until, heir := Until{Time: f.list().reached.Time}, start(f.T, "")
+		must.Get(heir.restoreUntil(f.dir, until))
+		time.Sleep(5 * time.Second)
+		f.follow()
+		f.settle()
+		heir.Resume = true
+		if totals, err := heir.restoreUntil(f.dir, until); err != nil || !totals.Repeated {
+			f.Errorf("the resumed restore gave %+v, %v", totals, err)
+		}
 	})
 }

@@ -134,7 +134,7 @@ func (p *Process) startNode(host node.Host) (*node.Node, error) {
 	config := node.Config{
 		Host: host, Self: p.Member, Initial: c.initial, Voters: c.voters,
 		Listener: listener, Keys: keys, MemoryBytes: c.options.MemoryBytes, RequestBytes: c.options.RequestBytes, Version: version,
-		ColumnBlocks: isSimulated(), History: c.options.History, LogTail: c.options.History,
+		ColumnBlocks: isSimulated(), History: c.options.History, LogTail: c.options.History, Clock: p.clock,
 	}
 	if c.options.Configure != nil {
 		c.options.Configure(&config)

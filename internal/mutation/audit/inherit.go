@@ -14,6 +14,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/budget"
@@ -151,9 +152,11 @@ func (t *Trail) listInherited(ctx context.Context, after tuple.Revision, head *r
 	if head.Lineage == "" {
 		return 0, nil
 	}
-	h := heritage{selection: s, visit: visit, ends: s.boundaries()}
+	h := heritage{selection: s, visit: visit, ends: s.boundaries(), level: format.Newest}
 	err := t.replay(ctx, after, head.Revision, func(r *change.Record) error {
 		switch {
+		case r.Kind == change.Placement:
+			h.level = formatOf(r.Data)
 		case isInherited(r):
 			err := h.list(r)
 			if h.begun {
@@ -184,6 +187,8 @@ type heritage struct {
 	// ends are those of the selection's period. Every inherited change was made before the time restored.
 	ends     []*change.Boundary
 	restored tuple.Time
+	// level is the format of the records that are being read, as far as they have shown it.
+	level format.Level
 }
 
 func (h *heritage) checkPeriod() error {
@@ -224,6 +229,9 @@ func (h *heritage) offer(c *trail.Change) error {
 	}
 	for _, b := range h.ends {
 		b.Note(c.Kind, c.Time, c.Latest)
+		if h.level < format.Level6 { // A restore by version 6 did not mark the changes that lacked marks.
+			b.NoteUnmarked()
+		}
 	}
 	if !s.picksInherited(c) {
 		return nil

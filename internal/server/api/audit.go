@@ -70,6 +70,11 @@ func (c *auditCall) open() (err error) {
 	if err := cmp.Or(err, invalid(f.Validate()), checkPattern(r.Object), checkPattern(r.Subject)); err != nil {
 		return err
 	}
+	if (s.Since != 0 || s.Until != 0) && !s.AcceptTimes {
+		if err := c.checkClocks(c.ctx); err != nil {
+			return err
+		}
+	}
 	if c.present, err = c.proved.Latest(c.ctx); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 
@@ -15,9 +16,10 @@ import (
 
 // snapshots turns the tokens and cursors of calls into proved snapshots, and revisions into tokens and cursors.
 type snapshots struct {
-	Replica *replica.Replica
-	Feed    Log
-	proved  proved.Source
+	Replica   *replica.Replica
+	Feed      Log
+	proved    proved.Source
+	wallClock func() time.Time
 }
 
 // consistency is what a request asks of its snapshot.

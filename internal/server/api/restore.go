@@ -81,6 +81,11 @@ func (s *importService) snapshotToBackUp(ctx context.Context, request loading.Ba
 }
 
 func (s *importService) snapshotAsOf(ctx context.Context, asOf tuple.Time, acceptTimes bool) (*replica.Snapshot, error) {
+	if !acceptTimes { // First, since a log that is behind would be awaited.
+		if err := s.checkClocks(ctx); err != nil {
+			return nil, err
+		}
+	}
 	present, err := s.proved.Past(ctx, asOf)
 	if err != nil {
 		return nil, err

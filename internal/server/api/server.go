@@ -79,6 +79,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// HasPeers says that clients may have other nodes of the region to turn to.
 	HasPeers bool
+	// Clock is the wall clock. Nil means the machine's.
+	Clock func() time.Time
 }
 
 // Server assembles the services, and gives them to the client port and to HTTP.
@@ -112,8 +114,11 @@ type unimplemented struct {
 func New(cfg Config) *Server {
 	cfg.Logger, cfg.Meter = cmp.Or(cfg.Logger, slog.Default()), cmp.Or(cfg.Meter, new(meter.Meter))
 	cfg.SlowCheck = cmp.Or(cfg.SlowCheck, DefaultSlowCheck)
+	if cfg.Clock == nil {
+		cfg.Clock = time.Now
+	}
 	draining, drain := context.WithCancel(context.Background())
-	snaps := &snapshots{cfg.Replica, cfg.Feed, proved.NewSource(cfg.Replica, cfg.Feed)}
+	snaps := &snapshots{cfg.Replica, cfg.Feed, proved.NewSource(cfg.Replica, cfg.Feed), cfg.Clock}
 	ready, retries := &readiness{snaps, cfg.Checker, draining}, idempotency{snaps, cfg.Keys}
 	g := &gate{
 		evaluator: &evaluator{snaps, cfg.Checker, cfg.Meter},

@@ -82,7 +82,7 @@ type Config struct {
 	SlowCheck time.Duration
 	Tracer    trace.Tracer
 	Version   string
-	// Clock is the wall clock of the voter that StartSingle starts. Only tests set it.
+	// Clock is the wall clock of the node, and of the voter that StartSingle starts. Only tests set it.
 	Clock func() time.Time
 	// HardwareClock stands in for hardwareclock.Read. Only tests set it.
 	HardwareClock func() int64
@@ -176,7 +176,7 @@ func (n *Node) assemble(c Config) error {
 	n.API = api.New(api.Config{
 		Replica: n.Replica, Feed: n.Feed, Checker: n.Engine, Endpoint: endpoint, Importer: importer, HasPeers: c.regionNodes() > 1 || c.Seed != "",
 		Keys: c.Keys, Budget: n.Budget, Meter: n.Meter, Version: c.Version, SlowCheck: c.SlowCheck, Tracer: c.Tracer, Logger: c.Logger,
-		Decisions: c.Decisions, Rooms: func(ctx context.Context) (map[string]int, error) { return n.Controller.Rooms(ctx) },
+		Decisions: c.Decisions, Clock: c.Clock, Rooms: func(ctx context.Context) (map[string]int, error) { return n.Controller.Rooms(ctx) },
 	})
 	n.lookout.expiries = c.expiries()
 	n.Controller = controller.New(controller.Config{
