@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -79,10 +80,8 @@ func (r *Replica) MergeLoadNames(ctx context.Context) error {
 			break
 		}
 	}
-	if silence != nil {
-		return silence
-	}
-	return r.store.MergeLoads(all, head.Revision)
+	// The nodes that have answered may leave before the silent one is back.
+	return cmp.Or(silence, r.store.MergeLoads(all, head.Revision, silence == nil))
 }
 
 // namesOf returns all the pages of a peer as one.

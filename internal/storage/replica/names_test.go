@@ -111,3 +111,20 @@ func TestALoadIsNotCommittedAgainThoughAnEarlierVersionLostItsNameEverywhere(t *
 		})
 	})
 }
+
+func TestNamesAreTakenFromTheNodesThatAnswerWhileAnotherIsSilent(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Cells: 3, Format: format.Level4}, func(t *testing.T, c *testcluster.Cluster) {
+		keeper, forgetful, silent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+		part := must.Get(loadRows(t, keeper, "once", 1))
+		must.Get(loading.Client{Conn: keeper.Client().Conn}.Commit(t.Context(), loading.Commit{Load: part, Parts: []loading.ID{part}}))
+		time.Sleep(time.Minute)
+		silent.Stop()
+		forgetful.Stop()
+		must.Do(storefault.ForgetLoads(forgetful.Disk, testcluster.Dir))
+		forgetful.Start()
+		time.Sleep(2 * time.Minute)
+		if s := forgetful.Node.Replica.Store(); s.HasMergedLoads() || must.Get(s.CommittedAt(store.ImportID(part))) == 0 {
+			t.Errorf("the node could not outlast the only other with the name, or takes its names for all: %v", s.HasMergedLoads())
+		}
+	})
+}

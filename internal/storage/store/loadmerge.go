@@ -42,17 +42,19 @@ func (t *timeline) NamedLoads(after, through tuple.Revision, limit int) (found [
 	return found, err
 }
 
-// MergeLoads durably adds all the loads that other nodes know of up to an applied revision, and sets HasMergedLoads.
-func (s *Store) MergeLoads(all map[tuple.Revision]ImportID, through tuple.Revision) error {
+// MergeLoads durably adds loads that other nodes know of up to an applied revision. If those are all, it sets HasMergedLoads.
+func (s *Store) MergeLoads(known map[tuple.Revision]ImportID, through tuple.Revision, areAll bool) error {
 	s.applyMu.Lock()
 	defer s.applyMu.Unlock()
 	if s.head.Load().SchemaRevision > through { // That may have begun a restore, which forgets the earlier names.
 		return errSchemaChanged
 	}
 	return s.write(pebble.Sync, func(b *batch) {
-		for revision, id := range all {
+		for revision, id := range known {
 			b.set(loads.key(uint64(revision)), id[:])
 		}
-		b.set(mergedLoadsKey, uvarint(uint64(through)))
+		if areAll {
+			b.set(mergedLoadsKey, uvarint(uint64(through)))
+		}
 	})
 }
