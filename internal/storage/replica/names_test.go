@@ -115,6 +115,7 @@ func TestALoadIsNotCommittedAgainThoughAnEarlierVersionLostItsNameEverywhere(t *
 func TestNamesAreTakenFromTheNodesThatAnswerWhileAnotherIsSilent(t *testing.T) {
 	testcluster.Simulate(t, testcluster.Options{Nodes: 3, Cells: 3, Format: format.Level4}, func(t *testing.T, c *testcluster.Cluster) {
 		keeper, forgetful, silent := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+		keeper.Client().MustWriteSchema(testcluster.LedgerSchema)
 		part := must.Get(loadRows(t, keeper, "once", 1))
 		must.Get(loading.Client{Conn: keeper.Client().Conn}.Commit(t.Context(), loading.Commit{Load: part, Parts: []loading.ID{part}}))
 		time.Sleep(time.Minute)
