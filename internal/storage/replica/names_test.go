@@ -120,8 +120,11 @@ func TestNamesAreTakenFromTheNodesThatAnswerWhileAnotherIsSilent(t *testing.T) {
 		must.Get(loading.Client{Conn: keeper.Client().Conn}.Commit(t.Context(), loading.Commit{Load: part, Parts: []loading.ID{part}}))
 		time.Sleep(time.Minute)
 		silent.Stop()
+		keeper.Stop()
 		forgetful.Stop()
+		must.Do(storefault.ForgetMerge(keeper.Disk, testcluster.Dir))
 		must.Do(storefault.ForgetLoads(forgetful.Disk, testcluster.Dir))
+		keeper.Start()
 		forgetful.Start()
 		time.Sleep(2 * time.Minute)
 		if s := forgetful.Node.Replica.Store(); s.HasMergedLoads() || must.Get(s.CommittedAt(store.ImportID(part))) == 0 {
