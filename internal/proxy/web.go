@@ -104,6 +104,9 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, failure error) { err = failure },
 		ModifyResponse: func(response *http.Response) error {
 			router.NoteTokens(method, response)
+			if err := readInTime(ctx, response); err != nil {
+				return err
+			}
 			if err := outcome.ProveHTTP(method, response); err != nil {
 				return err
 			}
@@ -117,6 +120,21 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 	}
 	relay.ServeHTTP(w, r)
 	return account == callers, statusOf(err).Err()
+}
+
+// readInTime reads the whole reply to a change that has a deadline. That could otherwise pass once
+// the reply had begun, and leave the caller with no status.
+func readInTime(ctx context.Context, response *http.Response) error {
+	if _, bounded := ctx.Deadline(); !bounded {
+		return nil
+	}
+	defer response.Body.Close()
+	reply, err := io.ReadAll(response.Body)
+	if err != nil {
+		return cmp.Or(ctx.Err(), error(fault.Unavailable("the write may or may not be saved, since the node's reply broke off: %v", err)))
+	}
+	response.Body = io.NopCloser(bytes.NewReader(reply))
+	return nil
 }
 
 func rewrite(method string, r *httputil.ProxyRequest) {

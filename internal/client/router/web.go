@@ -17,6 +17,7 @@ import (
 
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // AwaitVerdict returns once a node has accepted the key. Otherwise it returns why none has, which may be a refusal.
@@ -37,6 +38,7 @@ func (r *Router) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // roundTrip lets a function add to the headers of each try, or end the request.
 func (r *Router) roundTrip(request *http.Request, prepare func(*link, http.Header) error) (*http.Response, error) {
+	deadline := deadlineOf(request)
 	for tries := 1; ; tries++ {
 		l, err := r.holdLink(request.Context(), tries-1)
 		try, body := request.Clone(request.Context()), &lentBody{body: request.Body}
@@ -57,7 +59,7 @@ func (r *Router) roundTrip(request *http.Request, prepare func(*link, http.Heade
 			l.release()
 			return nil, err
 		}
-		response, err := l.tryHTTP(try)
+		response, err := l.tryHTTP(try, deadline)
 		answered := err == nil && response.StatusCode != http.StatusServiceUnavailable
 		harmless := request.GetBody != nil || (err != nil && request.Body != nil && body.recall())
 		if answered || !harmless || tries == maxRefusals {
@@ -91,8 +93,8 @@ func (b *lentBody) recall() bool {
 	return b.recalled
 }
 
-// tryHTTP makes one try. It releases the link when the request's context ends.
-func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
+// tryHTTP makes one try, whose deadline may be zero. It releases the link when the request's context ends.
+func (l *link) tryHTTP(request *http.Request, deadline time.Time) (*http.Response, error) {
 	l.addStandard(1)
 	defer l.addStandard(-1)
 	try, cancel := context.WithCancelCause(request.Context()) // It ends with the request, so that the body can still be read.
@@ -107,7 +109,7 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 	}
 	l.webClocks.addTo(request.Header)
 	sent := time.Now()
-	if deadline, bounded := try.Deadline(); bounded { // The node counts it from the clocks above.
+	if !deadline.IsZero() { // The node counts that of a change from the clocks above.
 		request.Header.Set("Grpc-Timeout", timeoutHeader(deadline.Sub(sent)))
 	}
 	response, err := l.web.roundTrip(request.WithContext(try))
@@ -143,6 +145,18 @@ func (l *link) tryHTTP(request *http.Request) (*http.Response, error) {
 		err = status.Errorf(codes.Unavailable, "%s did not answer: %v", l.node.addr, cmp.Or(context.Cause(try), err))
 	}
 	return response, err
+}
+
+// deadlineOf returns that of a request's context, or else of its Grpc-Timeout, or zero.
+// It leaves a malformed header, or one of over a year, to the node.
+func deadlineOf(request *http.Request) time.Time {
+	deadline, bounded := request.Context().Deadline()
+	if text := request.Header.Get("Grpc-Timeout"); !bounded && text != "" {
+		if timeout, _ := wire.ParseTimeout(text); timeout > 0 {
+			return time.Now().Add(timeout)
+		}
+	}
+	return deadline
 }
 
 // timeoutHeader spells a timeout as gRPC does, in eight digits at most.

@@ -3,6 +3,8 @@ package front
 import (
 	"context"
 	"time"
+
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 // inlineContext is made on demand, since it would cost more than most inline calls do.
@@ -42,6 +44,6 @@ func (call *Call) newContext() (context.Context, context.CancelFunc) {
 // Deadline returns when the caller will give up, if it has said. That of a change may be early, after a pause.
 // Over HTTP that is the gateway's to act on, and to report.
 func (call *Call) Deadline() (_ time.Time, ok bool) {
-	timeout, _ := parseTimeout(call.timeout.String()) // An ordinary handler refuses a malformed one.
+	timeout, _ := wire.ParseTimeout(call.timeout.String()) // An ordinary handler refuses a malformed one.
 	return call.readAt.Add(timeout - call.waited), timeout > 0 && !call.method.web
 }

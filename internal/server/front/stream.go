@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"quillhouse.example/pemba/internal/platform/budget"
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 var errHeadersSent = errors.New("the response's headers have been sent")
@@ -172,7 +173,7 @@ func (s *stream) admit() (budget.Wait, error) {
 }
 
 func (s *stream) serveGRPC() error {
-	if _, err := parseTimeout(s.call.timeout.String()); err != nil {
+	if _, err := wire.ParseTimeout(s.call.timeout.String()); err != nil {
 		return status.Error(codes.Internal, err.Error())
 	}
 	s.ctx = budget.NewContext(s.ctx, s.grant)

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 const (
@@ -54,7 +56,7 @@ func (s *Server) checkingConns() (checking []*conn) {
 
 // noteChecks is called for the first check of a read.
 func (c *conn) noteChecks(o *opening) {
-	c.backlog.timeout, _ = parseTimeout(o.timeout.String()) // A handler refuses a malformed one.
+	c.backlog.timeout, _ = wire.ParseTimeout(o.timeout.String()) // A handler refuses a malformed one.
 	if c.gathers || c.anonymous != nil {
 		return
 	}

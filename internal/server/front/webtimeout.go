@@ -5,18 +5,23 @@ import (
 	"net/http"
 	"time"
 
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/methods"
 )
 
 // changesOverHTTP reports whether a path is that of a method which does more than read.
 func (s *Server) changesOverHTTP(path string) bool {
-	return s.config.MethodOf != nil && methods.Of(s.config.MethodOf(path)).Effect != methods.OnlyReads
+	if s.config.MethodOf == nil {
+		return false
+	}
+	name := s.config.MethodOf(path)
+	return name != "" && methods.Of(name).Effect != methods.OnlyReads
 }
 
 // timeWeb counts the Grpc-Timeout of a change over HTTP from the request's arrival, as arrival.go
 // does for gRPC. A malformed one is left to the handler. The caller must call done.
 func (s *Server) timeWeb(r *http.Request, arrival func() time.Time) (_ *http.Request, done func()) {
-	timeout, _ := parseTimeout(r.Header.Get("Grpc-Timeout"))
+	timeout, _ := wire.ParseTimeout(r.Header.Get("Grpc-Timeout"))
 	if timeout == 0 || !s.changesOverHTTP(r.URL.Path) {
 		return r, func() {}
 	}
