@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
 var floodRefusal = slices.Clip(appendStatus([]byte(okHeaders), status.New(codes.Unavailable, "this node is overloaded; try another")))
@@ -28,7 +30,7 @@ func (c *conn) spares(o *opening) bool {
 	if !c.sparesPatient {
 		return false
 	}
-	timeout, _ := parseTimeout(o.timeout.String()) // A handler refuses a malformed one.
+	timeout, _ := wire.ParseTimeout(o.timeout.String()) // A handler refuses a malformed one.
 	return c.backlog.spares(timeout)
 }
 
