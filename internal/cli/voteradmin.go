@@ -97,6 +97,7 @@ func newVoterOverrideCommand() *cobra.Command {
 		Short: "Start the log although too few voters are left to vouch for those that restarted",
 		Long: "After a reboot, a voter cannot tell whether its disk is an old copy, so it waits for enough others to vouch for it:\n" +
 			"both of the others among three voters, and at least three of the other four among five.\n" +
+			"One fewer is enough while a silent voter is demoted.\n" +
 			"This command lets any majority go on instead. It can lose writes if one of their disks was restored from a copy,\n" +
 			"or if a process that one of them has replaced still runs. It first waits until no stopped or paused one can go on.",
 		Example: "  pemba voter override --config cluster.yaml",
