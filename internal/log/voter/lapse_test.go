@@ -369,3 +369,15 @@ func TestABareMajorityGoesOnAfterAShorterPause(t *testing.T) {
 		g.write(g.hosts[0], "later")
 	})
 }
+
+func TestAMajorityGoesOnAfterALongCutBesideADeadVoter(t *testing.T) {
+	withWatermarks(t, 5, func(g *group) {
+		revision := g.write(g.hosts[0], "kept")
+		g.crash(g.hosts[4])
+		heal := g.cut(g.hosts[:2], g.hosts[2:])
+		time.Sleep(2 * lapse.Time)
+		heal()
+		time.Sleep(time.Second)
+		g.mustHold(g.hosts[2], revision, "kept")
+	})
+}
