@@ -68,7 +68,7 @@ A developer (a model) who had not written [the two arguments](watermark.md#the-t
 |---|---|
 | A voter that is put back with its memory | **Did not hold.** The other voters can tell by its clock, and [it now waits](lapses.md). What is left is [a snapshot that is seconds old](lapses.md#a-snapshot-that-is-seconds-old), and most voters at once |
 | An override beside a replaced voter that is paused or frozen | **Did not hold.** Both histories can be refused, as they already were for a stopped voter, and now are |
-| An override beside a replaced voter that runs | [Holds](lapses.md#a-replaced-voter-that-runs) if it runs as one of a majority. If it runs alone and meets another only later, to let it go on is a choice: the refusal would have every long outage of a majority wait for all the voters |
+| An override beside a replaced voter that runs | [Holds](lapses.md#a-replaced-voter-that-runs) if it runs as one of a majority. If it runs alone and meets another only later, to let it go on is a choice: the refusal [was built](unshipped/lease.patch), and has every long outage of a majority wait for all the voters |
 
 ## Refusals that version 6 did not make
 

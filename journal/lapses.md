@@ -33,7 +33,7 @@ A voter *lapses* if it was paused for 45 s, by its own clocks or its hardware cl
 | Rename the clock at each lapse, so that other witnesses cause no second one | Rejected by reading. Taking the snapshot may itself cause a lapse, after which new witnesses would know only the new name. The voter adds the lost time to its clock instead |
 | Lapse after 15 s, as a watermark does, so that no override takes longer | Built first. An independent tester's script of an earlier fault kills one voter and pauses the leader for 20 s, and the log then waited for an operator. That is too ordinary a pair of faults. The 45 s are a trade between such pauses and the override's wait |
 | Exit, and let a supervisor restart the voter | Rejected by reading. Nothing restarts a process of `pemba local`, and a pause must cost only time |
-| A voter also lapses if it has heard no majority for as long | Not built. See [below](#a-replaced-voter-that-runs) |
+| A voter also lapses if it has heard no majority for as long | [Built](unshipped/lease.patch), and not shipped. See [below](#a-replaced-voter-that-runs) |
 
 ## What it costs
 
@@ -61,7 +61,8 @@ C and the new B likewise see the same whether A and the old B are dead or only c
 
 The old B is fenced as soon as it, or A, reaches the other side. `TestAVoterThatRanThroughAnOverrideStopsOnceItsSideReachesTheOther` shows that, and it already held.
 
-One part could still be refused: an old B that runs but hears no majority during the override, and meets A only later. That needs every voter to lapse once it has been without a majority for 45 s. Any outage of a majority for that long would then end only when all the voters are back, though nothing had stopped. It would break the promise that a region resumes by itself, and the operator would still have to make sure that the old process does not run. So this is a choice, and no proof.
+One part could still be refused: an old B that runs but hears no majority during the override, and meets A only later. That needs every voter to lapse once it has been without a majority for 45 s, which [a patch](unshipped/lease.patch) does in a dozen lines. With it, `TestAVoterThatRanAloneThroughAnOverrideNeverCountsAgain` passes, which is otherwise expected to fail.
+But `TestAMajorityGoesOnAfterALongCutBesideADeadVoter` then fails: with one voter of five down, a split of the network for 90 s stops the log until an operator comes, though no other process has stopped. That breaks the promise that regions resume by themselves, and the operator would still have to make sure that the old process does not run. So this is a choice, and no proof.
 
 Two voters that are frozen together with no hardware clock see no sign at all, and count as running.
 

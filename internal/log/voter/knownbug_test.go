@@ -150,3 +150,17 @@ func TestAnEmptiedVoterBesideADemotedOneResumesSoonIfTheLogIsShort(t *testing.T)
 func TestAnEmptiedVoterBesideADemotedOneResumesSoonHoweverLongTheLogIs(t *testing.T) {
 	knownbug.Expect(t, "emptied-voter-copies-whole-log", "writes resumed after", func(t *testing.T) { refillBesideADemotedVoter(t, 20) })
 }
+
+func TestAVoterThatRanAloneThroughAnOverrideNeverCountsAgain(t *testing.T) {
+	knownbug.Expect(t, "watermark-outlives-override", "serves, led by", func(t *testing.T) {
+		withWatermarks(t, 3, func(g *group) {
+			holder, others := g.split()
+			rejoin := g.cut(others[:1], others[1:])
+			g.overrideBeside(others[0], holder, others[1])
+			g.write(holder, "kept")
+			time.Sleep(replacementDelay - OverrideDelay)
+			rejoin()
+			g.mustStayDown(others...)
+		})
+	})
+}
