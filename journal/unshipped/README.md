@@ -18,3 +18,4 @@ Where a fix was brought over from it, the bug's file in [../bugs](../bugs) says 
 ## Designs that lost
 
 These patches are of later work, and [the entry on upkeep](../upkeep.md#what-failed) has their figures: [folds in pieces](folds-in-pieces.patch) and [early folds](early-folds.patch).
+[The lease](lease.patch) would fence a voter that ran alone through an override, and [the entry on lapses](../lapses.md#a-replaced-voter-that-runs) says what it costs.
