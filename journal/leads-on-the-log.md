@@ -16,4 +16,10 @@ In the failed run, lookups slowed on all twelve nodes while imports were in flig
 ## A write that took over 3.5 s in `TestSlowSeeds`
 
 In seed 1401828, the leader's delay rises to 393 ms, the lead moves, and four regions take no write within 3.5 s. Nothing is lost or answered wrongly.
-It failed in 5 runs of 8, both before and after the fixes of [the listening](bugs/far-voters-unheard.md) and [the handover](bugs/leader-needing-slow-disk-stays.md). It has not been traced. With version 7 it still failed in 2 runs of 7, and the slowest write of a run that passed took 3.4 s.
+It failed in 5 runs of 8, both before and after the fixes of [the listening](bugs/far-voters-unheard.md) and [the handover](bugs/leader-needing-slow-disk-stays.md). With version 7 it still failed in 2 runs of 7, and the slowest write of a run that passed took 3.4 s.
+
+It has since been traced. It failed in 1 run of 14, whose slowest writes took 2.8 to 3.5 s. Under that leader an attempt takes 1 s, and the seed changes the schema twice meanwhile.
+In the slowest run whose attempts were logged, a write was rejected for the first change after 1 s. Its second attempt was under way as the leader was dismissed, waited 2 s for the election, and was rejected again. The third took 0.3 to 0.5 s.
+So it is the known fault of a write that races changes of schema under a slow leader, with an election added. The election's own second is ordinary.
+
+It is not mended. The leader rejects every proposal from before a change of schema, since it cannot tell which ones the change affects. It could accept them across a change that only adds, if the schema's record said so, which needs a new format.
