@@ -9,6 +9,7 @@ State: fixed.
 **Cause.** The children turned to the voter, which then excused 2 s. One number excused both the relays and the voter, so the relays did not leave it, race it or hedge.
 
 **Fix.** A probe's reply has a further number, which excuses only relays. The slowest write takes 1.1 s again.
+It first had the sixth place, which a reply that disowns a record uses. CI caught that, and it now has the seventh.
 
 **Cost.** A node of an earlier release ignores that number, so it has no excuse for its relays until it is upgraded. The run on 128 nodes was not repeated. Its lone voter had no rival, so the excuse of the voter itself can have done little there.
 

@@ -33,7 +33,10 @@ func SplitMarks(both []byte) (mark, anchor []byte) {
 	return both[:end], both[end:]
 }
 
-// Disowned stands in place of a reply's numbers, and has one more than any reply.
+// disownedPlace is that of the one number of Disowned, which is zero in every other reply.
+const disownedPlace = 5
+
+// Disowned stands in place of a reply's numbers.
 var Disowned = EncodeNumbers(0, 0, 0, 0, 0, 1)
 
 // Disowns reports whether the voter has another record in place of the marked one.

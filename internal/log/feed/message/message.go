@@ -100,12 +100,19 @@ func (r Reply) Number() uint64 {
 }
 
 // numbers returns those in the reply to a standing probe.
-func (r Reply) numbers() (numbers [6]uint64) {
+func (r Reply) numbers() (numbers [7]uint64) {
 	encoded := bytes.NewReader(r.Encoded)
 	for i := range numbers {
 		numbers[i], _ = binary.ReadUvarint(encoded) // One that is left out is zero.
 	}
+	numbers[disownedPlace] = 0
 	return numbers
+}
+
+// ProbeNumbers returns those for the reply to a standing probe. A node may bear with the voter and
+// its relays for excused, and with the relays alone for relaysExcused.
+func ProbeNumbers(t voter.Timing, membershipIndex uint64, excused, relaysExcused time.Duration) []byte {
+	return EncodeNumbers(uint64(excused), uint64(t.Lag), uint64(t.Now), uint64(t.Offset), membershipIndex, 0, uint64(relaysExcused))
 }
 
 // Timing returns what the reply to a probe says of the log's time.
@@ -117,11 +124,10 @@ func (r Reply) Timing() voter.Timing {
 // MembershipIndex returns the voter.Status.MembershipIndex in the reply to a standing probe.
 func (r Reply) MembershipIndex() uint64 { return r.numbers()[4] }
 
-// RelayAllowance returns how late the reply to a standing probe lets a node's relay be. Its first
-// number excuses the voter and the relays, and its last only the relays.
+// RelayAllowance returns how late the reply to a standing probe lets a node's relay be.
 func (r Reply) RelayAllowance() time.Duration {
 	numbers := r.numbers()
-	return time.Duration(max(numbers[0], numbers[5]))
+	return time.Duration(max(numbers[0], numbers[6]))
 }
 
 // Address says where a voter is.

@@ -211,7 +211,7 @@ func (s *Server) ping(context.Context, message.Request) (message.Reply, error) {
 	if status.Recovering || status.Outpaced {
 		return message.Reply{}, fault.Unavailable("%s", status.Problem)
 	}
-	return message.Reply{Encoded: message.EncodeNumbers(excuse(status))}, nil
+	return message.Reply{Encoded: message.EncodeNumbers(uint64(excuse(status)))}, nil
 }
 
 func (s *Server) probe(ctx context.Context, req message.Request) (message.Reply, error) {
@@ -232,21 +232,21 @@ func (s *Server) probe(ctx context.Context, req message.Request) (message.Reply,
 // fullReply answers a probe with all that the voter knows of time and of the members.
 func (s *Server) fullReply(head voter.Confirmed) message.Reply {
 	status := s.log.Status()
-	var relaysExcused uint64
+	var relaysExcused time.Duration
 	// When the voter is late, so are all relays, and their children turn to it. Feeding them would keep it late.
 	// It is not excused itself, since the relays must be free to leave it.
 	if s.audience.hasBypassedRelays() {
-		relaysExcused = uint64(longestExcuse)
+		relaysExcused = longestExcuse
 	}
-	numbers := message.EncodeNumbers(excuse(status), uint64(head.Lag), uint64(head.Now), uint64(head.Offset), status.MembershipIndex, relaysExcused)
+	numbers := message.ProbeNumbers(head.Timing, status.MembershipIndex, excuse(status), relaysExcused)
 	return message.Reply{Revision: head.Revision, Voters: nearestFirst(status), Encoded: numbers}
 }
 
 // excuse says how much later than usual this voter and its relays may be. While a large record is on its way, a node
 // that turned to another source would only have it sent again, over the links that it is already filling.
-func excuse(status voter.Status) uint64 {
+func excuse(status voter.Status) time.Duration {
 	if status.SendingLarge {
-		return uint64(longestExcuse)
+		return longestExcuse
 	}
 	return 0
 }
