@@ -23,7 +23,7 @@ The last column says how the fact was checked. *Run* means `pemba serve`, a prox
 | CTC5 | "Only expiry depends on wall clocks" | True of the six promises. The sentence now also names `Pemba-Not-After` and selections by time | Text |
 | CTC6 | When a doubt about the clocks ends | The log's page now has the case of a time that is ahead | Text |
 | CTC7, CTC22, CC1, CC2 | Limits on late writes while clocks are in doubt | Settled by the work on late writes. The four pages agree | Text |
-| CTC8, OC6 | Who must be back after a power cut | All the voters that have a vote. Recovery has the rule and the wait for joining or removed voters, and the promises link to it | Code of a test |
+| CTC8, OC6 | Who must be back after a power cut | All the voters that have a vote. Recovery has the rule and the wait for joining or removed voters, and the promises link to it | Test |
 | CTC9 | An empty voter ends the wait on "any machine" | With three zones it also needs the operator's word. Recovery says that once | Text |
 | CTC10 | Which restarts wait | Those without a watermark. The log's page no longer says "after every start" | Text |
 | CTC11, OC7 | A replaced voter, and one that is put back with its memory | Settled by [lapses](lapses.md). The log's page now names the override as an exception | Text |
@@ -91,6 +91,8 @@ All of these still hold and are back, except where the row says otherwise.
 | OW22 | Following through a proxy, new bases, health during a restore, and old tokens | Run, test |
 | OW23 | Dropped relations, a selection that does not fit, and a voter that hands on the trail. A future `--until` is refused only in a period of fixed times: beside an age it counts as an open end | Run, test |
 | OW24 | p99 to a fifth, the red page, the 10 s, the alert's thresholds, and no stop while a voter is added | Code, test |
+
+Of the promises that version 7 had weakened, lapses won back most of WKC1 and WKC2, which the page of promises shows. The refusals of WKC5 to WKC7 [remain](faults-without-a-fix.md#refusals-that-version-6-did-not-make), and Recovery has them.
 
 ## What it cost
 
