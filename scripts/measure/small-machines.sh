@@ -4,6 +4,7 @@
 # Runs begin once every node is warm, and each ends with the cell's counts of subproblems.
 # Checks go through a proxy, unless the flags begin with DIRECT.
 # Flags that begin with STOP or KILL send that signal to a node 5 s into the run. A stopped node goes on after 3 s.
+# With STARVE, that node instead shares the core STARVED_CORE with a far weightier process for 10 s. That needs root.
 #
 #   WORKLOAD=roles scripts/measure/small-machines.sh "--rate 20000" "--top --rate 20000"
 : "${TUPLES:=48000000}"
@@ -33,6 +34,13 @@ start() {
 	echo "warm after $((SECONDS - since)) s, with --memory $MEMORY"
 }
 
+starve() {
+	local threads=$(ls "/proc/$1/task")
+	taskset -acp "$STARVED_CORE" "$1" && renice -n 19 -p $threads
+	timeout 10 taskset -c "$STARVED_CORE" nice -n "${STARVER_NICE:-3}" sh -c 'while :; do :; done' || true
+	renice -n 0 -p $(ls "/proc/$1/task") && taskset -acp "$SERVER_CORES" "$1"
+}
+
 start
 if ! loaded; then
 	bench load --cluster "$WORK/cluster" ${SCENARIOS:+--scenario "$SCENARIOS"}
@@ -47,6 +55,10 @@ for flags in "$@"; do
 		victim=$(nodes pid | sed -n 3p)
 		(sleep 5 && kill "-${BASH_REMATCH[1]}" "$victim" && sleep 3 && kill -CONT "$victim" 2>/dev/null) &
 		flags=${BASH_REMATCH[2]}
+	fi
+	if [[ $flags == STARVE* ]]; then
+		(sleep 5 && starve "$(nodes pid | sed -n 3p)" >/dev/null) &
+		flags=${flags#STARVE}
 	fi
 	if [[ $flags == DIRECT* ]]; then flags=${flags#DIRECT}; else flags+=" --proxy us-east=$proxy"; fi
 	bench --cluster "$WORK/cluster" $flags
