@@ -103,10 +103,26 @@ func (l *link) fallBehind() (hedges []*hedge) {
 	if l.queue.isLong(time.Now()) { // The other owner has had this one's new checks meanwhile, and needs no more.
 		return nil
 	}
-	r, unhedged := l.node.router, false
+	hedges, unhedged := l.hedgePending()
+	if unhedged { // Another owner may catch up. The longer that takes, the less often it is worth looking.
+		l.alarm.Reset(max(confirmTime, time.Since(l.queue.unread[0])/4))
+	}
+	return hedges
+}
+
+// hedgePending also reports whether some checks had no better place to go. In a flood none has, and
+// it would look at thousands of them after each message. The caller holds l.mu.
+func (l *link) hedgePending() (hedges []*hedge, unhedged bool) {
+	r := l.node.router
 	routes := r.routes.Load()
+	if best := routes.anyAtHome(&target{desperate: true}); best == nil || best.progress() != keepingUp {
+		return nil, l.hedgeCredit >= hedgeCost && l.held.Load() > 0
+	}
 	for id, k := range l.pending.all() {
-		if k.hedged || k.extra || l.hedgeCredit < hedgeCost {
+		if l.hedgeCredit < hedgeCost {
+			break
+		}
+		if k.hedged || k.extra {
 			continue
 		}
 		if other := routes.atHome(&k.target); other != nil && other.progress() == keepingUp {
@@ -118,10 +134,7 @@ func (l *link) fallBehind() (hedges []*hedge) {
 			unhedged = true
 		}
 	}
-	if unhedged { // Another owner may catch up. The longer that takes, the less often it is worth looking.
-		l.alarm.Reset(max(confirmTime, time.Since(l.queue.unread[0])/4))
-	}
-	return hedges
+	return hedges, unhedged
 }
 
 // awaitBusyNode marks the node as overloaded once a message has waited too long. A busy node reads all of a small client's
