@@ -76,10 +76,27 @@ func (r *routes) atHome(t *target) *link {
 		return owner
 	}
 	// Another node must ask the owner, which about doubles a check's cost. So only one with time to spare stands in.
-	if l := r.anyAtHome(t); owner == nil || (l != nil && l.progress() == keepingUp) {
+	l := r.anyAtHome(t)
+	if l != nil && l.hasTimeToSpare() {
 		return l
 	}
-	return owner
+	if owner == nil && l != nil {
+		owner = r.slowOwner(t)
+	}
+	return cmp.Or(owner, l)
+}
+
+func (l *link) hasTimeToSpare() bool { return l.progress() == keepingUp && !l.busy.Load() }
+
+// slowOwner returns an owner that is passed over only for having been slow, and now reads its
+// checks in time, or nil. Its probation lasts for seconds, in which stand-ins could overload the cell.
+func (r *routes) slowOwner(t *target) *link {
+	desperate := *t
+	desperate.desperate = true
+	if l := r.owner(&desperate); l != nil && !l.stopping && l.progress() == keepingUp {
+		return l
+	}
+	return nil
 }
 
 func (r *routes) anyAtHome(t *target) *link {

@@ -74,6 +74,31 @@ func TestASlowNodeIsUsedOnlyOnceTheOthersAreOverloaded(t *testing.T) {
 	}
 }
 
+// A stand-in must ask that owner, so one with no time to spare would only overload both.
+func TestASlowNodesOwnChecksGoToAnotherOnlyWhileThatHasTimeToSpare(t *testing.T) {
+	r := unconnected(t)
+	for name, c := range map[string]struct {
+		change   func(other, owner *link)
+		standsIn bool
+	}{
+		"has time to spare":                 {func(_, _ *link) {}, true},
+		"is behind":                         {func(other, _ *link) { other.lastProgress.Store(int32(behind)) }, false},
+		"has said that it is busy":          {func(other, _ *link) { other.busy.Store(true) }, false},
+		"is busy, and the owner is behind":  {func(other, owner *link) { other.busy.Store(true); owner.lastProgress.Store(int32(behind)) }, true},
+		"is busy, and the owner is leaving": {func(other, owner *link) { other.busy.Store(true); owner.stopping = true }, true},
+	} {
+		owner, other := &node{router: r}, &node{router: r}
+		owner.link.Store(newLink(owner))
+		other.link.Store(newLink(other))
+		owner.slow.Store(true)
+		c.change(other.up(), owner.up())
+		usual := []*node{owner, other}
+		if got := (&routes{usual: usual, cells: []*cell{{nodes: usual}}}).choose(&target{located: true}); (got.node == other) != c.standsIn {
+			t.Errorf("a node that %s stands in: %v", name, got.node == other)
+		}
+	}
+}
+
 func TestALinkThatHoldsFewChecksIsAtMostBehind(t *testing.T) {
 	l := newLink(&node{router: unconnected(t)})
 	l.lastProgress.Store(int32(overloaded))
