@@ -52,6 +52,8 @@ type Call struct {
 	// read is its place in the connection's openOfRead.
 	read uint8
 	// waited is how long a change may have been on its way, or in the socket, before that. See arrival.go.
+	// For any other call it is negative: that may have been sent during the read, and its timeout
+	// must not end before its caller's.
 	waited time.Duration
 
 	// These are guarded by the connection's lock.

@@ -73,9 +73,10 @@ type conn struct {
 	lastShed uint32
 	// cutOffAt is when a call will next ask Config.CutOff.
 	cutOffAt time.Time
-	// These describe the last read: the batch that it joined, its time and size, and its inline calls.
+	// These describe the last read: the batch that it joined, its start, length and size, and its inline calls.
 	batch         Batch
 	readAt        time.Time
+	readTook      time.Duration
 	lastReadBytes int
 	inlined       arrivals
 	// declinedChecks counts the last read's checks that their inline handlers left to ordinary ones.

@@ -158,6 +158,8 @@ func (c *conn) open(o *opening, m *method) *Call {
 		if sentAgo := c.server.config.SentAgo; sentAgo != nil {
 			call.waited = max(call.waited, sentAgo(call))
 		}
+	} else {
+		call.waited = -c.readTook
 	}
 	call.read = uint8(c.reads % uint64(len(c.openOfRead)))
 	c.openOfRead[call.read]++

@@ -70,6 +70,7 @@ func (w *worker) read(c *conn, e events, quietAt, began time.Time, queued wait) 
 		peek = false
 	}
 	data, fed, err := c.socket.take(w.raw, peek)
+	c.readTook = time.Since(began)
 	c.arrival.note(c.socket, began, quietAt, len(data), fed)
 	c.beginRead(w.batch, began, len(data), queued)
 	err = c.consume(w, data, err)
