@@ -41,4 +41,13 @@ One more hour had three regions of three nodes, and four cores that also ran oth
 
 The judge was left as it is. To wait out every probation, of up to eight minutes, would leave an hour with far fewer faults, and to excuse such a handover would be less strict.
 
+**With eight cores of its own**, the run had five regions of three nodes. The machine's other cores were crowded, and in one sample the host withheld 27% of the eight's time.
+
+| Run | What it reported |
+|---|---|
+| Seed 107907, an hour, 240 faults, on version 8 before its last fixes | No wrong answer, no lost write and no unexcused refusal. One node stopped serving in `large-writes`, as it [tried its subjects again](bugs/retried-subjects-send-clients-away.md) |
+| Seed 4417, 7 minutes, 27 chosen faults, with that fixed and [calm handovers](bugs/handover-falls-into-a-flood.md) | Nothing. It was too short for the subjects to outgrow their room |
+
+The first hour's refusals could not be read until its end. A run now prints each one that no fault excuses after the fault in which it came, and its report lists them all. A run that ends with an error also keeps its logs and its report. No rule changed.
+
 **The simulation** now takes HTTP, AuthZEN, the Go client's retries and the audit trail, in `TestWaySeeds`. At first it passed with the client's idempotency keys taken out, since its faults seldom left a write in doubt. With that client's connections cut every 3 s, all four seeds caught it.

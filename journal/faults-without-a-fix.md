@@ -107,6 +107,6 @@ A reader (a model) matched each known issue with its test, and added eight. Thes
 | A lone voter's clock in a pause that nothing shows; the times in a backup or an inherited trail | Feasible, and not written |
 | A key that may check can pile ids on one node; an unpinned client takes the first cluster; a hardware clock that fails costs a trip | They are the design, and ordinary tests rest on it |
 | A balancer's connection that exports have filled | Feasible, and not written. The simulated balancer has crashed the race detector before |
-| A write of over 3.5 s as the lead moves (seed 1401828) | It fails only in some runs |
+| A write of over 3.5 s that races changes of schema as the lead moves (seed 1401828) | It fails only in some runs |
 | A flood of exports that delays other regions; checks that slow at an import's commit; a refill on a jittery network or on busy cores; a node that is overloaded as it reads its skeleton, or by a mesh just after; LookupSubjects without context | They are about speed on the real clock |
 | A cgroup's limit that changes; the status page's open prompt | They need a real cgroup, or a browser's prompt |

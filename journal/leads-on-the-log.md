@@ -23,3 +23,8 @@ In the slowest run whose attempts were logged, a write was rejected for the firs
 So it is the known fault of a write that races changes of schema under a slow leader, with an election added. The election's own second is ordinary.
 
 It is not mended. The leader rejects every proposal from before a change of schema, since it cannot tell which ones the change affects. It could accept them across a change that only adds, if the schema's record said so, which needs a new format.
+
+## Leads on refills that were not followed
+
+- A tester once remarked that a Watch from a refilled node took 140 s to begin. There is no record of it, and it was not tried. A refilled node has its imports merged, and a Watch reads all of the watched types for each such import, which would fit.
+- By reading, a refill can stall itself for a minute. It waits for the node to follow the log, a full delta stops that until missed imports are mended, and mending waits for the refill. An independent tester (a model) failed twice to show it.

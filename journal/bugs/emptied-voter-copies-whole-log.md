@@ -14,4 +14,7 @@ State: open. `TestAnEmptiedVoterBesideADemotedOneResumesSoonHoweverLongTheLogIs`
 - Nodes take `ErrTrimmed` as a reason to give up their data, and the trail is dropped by age and by space. Both would have to respect the trim, which needs a new format.
 - It would still not keep the promise under load: two minutes of the peak are over 300 MB, which few links between regions carry in 5 s.
 
+A later look found a smaller design, which was not built either. The leader would start the voter from the newest mark that the nodes have saved, so that nothing which it skips is the only copy, and no rule on who counts would change.
+It still needs the new format, and a way to read the skipped records from another voter. It would keep the promise only for a log that has been quiet for some minutes.
+
 A faster copy would only move the size at which the promise fails. A shorter `log_tail` shortens the wait.

@@ -1,6 +1,6 @@
 # Many unread exports at one node make other regions' reads miss their deadlines
 
-State: its likely cause is fixed. Only long runs have shown it, and none has been made since.
+State: its likely cause is fixed. Only long runs have shown it. [An hour](../chaos-availability.md) with the fix played `hoard` three times, and no other region refused a call. That run had eight cores and another seed, where the earlier ones had four or five cores.
 
 **Found by** `pemba chaos --seed 21`, in both of two runs, and again by seed 8701.
 
