@@ -8,7 +8,7 @@ Found by an independent tester (a model), working on the system at its limits.
 
 **Cause.** A reply is received whole before it is charged, and HTTP/2 interleaves the replies.
 
-**Fix.** A port sends at most four messages of over 64 KiB at a time on one connection. The others wait at the node, which has charged for them. A message that waits for its own stream's window does not count, and nor do the answers on a stream of checks. A call that waits for its turn is not taken for idle while the others go on.
+**Fix.** A port sends at most four messages of over 64 KiB at a time on one connection. The others wait at the node, which has charged for them, and begin in order. Our first version had no order, and an independent tester (a model) saw by reading that one reply could starve. A message that waits for its own stream's window does not count, and nor do the answers on a stream of checks. A call that waits for its turn is not taken for idle while the others go on.
 
 | Other ways | Verdict, by reading |
 |---|---|
@@ -19,4 +19,4 @@ Found by an independent tester (a model), working on the system at its limits.
 
 **Cost.** A large reply can wait behind four others on its connection. Speed was not measured.
 
-**Tests.** `TestAClientOnASlowLinkHoldsPartsOfOnlyAFewLargeReplies`: without the fix the client holds 2.6 to 3.2 MB of the 5.2 MB, where the bound is 0.5. `TestLargeRepliesThatAreUnreadOrCancelledHoldUpNoOther` holds the other side.
+**Tests.** `TestAClientOnASlowLinkHoldsPartsOfOnlyAFewLargeReplies`: without the fix the client holds 2.6 to 3.2 MB of the 5.2 MB, where the bound is 0.5. `TestLargeRepliesThatAreUnreadOrCancelledHoldUpNoOther` holds the other side, and `TestLargeRepliesBeginInTheOrderInWhichTheyWereReady` the order.

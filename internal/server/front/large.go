@@ -1,6 +1,10 @@
 package front
 
-import "quillhouse.example/pemba/internal/platform/budget"
+import (
+	"container/list"
+
+	"quillhouse.example/pemba/internal/platform/budget"
+)
 
 // A client can use a message, or charge for it, only once it has all of it. If a slow connection
 // interleaved its large messages, the client would hold most of each at once. So only mostFlowing
@@ -11,6 +15,8 @@ const largeBytes, mostFlowing = 64 << 10, 4
 // largeMessages is a connection's account of them. Its lock guards this, and each largeMessage.
 type largeMessages struct {
 	flowing int
+	// line holds those that are ready to begin, oldest first.
+	line list.List
 	// progress changes whenever one of them goes on.
 	progress uint64
 }
@@ -18,6 +24,8 @@ type largeMessages struct {
 // largeMessage is the one that a stream is sending. The zero value stands for a small one.
 type largeMessage struct {
 	isLarge, begun, flowing bool
+	// place is nil unless it is in the line.
+	place *list.Element
 	// seen is the connection's progress when the call was last looked at.
 	seen uint64
 }
@@ -35,16 +43,38 @@ func (s *stream) sendInTurn() bool {
 	if !m.isLarge {
 		return call.sendData()
 	}
-	if s.setFlowing(call.window > 0 && (m.begun || all.flowing < mostFlowing)); !m.flowing {
+	s.setInLine(call.window > 0 && !m.begun)
+	if m.place != nil && m.place == all.line.Front() && all.flowing < mostFlowing {
+		m.begun = true
+		s.setInLine(false)
+	}
+	if s.setFlowing(call.window > 0 && m.begun); !m.flowing {
 		call.awaitClient()
 		return false
 	}
-	m.begun = true
 	sent := call.sendData()
 	if sent {
 		all.progress++
 	}
 	return sent
+}
+
+// endTurn follows the sending of a message, however that has ended.
+func (s *stream) endTurn() {
+	s.setInLine(false)
+	s.setFlowing(false)
+}
+
+func (s *stream) setInLine(inLine bool) {
+	switch c, m := s.call.conn, &s.large; {
+	case inLine && m.place == nil:
+		m.place = c.large.line.PushBack(nil)
+	case !inLine && m.place != nil:
+		c.large.line.Remove(m.place)
+		if m.place = nil; c.large.line.Len() > 0 {
+			c.changed.Broadcast()
+		}
+	}
 }
 
 func (s *stream) setFlowing(flowing bool) {

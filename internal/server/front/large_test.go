@@ -1,6 +1,7 @@
 package front
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,18 +15,21 @@ import (
 	"quillhouse.example/pemba/internal/lab/must"
 )
 
-// askLarge opens calls on the odd streams from 1, whose replies take so many frames.
+// askLarge opens calls in turn, on the odd streams from 1. Their replies take so many frames.
 func (p *peer) askLarge(calls, frames int) {
 	message := must.Get(proto.Marshal(wrapperspb.String(strings.Repeat("a", frames*maxFrameBytes-100))))
 	for i := range uint32(calls) {
-		p.open(2*i+1, echoMethod)
+		p.open(2*i+1, echoMethod, "note-bin", noteOf(int(i)))
 		for part := range slices.Chunk(append(appendPrefix(nil, len(message)), message...), maxFrameBytes) {
 			must.Do(p.WriteData(2*i+1, false, part))
 		}
 		must.Do(p.WriteData(2*i+1, true, nil))
+		synctest.Wait()
 	}
-	synctest.Wait()
 }
+
+// noteOf is valid base64, and comes back in the call's trailers.
+func noteOf(call int) string { return fmt.Sprintf("%04d", call) }
 
 // successes counts those that have been heard since it was last called.
 func (p *peer) successes() (count int) {
@@ -72,6 +76,33 @@ func TestLargeRepliesThatAreUnreadOrCancelledHoldUpNoOther(t *testing.T) {
 			if successes := p.successes(); successes != 1 {
 				t.Fatalf("once stream %d was read, %d replies came", 2*i+1, successes)
 			}
+		}
+	})
+}
+
+// Otherwise one could wait for ever behind streams that always have another.
+func TestLargeRepliesBeginInTheOrderInWhichTheyWereReady(t *testing.T) {
+	const calls, framesEach = 40, 8
+	simulateEachDriver(t, func(t *testing.T, d driver) {
+		p := d.connectPeer(t, http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20})
+		p.askLarge(calls, framesEach)
+		ended, last := 0, ""
+		for range calls * framesEach {
+			must.Do(p.WriteWindowUpdate(0, maxFrameBytes))
+			time.Sleep(time.Second)
+			for synctest.Wait(); len(p.heard) > 0; {
+				line := <-p.heard
+				if note, ok := strings.CutPrefix(line, "note-bin: "); ok && last == "grpc-status: 0" {
+					if note >= noteOf(ended+mostFlowing) {
+						t.Fatalf("reply %s came after only %d others", note, ended)
+					}
+					ended++
+				}
+				last = line
+			}
+		}
+		if ended != calls {
+			t.Errorf("%d replies came", ended)
 		}
 	})
 }

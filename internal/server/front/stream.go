@@ -293,7 +293,7 @@ func (s *stream) send(data []byte, wake bool) error {
 // sendRest reports whether it sent all that is unsent before the client went or giveUp said so.
 func (s *stream) sendRest(giveUp func() bool) bool {
 	call, c := s.call, s.call.conn
-	defer s.setFlowing(false)
+	defer s.endTurn()
 	for !giveUp() {
 		switch {
 		case len(call.unsent) == 0:
