@@ -14,7 +14,7 @@ A backup had to be on a local or mounted disk, in plain text. Its code appends t
 
 A file of changes is ended once it has 32 KiB and 16 commits. So a commit sends about 16 KiB on an idle cluster, a busy cluster sends each change about eight times, and there are at most about 11,000 files a day.
 
-A base in a bucket has its final name from the start, and counts once its manifest is there. The price is that a lost manifest looks like an unfinished base, and not like damage. A restore then uses an earlier base, or fails.
+A base in a bucket has its final name from the start, and counts once its manifest is there. The price is that a lost manifest looks like an unfinished base, and not like damage. That has [since been fixed](bugs/bucket-mistakes-loss-and-outage.md).
 
 ## Late requests and second writers
 

@@ -14,7 +14,7 @@ On real processes, a proxy still moved to a restore or a copy within two seconds
 | How does a client know of a move, when the copy has every write? | The leader marks the epoch as a fork. The mark is the entry for doubted records with a count of zero, which format 3 already reads | A new record, which needs format 6, so a cluster that is moved during an upgrade would pass for a restart |
 | What does a promotion replace? | IDs, which change at each fork and promotion. For a restore, it replaces the ID that the original had when the backup was taken, which the node checks with the token at which that ID began | "Every history that lacks this promotion" has no order: after two rollbacks, each promotion replaces the other. "Every ID of the original" was built first, and lets an abandoned restore win again after a return to the original |
 | Does a client wait for the old cluster to stop? | Not after a promotion, since it would knowingly write to a cluster that has been replaced. It does after a cold start, where an answer from the old epoch proves that the new one is a copy | |
-| Does a copied folder of `pemba serve` count as a fork? | No. Its token decides | A file's time of birth may change with no copy, and a plain restart must never need a command |
+| Does a copied folder of `pemba serve` count as a fork? | At first not, and [now it does](bugs/client-follows-copied-folder.md) | We feared that a file's time of birth may change with no copy, and a plain restart must never need a command |
 
 A proxy now keeps its last key however idle it is. Otherwise its newest token would age without limit, and any copy taken since would pass.
 

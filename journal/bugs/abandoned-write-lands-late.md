@@ -68,7 +68,7 @@ A limit in `Pemba-Not-After` would also pass a balancer of calls. But a near lim
 **Cost.** An idle port wakes 20 times a second. Each look reads the clock, and a read that fills its 32 KiB costs a `poll` and an `ioctl`. A write that arrives at the end of a pause is dated from its start, so it may time out while its caller still waits.
 
 **What remains.** Time before the machine, for any other client: a request that is late looks just like one that was sent later with the same timeout. The same holds for a request that is followed by other bytes on a connection that has not shown a key, since nothing has a time for it. To refuse those is to refuse every write with a deadline, or the first on every connection.
-HTTP has no standard deadline, and the gateway's `Grpc-Timeout` counts from the read.
+The deadline has since been made to hold [over HTTP](http-timeout-counts-from-read.md) and [in a doubt](deadline-ignored-in-doubt.md), and [a paused sender](paused-sender-misses-hang-up.md) no longer misses a hang-up.
 
 **Tests.** `TestTheTimeoutOfAWriteRunsWhileItWaitsInTheSocket`, `TestAnIdlePollerGoesOnLooking`, `TestAWriteThatIsHeldUpBehindAProxyIsNotSavedAfterItsDeadline`, `TestAWriteThatReachesTheLogAfterItsDeadlineIsNotSaved` and `TestAccessIsRevokedByACallWithADeadlineWhileTheLogsTimeIsInDoubt` each fail without their part.
 

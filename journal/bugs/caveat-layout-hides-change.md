@@ -10,4 +10,6 @@ State: fixed.
 
 **Fix.** `SameExpression` compares the parsed trees too, for all three. `TestACaveatIsComparedByMoreThanItsLayout` failed without it.
 
-**Cost.** Regrouping a chain of `&&` or `||` now counts as a change. ReflectSchema and traces still show both expressions alike.
+**Cost.** Regrouping a chain of `&&` or `||` now counts as a change.
+
+**The layout** that ReflectSchema and traces show has since got those parentheses too (`condition/layout.go`). `TestALayoutKeepsTheParenthesesThatMatter` fails without that.

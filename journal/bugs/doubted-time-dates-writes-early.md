@@ -22,3 +22,12 @@ State: fixed. No check was answered wrongly.
 **Records from before format 5** have no mark, so a time from then is refused unless the operator gives `--accept-times`. A node knows the format of a revision by its placement. A backup's changes do not say theirs, but a base has idempotency keys only from format 5 on, and the follower takes such a base as soon as it can. So a restore refuses a time whose base has none, and marks the changes until the first that has. `TestATimeFromBeforeFormat5IsRefused` and `TestNoTimeMisplacesADoubtedWriteFromBeforeFormat5` fail without that.
 
 **Tests.** `TestNoTimeMisplacesAWriteFromBeforeAStepWasAccepted`, `TestNoTimeMisplacesAWriteFromWhileAClockWasSetBack`, `TestABaseThatWasTakenInDoubtDoesNotPassForAnEarlierMoment` and `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt` fail without the mark.
+
+## Inherited trails of unknown format
+
+Two kinds of inherited change could be from before format 5, and bear no mark.
+
+- Those before a backup's oldest base, once the bases without keys had been removed. The follower now notes the first base with keys that it has seen. Without that note, a restore gives the changes before the oldest base that base's time as their latest. To mark them as ahead would have refused every earlier time too, such as `--since 30d`, after the restore of any older backup.
+- Those that version 6 restored. A trail that was inherited below format 6 refuses every time before its restore. It knows that from the placement before the inherited records, so it cannot once that alone has been trimmed.
+
+The cost is that some sound times need `--accept-times`. `TestATimeBeforeTheOldestBaseIsInheritedOnlyIfItsFormatIsKnown` and `TestATimeInATrailThatWasInheritedBelowFormat6IsRefused` fail without these.

@@ -38,3 +38,10 @@ A follower whose own clock is slow has sound times refused, which `--accept-time
 `TestNoTimeMisplacesAWriteInABackupThatEndedWhileTheLogWasAhead` was an expected failure. `TestNoTimeMisplacesAWriteFromBeforeAStepWasAccepted` takes a stepped clock for the true one, so its follower now has that clock too.
 
 **Tests.** `TestNoTimeMisplacesAWriteFromWhileTheLogWasAhead` was an expected failure, and `TestNoTimeMisplacesAWriteFromBeforeThreeClocksWerePutRight` fails without the fix. Three tests asked for the true answer at a time before a clock went back. They now ask for that answer under `--accept-times`, and allow the refusal without it.
+
+## Other clocks
+
+While the voters' clocks were still wrong, nothing asked any other. A node now refuses a selection by time if the log's time is over 5 s from its own clock, or from the one that the command sends with each call (`api/clocks.go`). It does not while the voters know of the doubt, since their marks are more exact.
+The cost is that a wrong clock on the node or on the operator's machine refuses sound times, which `--accept-times` overrides.
+
+`TestNoTimeMisplacesAWriteWhileTheVotersClocksAreWrongAlike` and `TestNoTimeMisplacesAWriteWhileOnlyTheCallersClockIsRight` fail without it. The expected failure now has the nodes' clocks wrong as well. If every clock that is asked is wrong alike, or all have since been put right unseen, the history is that of right clocks, and to refuse both is to refuse every time.

@@ -21,8 +21,14 @@ From format 6, a node merges by itself within seconds, and before it commits a l
 | Ask the other nodes at each commit | Every import would then depend on every node, for good |
 | Leave out members that are taken for dead | One of them may have the only copy of a name |
 
-**What is left.** A name that every node had lost before this version is gone, and nothing shows that. Until the upgrade has ended, a node with such a hole still answers from it.
+**What is left.** A name that every node had lost before this version is gone, and nothing shows that.
 
 **Cost.** A start reads the timeline's keys before the node serves, where it did so just after.
 
 **Tests.** `TestARefilledNodeNeverTakesACommittedLoadForANewOne` and `TestLoadsAreUnknownFromAResetUntilAWholeTimelineHasCome` fail without the fix. So does `TestAHoleThatAnEarlierVersionLeftInTheNamesIsFilledFromTheOtherNodes`.
+
+## A silent member
+
+A node threw away the names that it had been given if any other member was silent. So the only node with a name could leave meanwhile, and take it along. The node now keeps them, and still refuses loads until it has heard from all. `TestNamesAreTakenFromTheNodesThatAnswerWhileAnotherIsSilent` fails without that.
+
+If the silent member itself has the only copy, and is removed, the name is lost everywhere. Nothing shows whether it had one, and to refuse both would end named imports for good after the loss of any node.

@@ -1,6 +1,6 @@
 # Connections that sent nothing shut peers out of a voter or a node
 
-State: fixed, but for connections that send a byte from a peer's own host, or from very many hosts.
+State: fixed, short of a flood of whole handshakes.
 
 **Found by** an independent tester (a model), as a lead from reading the code. The test below confirmed it.
 
@@ -13,4 +13,11 @@ Always closing the oldest was rejected, since more than 1,024 real peers that co
 
 **Cost.** A pass over at most 1,024 entries for each connection.
 
-**Test.** `TestConnectionsWithoutCredentialsShutNoPeerOut` failed before the fix, in both cases. `TestConnectionsThatStallOnAPeersOwnHostDoNotShutItOut` is expected to fail.
+**Test.** `TestConnectionsWithoutCredentialsShutNoPeerOut` failed before the fix, in both cases.
+
+## Stalled handshakes
+
+Connections that each sent one byte, from a peer's own host or from very many, still shut peers out. A newcomer now also displaces one that is waiting for the rest of its first message, or whose sender has been silent for a second since it was answered.
+A real peer sends its first message at once, and answers within a round trip. `TestConnectionsThatStallOnAPeersOwnHostDoNotShutItOut` was an expected failure, and `TestAHandshakeThatHasBeenAnsweredGivesWayOnlyOnceItHasStalled` fails without the fix too.
+
+Over 1,024 whole first messages a second, from such hosts, still compete with peers for the places. Until it shows credentials, each looks like one of many peers that connect at once.

@@ -10,6 +10,6 @@ Found by an independent tester (a model), working on the clients.
 
 **Fix.** When a client refuses its own cluster, it closes all its connections to it. A node that only trails a promotion causes no such thing.
 
-**Cost.** None. As with plain checks, a client may take up to 10 s to notice the restore.
+**Cost.** None. A client took up to 10 s to notice the restore, which has [since been fixed](early-promotion-covers-later-restore.md#a-client-that-had-met-the-empty-cluster).
 
 **Test.** `TestARestoreIntoAnEmptyClusterEndsItsGroupsStreams`.
