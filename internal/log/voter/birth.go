@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +16,10 @@ import (
 // So has the file that a copy is written over, if the members have changed since, because each change makes a new one.
 // A snapshot of the whole filesystem is not noticed.
 const birthFile = "birth"
+
+// privateBirthInterval is how often a private voter makes a new birthFile, as it also does when it stops.
+// Its members never change, and no other voter would correct a copy that was written over its folder.
+const privateBirthInterval = 5 * time.Second
 
 // births renews the birthFile, away from the core.
 type births struct {
@@ -49,14 +54,21 @@ func (c *core) renewBirth() {
 }
 
 func (v *Voter) saveBirths(wanted <-chan struct{}) {
-	for {
+	var due <-chan time.Time // It is nil unless the folder is a private original.
+	for v.running.Err() == nil {
 		select {
 		case <-wanted:
-			if err := v.config.saveBirth(); err != nil {
-				v.config.Logger.Warn("the mark that tells this folder from a copy could not be saved", "cause", err)
-			}
+		case <-due:
 		case <-v.running.Done():
-			return
+			if due == nil {
+				return
+			}
+		}
+		if err := v.config.saveBirth(); err != nil {
+			v.config.Logger.Warn("the mark that tells this folder from a copy could not be saved", "cause", err)
+		}
+		if v.config.Private {
+			due = time.After(privateBirthInterval)
 		}
 	}
 }

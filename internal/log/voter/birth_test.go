@@ -279,3 +279,26 @@ func TestACopyOfAPrivateVotersFolderServesAsAFork(t *testing.T) {
 		restart(1)
 	})
 }
+
+// A backup that is written over the folder keeps the births of the files that are there.
+func TestAPrivateVoterRenewsItsBirthFileAsItRunsAndAsItStops(t *testing.T) {
+	withHosts(t, 1, func(g *group) {
+		h := g.hosts[0]
+		h.private = true
+		h.born.Store(1)
+		g.start(h)
+		g.awaitServing(h)
+		time.Sleep(time.Second)
+		config := h.config
+		h.born.Add(1)
+		time.Sleep(privateBirthInterval + time.Second)
+		if config.isCopy() {
+			g.Error("the voter has made no new file as it ran")
+		}
+		h.born.Add(1)
+		h.Close()
+		if config.isCopy() {
+			g.Error("the voter has made no new file as it stopped")
+		}
+	})
+}
