@@ -74,3 +74,17 @@ func TestAWriteOverHTTPIsNotSavedAfterItsTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestAProxyDoesNotSendEveryWriteTwiceOnASlowWay(t *testing.T) {
+	simulate(t, testcluster.Options{}, "", func(w *world) {
+		const delay = 600 * time.Millisecond
+		w.Network.Delay(w.proxy.Name, w.Nodes[0].Name, delay)
+		w.client.MustWrite(testcluster.Touch(lateGrant))
+		for range 20 {
+			began := time.Now()
+			if w.client.MustWrite(testcluster.Touch(lateGrant)); time.Since(began) > delay*3/2 {
+				w.Fatalf("a write took %v", time.Since(began))
+			}
+		}
+	})
+}

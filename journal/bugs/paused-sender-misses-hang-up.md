@@ -11,7 +11,7 @@ State: fixed, but for the cases under "What is left".
 **Fix.** A look is good only for a while, and the next process judges that.
 
 - The proxy sends the reading of the node's clock by which the write must have arrived. The node refuses a later one, and the proxy looks again. The time is 250 ms, and four times as long for each of three more tries. So the proxy now keeps a change over HTTP of up to 256 KiB.
-- A node gives each attempt at a write with no deadline a limit of 2 s, which the leader judges as it does a deadline. After one has run out, the node gives 4 s for a while, so that a slow log does not get every write twice.
+- A node gives each attempt at a write with no deadline a limit of 2 s, which the leader judges as it does a deadline.
 
 | Considered | Why not |
 |---|---|
@@ -19,8 +19,11 @@ State: fixed, but for the cases under "What is left".
 | Look again at the log's door | The gap before the socket's write remains |
 | A limit of 1 s | Every write in an election took another trip |
 
-**Cost.** A write that is held up for longer is sent again. Each proxied change has one more header, and each proposal a limit, of 8 bytes.
+**A regression.** The first version had fixed times, and sized them by the request. An independent tester (a model) showed that any longer queue then had nearly every write sent twice: a proxy on a link of 1 MB/s fell from 40 writes a second to 22, and a deletion of 30,000 rows took 11.4 s in place of 5.8.
+Each limit is now at least twice what writes have lately taken, counting only those whose callers waited. The node goes by the proposal's size, and gives none to one of over 256 KiB. `TestASlowLogIsNotGivenEveryWriteTwice` and `TestAProxyDoesNotSendEveryWriteTwiceOnASlowWay` show that.
 
-**What is left.** A shorter pause. An import, and a body over HTTP that is larger or has no stated length, are not kept for another try, and so get no limit at the proxy. An import gets none at the node. The node's limit needs format 7.
+**Cost.** When the way suddenly becomes slower, the writes that are then on it are sent again. Each proxied change has one more header, and each proposal a limit, of 8 bytes.
+
+**What is left.** A shorter pause, or one within seconds of slow writes. An import, and a body over HTTP that is larger or has no stated length, are not kept for another try, and so get no limit at the proxy. An import or a large write gets none at the node. The node's limit needs format 7.
 
 **Tests.** `TestAWriteThatIsHeldUpInAProxyIsSavedOnlyIfItsCallerStillWaits` and `TestAWriteWithNoDeadlineIsNotSavedLongAfterItsCallerHasHungUp`.

@@ -24,21 +24,29 @@ import (
 // try, and the proxy looks again.
 
 // lookLives are for how long each try's look is good, beside the time that the way to the node needs.
+// A look gets twice as long as the link's changes have lately taken, if that is more, so that a queue
+// is not lengthened by repeats.
 var lookLives = [...]time.Duration{250 * time.Millisecond, time.Second, 4 * time.Second, 16 * time.Second}
 
 // usualSpeedup is how much faster than slowestUplink a first try is expected to travel.
 const usualSpeedup = 64
 
 // look is one try's look at whether the caller of a change still waits.
-type look struct{ earlierTries, sizeBytes int }
+type look struct {
+	earlierTries, sizeBytes int
+	// link and taken are those of the last look.
+	link  *link
+	taken time.Time
+}
 
 // take fails if the caller has hung up. It returns the value of checkstream.ArriveByHeader.
-func (k look) take(ctx context.Context, l *link, otherNodes ...greeting) (arriveBy string, _ error) {
+func (k *look) take(ctx context.Context, l *link, otherNodes ...greeting) (arriveBy string, _ error) {
 	upload := slowestUpload(k.sizeBytes)
 	if k.earlierTries == 0 {
 		upload /= usualSpeedup
 	}
-	lapses := time.Now().Add(lookLives[k.earlierTries] + l.took + upload)
+	k.link, k.taken = l, time.Now()
+	lapses := k.taken.Add(max(lookLives[k.earlierTries], 2*l.slowestChange.Get()) + l.took + upload)
 	if gone := hangup.Check(ctx); gone != nil {
 		return "", status.FromContextError(gone).Err()
 	}
@@ -51,8 +59,12 @@ func (k look) take(ctx context.Context, l *link, otherNodes ...greeting) (arrive
 
 // repeat reports whether a try's error asks for another look, and counts the try.
 func (k *look) repeat(err error) bool {
+	heldUp := checkstream.Is(err, checkstream.ErrHeldUp)
+	if took := time.Since(k.taken); (err == nil || heldUp) && k.link != nil && 2*took > lookLives[0] {
+		k.link.slowestChange.Note(took)
+	}
 	k.earlierTries++
-	return k.earlierTries < len(lookLives) && checkstream.Is(err, checkstream.ErrHeldUp)
+	return heldUp && k.earlierTries < len(lookLives)
 }
 
 // Relay is Invoke for a caller that has its own deadline and its own retries. It repeats a call that
@@ -93,7 +105,11 @@ func (c KeptChange) RoundTrip(request *http.Request) (*http.Response, error) {
 			header.Set(checkstream.ArriveByHeader, arriveBy)
 			return err
 		})
-		if err != nil || response.StatusCode != http.StatusServiceUnavailable || !k.repeat(peekRefusal(response)) {
+		refusal := err
+		if err == nil && response.StatusCode == http.StatusServiceUnavailable {
+			refusal = peekRefusal(response)
+		}
+		if !k.repeat(refusal) || err != nil {
 			return response, err
 		}
 		_ = response.Body.Close()

@@ -12,17 +12,17 @@ type Author interface {
 	KeyName() string
 	// Permitted says whether that key still permits the call. It must be asked just before each change is proposed.
 	Permitted() error
-	// Until is the log's time from which no change of the call may be committed, or zero.
-	Until() tuple.Time
+	// Until is the log's time from which a proposal of the call may not be committed, or zero.
+	Until(*Proposal) tuple.Time
 }
 
 type authorKey struct{}
 
 type clusterItself struct{}
 
-func (clusterItself) KeyName() string   { return "" }
-func (clusterItself) Permitted() error  { return nil }
-func (clusterItself) Until() tuple.Time { return 0 }
+func (clusterItself) KeyName() string            { return "" }
+func (clusterItself) Permitted() error           { return nil }
+func (clusterItself) Until(*Proposal) tuple.Time { return 0 }
 
 // WithAuthor returns the context of a client's call.
 func WithAuthor(ctx context.Context, a Author) context.Context {

@@ -100,7 +100,7 @@ func (t *Trail) Inherit(ctx context.Context, at *replica.Snapshot, backup token.
 
 func (t *Trail) commit(ctx context.Context, p change.Proposal) error {
 	_, _ = rand.Read(p.ID[:]) // It never fails.
-	p.CommitBefore(change.AuthorIn(ctx).Until())
+	p.CommitBefore(change.AuthorIn(ctx).Until(&p))
 	for {
 		if err := cmp.Or(change.Permitted(ctx), t.Replica.CheckRoom(&p)); err != nil {
 			return err

@@ -59,7 +59,7 @@ func (im *Importer) commitRecord(ctx context.Context, proposal change.Proposal) 
 	if err := change.Permitted(ctx); err != nil {
 		return 0, err
 	}
-	proposal.CommitBefore(change.AuthorIn(ctx).Until())
+	proposal.CommitBefore(change.AuthorIn(ctx).Until(&proposal))
 	revision, err := im.propose(ctx, proposal)
 	if errors.Is(err, change.ErrConflict) || errors.Is(err, change.ErrTooOld) {
 		return 0, againError{err}

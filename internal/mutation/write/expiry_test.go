@@ -62,8 +62,8 @@ type lateCall struct {
 
 var errLate = errors.New("late")
 
-func (lateCall) KeyName() string     { return "" }
-func (c lateCall) Until() tuple.Time { return c.until }
+func (lateCall) KeyName() string                     { return "" }
+func (c lateCall) Until(*change.Proposal) tuple.Time { return c.until }
 
 func (c lateCall) Permitted() error {
 	if c.node.Head().Time >= c.until {

@@ -30,6 +30,6 @@ func (w *Writer) offer(ctx context.Context, a *attempt) (change.Receipt, error) 
 		return change.Receipt{}, refusal
 	}
 	a.proposal.Present = append(slices.Clip(a.proposal.Present), keys[i])
-	w.waiveTime(a, change.AuthorIn(ctx).Until())
+	w.waiveTime(a, change.AuthorIn(ctx).Until(&a.proposal))
 	return w.propose(ctx, a.proposal)
 }

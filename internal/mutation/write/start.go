@@ -48,7 +48,7 @@ func (w *Writer) Start(req *Request, deadline time.Time, caller Caller) (ok bool
 	}
 	req.started.measure = w.graph.WorthMeasuring(a.snap, req.Updates)
 	a.proposal.Author = caller.KeyName()
-	a.proposal.CommitBefore(caller.Until())
+	a.proposal.CommitBefore(caller.Until(&a.proposal))
 	if req.started.measure || w.mayPropose(&a.proposal, caller) != nil {
 		return false, nil
 	}

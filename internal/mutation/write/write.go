@@ -152,7 +152,7 @@ func (w *Writer) resume(ctx context.Context, from started, key IdempotencyKey, d
 				ticket = rand.Uint64() | 1
 			}
 			a.proposal.Ticket, a.proposal.Author = ticket, change.AuthorIn(ctx).KeyName()
-			lateAt := change.AuthorIn(ctx).Until()
+			lateAt := change.AuthorIn(ctx).Until(&a.proposal)
 			a.proposal.CommitBefore(lateAt)
 			w.waiveTime(&a, lateAt)
 			var receipt change.Receipt

@@ -41,8 +41,8 @@ type gate struct {
 	node    *greeter
 	version string
 	// checkedAt is the last that a fast path has answered with.
-	checkedAt    atomic.Pointer[checkedAt]
-	attemptLives attemptLives
+	checkedAt      atomic.Pointer[checkedAt]
+	slowestAttempt pause.Slowest
 }
 
 // method is a row of the table of methods, with all else that can be looked up before a call arrives.

@@ -1,10 +1,11 @@
 package api
 
 import (
-	"sync/atomic"
 	"time"
 
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
+	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/server/methods"
 )
 
@@ -14,56 +15,54 @@ import (
 // judges. If that passes, the log rejects the attempt for good, and the node looks and tries again.
 
 const (
-	// An attempt's life is leastLife, which outlasts an election. For slowSpell after one has proved
-	// too short, it is slowLife, so that a slow log is not given every write twice.
-	leastLife, slowLife, slowSpell = 2 * time.Second, 4 * time.Second, 10 * time.Second
-	// lifeBytes of a request add a second.
-	lifeBytes = 256 << 10
+	// leastLife outlasts an election. An attempt gets twice as long as others have lately taken, if that
+	// is more, so that a slow log is not given every write twice.
+	leastLife = 2 * time.Second
+	// Each lifeBytes of a proposal add a second. One of over maxRepeatedBytes is too dear to send twice.
+	lifeBytes, maxRepeatedBytes = 64 << 10, 256 << 10
 )
-
-// attemptLives remembers when one of a node's attempts last ran out of time.
-type attemptLives struct{ ranOutAt atomic.Pointer[time.Time] }
 
 // attempts follows those of one call.
 type attempts struct {
 	// lookedAt, if set, is when the port looked for a hang-up on behalf of the next attempt. Any other
 	// attempt looks after it has been given its limit.
 	lookedAt time.Time
-	// first is when the first attempt began, and lapse when the last one ends.
-	first, lapse time.Time
+	// first and last are when those attempts began.
+	first, last time.Time
 }
 
 // next returns when the next attempt ends. Its life grows with the time that the call has taken.
-func (a *attempts) next(lives *attemptLives, sizeBytes int) time.Time {
-	began := a.lookedAt
-	if began.IsZero() {
-		began = time.Now()
+func (a *attempts) next(slowest *pause.Slowest, sizeBytes int) time.Time {
+	if a.last, a.lookedAt = a.lookedAt, (time.Time{}); a.last.IsZero() {
+		a.last = time.Now()
 	}
 	if a.first.IsZero() {
-		a.first = began
-	} else if began.After(a.lapse) {
-		lives.ranOutAt.Store(new(began))
+		a.first = a.last
 	}
-	life := leastLife
-	if at := lives.ranOutAt.Load(); at != nil && began.Sub(*at) < slowSpell {
-		life = slowLife
+	return a.last.Add(max(leastLife, 2*slowest.Get(), 2*a.last.Sub(a.first)) + time.Duration(sizeBytes)*time.Second/lifeBytes)
+}
+
+// answered notes how long the attempt took that has saved the write, unless that is too little to matter.
+func (a *attempts) answered(slowest *pause.Slowest) {
+	if a.last.IsZero() {
+		return
 	}
-	life += 2*began.Sub(a.first) + time.Duration(sizeBytes)*time.Second/lifeBytes
-	a.lookedAt, a.lapse = time.Time{}, began.Add(life)
-	return a.lapse
+	if took := time.Since(a.last); 2*took > leastLife {
+		slowest.Note(took)
+	}
 }
 
 // attemptDeadline returns the call's deadline, or else one for its next attempt, or zero. An import
 // gets none, since another attempt would check all its rows again.
-func (c *caller) attemptDeadline(level format.Level) time.Time {
+func (c *caller) attemptDeadline(level format.Level, p *change.Proposal) time.Time {
 	if !c.deadline.IsZero() || c.Effect != methods.ChangesOnce || level < format.Level7 {
 		return c.deadline
 	}
-	sizeBytes := 0
-	if sized, ok := c.request.(interface{ SizeVT() int }); ok {
-		sizeBytes = sized.SizeVT()
+	sizeBytes := p.SizeBytes()
+	if sizeBytes > maxRepeatedBytes {
+		return time.Time{}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.attempts.next(&c.attemptLives, sizeBytes)
+	return c.attempts.next(&c.slowestAttempt, sizeBytes)
 }

@@ -74,10 +74,10 @@ func (c *caller) KeyName() string { return c.keyName }
 // Until is the earlier of the call's Pemba-Not-After and its attempt's deadline. Permitted refuses a header that cannot be read.
 // While the log's time is in doubt, the deadline counts from the head alone. The leader then judges
 // it by the age of the proposal's snapshot.
-func (c *caller) Until() tuple.Time {
+func (c *caller) Until(p *change.Proposal) tuple.Time {
 	stated, _ := wire.Until(c.notAfter)
 	head := c.Replica.Head()
-	deadline := c.attemptDeadline(head.Format)
+	deadline := c.attemptDeadline(head.Format, p)
 	if deadline.IsZero() {
 		return stated
 	}
@@ -180,6 +180,9 @@ var errRestored = fault.Unavailable("a backup has been restored into the cluster
 // mayHear returns the outcome of a call, or a refusal if its key no longer permits the call. One that makes changes is
 // still told that it has made them, or may have.
 func (c *caller) mayHear(outcome error) error {
+	if outcome == nil && c.Effect == methods.ChangesOnce {
+		c.attempts.answered(&c.slowestAttempt)
+	}
 	if c.Effect == methods.OnlyReads || (outcome != nil && slices.Contains(tellingCodes, statusOf(outcome).Code())) {
 		return cmp.Or(c.check(), outcome)
 	}

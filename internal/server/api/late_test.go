@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/log/feed"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
@@ -105,6 +107,36 @@ func TestAWriteWithNoDeadlineIsNotSavedLongAfterItsCallerHasHungUp(t *testing.T)
 			})
 		})
 	}
+}
+
+func TestASlowLogIsNotGivenEveryWriteTwice(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		const delay = 4500 * time.Millisecond
+		for chunk := range slices.Chunk(numbered("doc:d%d#viewer@user:ana", 10_000), 1000) {
+			c.MustWrite(testcluster.Touch(chunk...))
+		}
+		time.Sleep(time.Second) // The node has applied them.
+		var attempts atomic.Int32
+		cluster.Nodes[0].Node.Feed.Observe(func(a feed.Attempt) {
+			if len(a.Updates) > 0 {
+				attempts.Add(1)
+			}
+		})
+		wantOneTrip := func(what string, write func()) {
+			attempts.Store(0)
+			if write(); attempts.Load() != 1 {
+				t.Errorf("%s was sent %d times", what, attempts.Load())
+			}
+		}
+		cluster.Network.Delay(cluster.Nodes[0].Name, cluster.Voters[0].Name, delay)
+		wantOneTrip("a large deletion", func() {
+			must.Get(c.DeleteRelationships(t.Context(), &v1.DeleteRelationshipsRequest{RelationshipFilter: &v1.RelationshipFilter{ResourceType: "doc"}}))
+		})
+		c.MustWrite(testcluster.Touch(anaViews))
+		for range 4 {
+			wantOneTrip("a later write", func() { c.MustWrite(testcluster.Touch(anaViews)) })
+		}
+	})
 }
 
 // A balancer that chooses a node for each call gives a try to a node whose clock the client has not read.
