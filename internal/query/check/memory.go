@@ -21,7 +21,9 @@ func (e *Engine) subjectRoom() (neededBytes, maxBytes int) {
 	}
 	const membershipBytes, subjectBytes = 5, 32 // The first allows for the sets that only members need numbers for.
 	own, slots := e.Replica.Store().Layers().Census(e.Replica.Head().Time), max(e.Replica.Routes().Served().Len(), 1)
-	neededBytes, maxBytes = (own.Memberships*membershipBytes+own.Subjects*subjectBytes)*ident.Slots/slots, e.Replica.Store().ListBytes()
+	// One subject may have most of the node's payloads, and nothing says that others like it exist.
+	typicalBytes := own.Memberships*membershipBytes + own.Subjects*subjectBytes + own.PayloadBytes - own.MostPayloadBytes
+	neededBytes, maxBytes = typicalBytes*ident.Slots/slots+own.MostPayloadBytes, e.Replica.Store().ListBytes()
 	if neededBytes <= own.SubjectBytes { // In a narrow cell they all take less than the lists of its own, which they replace.
 		return neededBytes, maxBytes
 	}

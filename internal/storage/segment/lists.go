@@ -50,6 +50,9 @@ func (l *lister) read(c *Cursor, pace func()) (list.List, error) {
 	t, anchor := c.table, c.anchor
 	wanted := !slices.Contains(t.TooLong, anchor)
 	l.MaxBytes = t.segment.maxListBytes
+	if sizeBytes := t.LongListBytes(anchor); wanted && sizeBytes > keptListBytes {
+		l.Grow(sizeBytes + pageBytes)
+	}
 	for rows, passed := 1, 0; c.table == t && c.anchor == anchor; rows++ {
 		r, more, err := &t.Runs[c.state.run-1], false, error(nil)
 		if wanted {
@@ -130,9 +133,6 @@ func (r *ListReader) Get(t *Table, anchor ident.ID) (list.List, error) {
 	if !c.Seek(r.key) || c.table != t || c.anchor != anchor {
 		return nil, c.err
 	}
-	if sizeBytes := t.LongListBytes(anchor); sizeBytes > keptListBytes {
-		r.lister.Grow(sizeBytes + pageBytes)
-	}
 	l, err := r.lister.read(c, func() {})
 	if r.gaveUp = len(l) > keptListBytes; r.gaveUp {
 		r.lister = lister{}
@@ -164,4 +164,24 @@ func (t *Table) LongListBytes(anchor ident.ID) int {
 }
 
 // LongestListBytes returns the size of the longest list of a resource that the table has, to within a page.
-func (t *Table) LongestListBytes() int { return t.longestListBytes }
+func (t *Table) LongestListBytes() int {
+	if t.Side() != row.ByResource {
+		return 0
+	}
+	return t.longestListBytes
+}
+
+// LoadingBytes returns about what Load takes beside the lists that it leaves, or zero if that is little.
+func (t *Table) LoadingBytes() int {
+	if t.longestListBytes <= keptListBytes {
+		return 0
+	}
+	return 2 * t.longestListBytes // A list is put together from its IDs and its payloads.
+}
+
+// PayloadBytes returns the least that the conditions and expiries in the table's lists take, and the most that one list has of that.
+func (t *Table) PayloadBytes() (all, ofOne int) {
+	const plainListBytes, plainEntryBytes = row.IDBytes + 4, row.IDBytes + 6 // Each entry may have a run of its own.
+	all = max(t.ListBytes-t.Lists*plainListBytes-t.Entries*plainEntryBytes, 0)
+	return all, min(all, t.longestListBytes)
+}

@@ -236,7 +236,7 @@ func (s *Segment) openTable(d description, limits list.Limits) (*Table, error) {
 	for i := range t.Runs {
 		t.Runs[i].prepare(t.Side(), limits)
 	}
-	for i := 0; i < t.lists.len() && t.Side() == row.ByResource; i++ {
+	for i := range t.lists.len() {
 		t.longestListBytes = max(t.longestListBytes, int(t.lists.extent(i).Size))
 	}
 	return t, nil

@@ -39,6 +39,8 @@ type Census struct {
 	// ResourceBytes is the memory that the lists of resources need with IDs, but for those of inner objects.
 	ResourceBytes                       int
 	SubjectBytes, Subjects, Memberships int
+	// PayloadBytes is the least that the memberships' conditions and expiries take. No subject has over MostPayloadBytes of it.
+	PayloadBytes, MostPayloadBytes int
 }
 
 // TypeCensus is what the layers hold of one type of resource. It counts twice what an import has overwritten.
@@ -78,6 +80,8 @@ func (v *Layers) Census(now tuple.Time) (c Census) {
 			case (list.Ref{Table: uint32(i)}).Side() == list.Subject:
 				c.SubjectBytes += part(t.ResidentBytes(), entries)
 				c.Subjects, c.Memberships = c.Subjects+part(t.Lists, lists), c.Memberships+part(t.Entries, entries)
+				all, ofOne := t.PayloadBytes()
+				c.PayloadBytes, c.MostPayloadBytes = c.PayloadBytes+part(all, entries), max(c.MostPayloadBytes, part(ofOne, entries))
 			case v.plan.Types[i/2].Starts():
 				c.ResourceBytes += part(t.ListBytes, entries)
 			}

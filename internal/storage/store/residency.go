@@ -22,7 +22,8 @@ import (
 type residency struct {
 	store                 *Store
 	listBytes, slackBytes int
-	rewriting             rewriting
+	// loadingLong is the room for loading tables that have long lists. Those must not wait for a merge.
+	rewriting, loadingLong rewriting
 	// residentBytes is what the lists that belong in memory take, once they are there.
 	residentBytes atomic.Int64
 	// reservedBytes is what the skeleton takes of listBytes.
@@ -42,7 +43,8 @@ func newResidency(s *Store, config Config) *residency {
 	listBytes := cmp.Or(config.ListBytes, defaultBytes)
 	return &residency{
 		store: s, listBytes: listBytes, slackBytes: config.SlackBytes, rewriting: newRewriting(listBytes + config.SlackBytes),
-		layersChanged: make(chan struct{}, 1), prefixSought: make(chan struct{}, 1), loaded: make(chan struct{}),
+		loadingLong: newRewriting(listBytes + config.SlackBytes), layersChanged: make(chan struct{}, 1),
+		prefixSought: make(chan struct{}, 1), loaded: make(chan struct{}),
 	}
 }
 
@@ -351,7 +353,13 @@ func (r *residency) loadTable(ctx context.Context, c candidate, pace func()) err
 
 // loadNumbered numbers a table as soon as it is loaded. One that has been in memory before was chosen by its size with numbers.
 func (r *residency) loadNumbered(ctx context.Context, c candidate, pace func()) error {
-	err := r.loadTable(ctx, c, pace)
+	load := func() error { return r.loadTable(ctx, c, pace) }
+	var err error
+	if c.LoadingBytes() > 0 {
+		err = r.loadingLong.do(ctx, c.LoadingBytes(), load)
+	} else {
+		err = load()
+	}
 	if spared := r.spared.Load(); err == nil && spared != nil && c.class == startingLists && c.NeedsNumbers(spared.Numbers) {
 		return r.numberTable(ctx, c, spared.Numbers, pace)
 	}
