@@ -1,6 +1,6 @@
 # Heavy writes make a small node read its skeleton again and again
 
-State: open.
+State: fixed, where there is room for the writes that come during one read.
 
 Found by an independent tester (a model), working on the skeleton.
 
@@ -8,6 +8,10 @@ Found by an independent tester (a model), working on the skeleton.
 
 **Cause.** Edits wait 4 s for a fold, whatever room is left. When they fill the room, the next read begins at once, with no pause and no turn.
 
-**What is left to try.** Fold early when room is short, and have such a read wait for its turn. No fix has been tried, for want of time.
+**Fix.** Once the edits that could be folded take more room than is left, the graph folds all of them, an eighth of a second later, as it does after a large import. That fold heals. The room is that of the subjects if the graph has them, and two graphs share it.
 
-**Test.** None yet. Only the tester's script shows it.
+**What is left.** No edit is folded while its part is being read. So a node that has no room for the writes of one read still gives that read up, and begins the next at once.
+
+**Cost.** While room is that short, the skeleton serves only the snapshots of the last moment. A check that is still running at an older one goes on from the lists.
+
+**Test.** `TestEditsAreFoldedEarlyRatherThanEndTheSkeleton` fails without the fix.

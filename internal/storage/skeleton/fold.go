@@ -68,6 +68,28 @@ func (f *follower) fold(oldest *replica.Snapshot) error {
 	})
 }
 
+// isCrowded is the writer's. It reports whether the edits that could be folded take more room than is left.
+// They would soon cost it its subjects or its life, which is worse than having fewer snapshots.
+func (f *follower) isCrowded() bool {
+	const leastShare = 32 // Of the room. Folding fewer would gain little.
+	foldableBytes := 0
+	for p := range parts {
+		if len(f.reads[p]) == 0 {
+			foldableBytes += f.graph.edits[p].live * wordBytes
+		}
+	}
+	return foldableBytes > max(withSlack(f.roomBytes)-int(f.keeper.sizeBytes.Load()), f.roomBytes/leastShare)
+}
+
+// foldSoon is the writer's. It has all edits folded up to the newest snapshot, without waiting for their ticks.
+func (f *follower) foldSoon() {
+	select {
+	case <-f.cluttered:
+	default:
+	}
+	f.cluttered <- f.through
+}
+
 // forget gives up the revisions before oldest, which was at a time.
 func (g *Graph) forget(oldest tuple.Revision, time tuple.Time) {
 	for p := range parts {

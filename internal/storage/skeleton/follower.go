@@ -52,7 +52,7 @@ type follower struct {
 	arrears [parts]arrears
 	expiry  expiryPace
 	wake    chan struct{}
-	// cluttered is sent the snapshot of an import that has left so many edits that they had better be folded at once.
+	// cluttered is sent a snapshot whose edits had better be folded at once: an import has left very many, or room is short.
 	cluttered  chan *replica.Snapshot
 	wakeReader [parts]chan struct{}
 
@@ -97,6 +97,8 @@ type follower struct {
 	warnOfNumbers   sync.Once
 	subjectKeeping
 	reservedBytes int
+	// roomBytes is the size up to which it could keep all that it had at the last tick.
+	roomBytes int
 }
 
 // batch is what a graph needs of one call of Apply.
@@ -130,7 +132,7 @@ type stamped struct {
 func newFollower(ctx context.Context, k *Keeper, head *replica.Snapshot, omitted omissions) *follower {
 	f := &follower{keeper: k, began: time.Now(), wake: make(chan struct{}, 1), through: head, omitted: omitted, cut: map[string]bool{}}
 	f.cluttered, f.relabelling = make(chan *replica.Snapshot, 1), semaphore.NewWeighted(1)
-	f.backlogCharge.keeper = k
+	f.backlogCharge.keeper, f.roomBytes = k, k.config.MaxBytes
 	f.ctx, f.end = context.WithCancelCause(ctx)
 	for p := range parts {
 		f.wakeReader[p] = make(chan struct{}, 1)
@@ -253,7 +255,9 @@ func (f *follower) advance(head *replica.Snapshot) {
 	if head.Plan != old {
 		f.replan(old)
 	}
-	f.publish()
+	if f.publish(); f.isCrowded() {
+		f.foldSoon()
+	}
 }
 
 // replan begins the tracks that a new plan wants. Whatever does not depend on those goes on serving.
@@ -354,11 +358,7 @@ func (f *follower) catchUp() error {
 				f.deferImport(unread, b.head.Revision)
 				f.advance(b.head)
 				if b.imported != nil && f.graph.isCluttered() {
-					select {
-					case <-f.cluttered:
-					default:
-					}
-					f.cluttered <- b.head
+					f.foldSoon()
 				}
 			})
 		}

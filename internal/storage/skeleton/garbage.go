@@ -34,14 +34,7 @@ func (g *Graph) allowedDead(roomBytes int) int {
 }
 
 // allowedDead is the writer's.
-func (f *follower) allowedDead() int {
-	roomBytes := f.keeper.config.MaxBytes
-	if f.keepsSubjects {
-		_, withSubjects := f.keeper.config.SubjectRoom()
-		roomBytes = min(roomBytes, withSubjects)
-	}
-	return f.graph.allowedDead(roomBytes)
-}
+func (f *follower) allowedDead() int { return f.graph.allowedDead(f.roomBytes) }
 
 // keepCountingDead counts them whenever there may be too many, until the graph is given up.
 func (f *follower) keepCountingDead() error {

@@ -69,11 +69,11 @@ func (f *follower) weighReads(p part) {
 	}
 }
 
-// foldingPacer is the writer's. A fold heals if checks are slow already, and once it has held up the next.
+// foldingPacer is the writer's. A fold heals if checks are slow already or room is short, and once it has held up the next.
 // Folds that fall behind the log would leave ever longer chains, and checks would then leave them ever less time.
 func (f *follower) foldingPacer() func() {
-	isCluttered, began := f.graph.isCluttered(), time.Now()
-	return f.pacer(func() bool { return isCluttered || time.Since(began) > tick })
+	isUrgent, began := f.graph.isCluttered() || f.isCrowded(), time.Now()
+	return f.pacer(func() bool { return isUrgent || time.Since(began) > tick })
 }
 
 // missesLabels reports whether searches are costly for want of new labels.

@@ -97,6 +97,9 @@ func (f *follower) weighSubjects() {
 		f.extendPart(subjectPart, nil)
 		f.reveal()
 	}
+	if f.roomBytes = f.keeper.config.MaxBytes; f.keepsSubjects {
+		f.roomBytes = maxBytes
+	}
 }
 
 func (g *Graph) lacksSubjects() bool {

@@ -94,7 +94,7 @@ func (f *follower) tend() error {
 				oldest, kept = kept[0], kept[1:]
 			}
 		case oldest = <-f.cluttered:
-			pause.For(f.ctx, tick/8) // The checks that began before the import end meanwhile.
+			pause.For(f.ctx, tick/8) // The checks that began before it end meanwhile.
 		case <-f.ctx.Done():
 			return f.ctx.Err()
 		}
