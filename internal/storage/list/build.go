@@ -322,20 +322,40 @@ func appendRun(dst List, old Run, edits []Edit) List {
 	offsets, first := len(dst), len(dst)+count*offsetBytes
 	dst = slices.Grow(dst, count*offsetBytes)[:first]
 	next := offsets
-	endPayload := func(longer List) {
-		le.PutUint32(longer[next:], uint32(len(longer)-first))
-		dst, next = longer, next+offsetBytes
-	}
 	old.eachEdited(edits, func(from, to int) {
-		for i := from; i < to; i++ {
-			endPayload(append(dst, old.encodedPayload(i)...))
-		}
-	}, func(e *Edit) { endPayload(appendPayload(dst, e.Payload)) })
+		payloads := old.moveOffsets(dst[next:], from, to, uint32(len(dst)-first))
+		dst, next = append(dst, payloads...), next+(to-from)*offsetBytes
+	}, func(e *Edit) {
+		dst = appendPayload(dst, e.Payload)
+		le.PutUint32(dst[next:], uint32(len(dst)-first))
+		next += offsetBytes
+	})
 	if len(dst) == first {
 		return dst[:offsets]
 	}
 	appendHeader(dst[:start], edits[0].Tag, uint32(count)<<flagBits|payloadFlag) // A flag does not change its length.
 	return dst
+}
+
+// moveOffsets writes the offsets that some entries have if their payloads begin at another start, and returns those payloads.
+// A long run is edited for each change that a check meets, so that must cost little more than copying it.
+func (r Run) moveOffsets(into []byte, from, to int, start uint32) (payloads []byte) {
+	into = into[:(to-from)*offsetBytes]
+	if !r.HasPayloads() {
+		for i := 0; i < len(into); i += offsetBytes {
+			le.PutUint32(into[i:], start)
+		}
+		return nil
+	}
+	offsets := r.body[r.Len()*idBytes:]
+	var oldStart uint32
+	if from > 0 {
+		oldStart = le.Uint32(offsets[(from-1)*offsetBytes:])
+	}
+	for old := offsets[from*offsetBytes:]; len(into) >= offsetBytes; into, old = into[offsetBytes:], old[offsetBytes:] {
+		le.PutUint32(into, le.Uint32(old)-oldStart+start)
+	}
+	return offsets[r.Len()*offsetBytes:][oldStart:le.Uint32(offsets[(to-1)*offsetBytes:])]
 }
 
 // eachEdited visits in order the stretches of a run that some sorted edits leave, and the entries that they set.
