@@ -113,7 +113,7 @@ func TestASyncThatFindsTheDiskFullWritesItsBytesAgainOnceThereIsRoom(t *testing.
 		file := must.Get(disk.WaitForRoom(t.Context(), late, slog.New(slog.DiscardHandler)).Create("f", vfs.WriteCategoryUnspecified))
 		must.Get(file.Write(bytes.Repeat([]byte("-"), 1<<20)))
 		must.Do(file.SyncData())
-		late.fullUntil = time.Now().Add(time.Minute)
+		late.fullUntil = time.Now().Add(2 * time.Second)
 		must.Get(file.Write([]byte("0123456789")))
 		must.Get(file.WriteAt([]byte("abc"), 1<<20+2))
 		late.duringSync = func() { must.Get(file.Write([]byte("later"))) }
