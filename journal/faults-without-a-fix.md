@@ -43,7 +43,7 @@ These were checked by an independent tester (a model), who wrote none of the fix
 
 | Remainder | Verdict |
 |---|---|
-| [A copy with every token that a client has seen](succession.md#what-is-left) | Holds for snapshots: the bytes are those of a power cut, and to refuse both is to need a command after each. For a copied folder of `pemba serve` it is a choice, since files' times of birth could tell. A read or lookup over HTTP that finds nothing gives no token, so it protects nothing |
+| [A copy with every token that a client has seen](succession.md#what-is-left) | Holds for snapshots: the bytes are those of a power cut, and to refuse both is to need a command after each. For a copied folder of `pemba serve` it is a choice, since files' times of birth could tell. A read or lookup over HTTP that finds nothing gives no token, so it protects nothing. Both have since been fixed ([the folder](bugs/client-follows-copied-folder.md), [empty replies](bugs/client-forgets-what-it-saw.md)) |
 | [A frozen node](bugs/stopped-node-clock.md) | Holds for the node's data, if no hardware clock runs on. It **did not cover** the time of a lone voter that is frozen with its node, which [is now fixed](bugs/paused-lone-voter-keeps-expired-grants.md) |
 | [A lone voter's clock](bugs/lone-voter-clock-ahead.md) | Holds for each of its four cases. The list lacked the pause, whose remainder is now the fifth |
 | [Old snapshots of a membership](bugs/grown-old-disk.md) | The argument holds, but the stated condition **was too narrow**. [A node with the present config file](bugs/empty-node-follows-old-lone-voter.md) serves from them if that file lists only voters that the old log has had. The known issues now say so. A node with an empty disk has since stopped counting removed voters |
@@ -85,18 +85,13 @@ The manual also lists more wrong clocks that a lone voter believes: a wrong time
 
 ## Known issues that still have an untried fix
 
-A reader (a model) went through the harmful known issues, but for the two about watermarks, and ran nothing. The others have a checked argument above. These have none, or one that does not cover them.
+A reader (a model) went through the harmful known issues, and ran nothing. It found eight with no checked argument, or with one that did not cover them.
 
 | Remainder | What is left to try |
 |---|---|
-| [A selection by time](bugs/doubted-time-dates-writes-late.md), while the voters' clocks are still wrong | Refuse if the log's time is over 5 s from the clock of the node, or of the machine that asks. It was not built, since it only narrows the case: those clocks may be wrong alike, and they show nothing once the voters' clocks are right again |
-| [A write over HTTP that waited in a paused process](bugs/abandoned-write-lands-late.md) | Count `Grpc-Timeout` from the last byte's arrival. It was not built, since the proxy would also have to count its own time against that header, which the manual does not offer. A caller that can add a header has `Pemba-Not-After` |
-| A write with a deadline, while the log's time is in doubt | Refuse it unless it only deletes. But a ban is an addition, so that would stop some revocations |
-| [A copy of the folder of `pemba serve`](succession.md#what-is-left) | Tell clients of the files' times of birth, as the check above found |
-| Tokens in the later messages of a Watch over HTTP | Have the proxy read them. No argument has been written |
-| [An inherited trail from before format 5](bugs/doubted-time-dates-writes-early.md) | Refuse a time in any inherited trail that is not known to bear marks. No argument has been written |
-| [The name of an import that only some nodes lost](bugs/refilled-node-forgets-names.md) | Refuse named imports, and the removal of a node, until the upgrade has ended |
 | [Names and keys that an old backup lacks](bugs/restore-forgets-names.md#why-no-fix-is-possible) | Nothing. That argument had not been checked. It holds, and covers idempotency keys too, since to refuse both histories is to refuse every new job |
+
+The others have since been built: [late writes, copies and leads](late-writes-copies-and-leads.md) has each, and argues what remains. Nobody else has checked those arguments yet.
 
 ## Known issues with no expected failure
 
