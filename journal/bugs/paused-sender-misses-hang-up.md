@@ -20,10 +20,10 @@ State: fixed, but for the cases under "What is left".
 | A limit of 1 s | Every write in an election took another trip |
 
 **A regression.** The first version had fixed times, and sized them by the request. An independent tester (a model) showed that any longer queue then had nearly every write sent twice: a proxy on a link of 1 MB/s fell from 40 writes a second to 22, and a deletion of 30,000 rows took 11.4 s in place of 5.8.
-Each limit is now at least twice what writes have lately taken, counting only those whose callers waited. The node goes by the proposal's size, and gives none to one of over 256 KiB. `TestASlowLogIsNotGivenEveryWriteTwice` and `TestAProxyDoesNotSendEveryWriteTwiceOnASlowWay` show that.
+Each limit is now at least twice what writes have lately taken. That at first let one pause lengthen the limits for the next, and 8 revocations were undone in 30 pauses. So one quick write of the same kind now ends the allowance. The node goes by the proposal's size, and gives none to one of over 256 KiB. `TestASlowLogIsNotGivenEveryWriteTwice` and `TestAProxyDoesNotSendEveryWriteTwiceOnASlowWay` show that. The deletion now takes 6.6 s. That proxy's link carries 1.1 to 1.2 times the writes' bytes in a run of 8 s, in place of 1.8, and gave 30 to 34 writes a second on a crowded machine.
 
 **Cost.** When the way suddenly becomes slower, the writes that are then on it are sent again. Each proxied change has one more header, and each proposal a limit, of 8 bytes.
 
-**What is left.** A shorter pause, or one within seconds of slow writes. An import, and a body over HTTP that is larger or has no stated length, are not kept for another try, and so get no limit at the proxy. An import or a large write gets none at the node. The node's limit needs format 7.
+**What is left.** A shorter pause, or one while writes are slow. An import, and a body over HTTP that is larger or has no stated length, are not kept for another try, and so get no limit at the proxy. An import or a large write gets none at the node. The node's limit needs format 7.
 
 **Tests.** `TestAWriteThatIsHeldUpInAProxyIsSavedOnlyIfItsCallerStillWaits` and `TestAWriteWithNoDeadlineIsNotSavedLongAfterItsCallerHasHungUp`.

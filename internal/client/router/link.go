@@ -45,8 +45,8 @@ type link struct {
 	// asked is the position that the node was asked to judge, and newest is that of the link's history once it has been admitted.
 	asked  checkstream.Position
 	newest *newestToken
-	// slowestChange is of those that a proxy has passed on, and whose callers have waited.
-	slowestChange pause.Slowest
+	// slowestChange is of those that a proxy has passed on. They all wait in one queue.
+	slowestChange pause.Slowest[struct{}]
 	// diverted is set once a standard call has reached another history than the stream's.
 	diverted atomic.Bool
 	// life is the connection's, and ctx the stream's, which is no longer.

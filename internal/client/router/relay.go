@@ -60,8 +60,8 @@ func (k *look) take(ctx context.Context, l *link, otherNodes ...greeting) (arriv
 // repeat reports whether a try's error asks for another look, and counts the try.
 func (k *look) repeat(err error) bool {
 	heldUp := checkstream.Is(err, checkstream.ErrHeldUp)
-	if took := time.Since(k.taken); (err == nil || heldUp) && k.link != nil && 2*took > lookLives[0] {
-		k.link.slowestChange.Note(took)
+	if (err == nil || heldUp) && k.link != nil {
+		k.link.slowestChange.Note(struct{}{}, time.Since(k.taken), lookLives[0]/2+k.link.took)
 	}
 	k.earlierTries++
 	return heldUp && k.earlierTries < len(lookLives)

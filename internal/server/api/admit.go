@@ -42,7 +42,7 @@ type gate struct {
 	version string
 	// checkedAt is the last that a fast path has answered with.
 	checkedAt      atomic.Pointer[checkedAt]
-	slowestAttempt pause.Slowest
+	slowestAttempt pause.Slowest[writeKind]
 }
 
 // method is a row of the table of methods, with all else that can be looked up before a call arrives.

@@ -3,10 +3,10 @@ package api
 import (
 	"time"
 
+	"quillhouse.example/pemba/internal/log/voter"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
-	"quillhouse.example/pemba/internal/platform/pause"
-	"quillhouse.example/pemba/internal/server/methods"
+	"quillhouse.example/pemba/internal/platform/budget"
 )
 
 // A node proposes a write only if its caller has not hung up. But the node may be paused between
@@ -29,33 +29,38 @@ type attempts struct {
 	lookedAt time.Time
 	// first and last are when those attempts began.
 	first, last time.Time
+	sizeBytes   int
+}
+
+// writeKind tells apart the writes that wait in different queues.
+type writeKind struct {
+	keyName string
+	lane    voter.Lane
 }
 
 // next returns when the next attempt ends. Its life grows with the time that the call has taken.
-func (a *attempts) next(slowest *pause.Slowest, sizeBytes int) time.Time {
+func (a *attempts) next(slowest time.Duration, sizeBytes int) time.Time {
+	a.sizeBytes = sizeBytes
 	if a.last, a.lookedAt = a.lookedAt, (time.Time{}); a.last.IsZero() {
 		a.last = time.Now()
 	}
 	if a.first.IsZero() {
 		a.first = a.last
 	}
-	return a.last.Add(max(leastLife, 2*slowest.Get(), 2*a.last.Sub(a.first)) + time.Duration(sizeBytes)*time.Second/lifeBytes)
+	return a.last.Add(max(leastLife, 2*slowest, 2*a.last.Sub(a.first)) + time.Duration(sizeBytes)*time.Second/lifeBytes)
 }
 
-// answered notes how long the attempt took that has saved the write, unless that is too little to matter.
-func (a *attempts) answered(slowest *pause.Slowest) {
-	if a.last.IsZero() {
-		return
-	}
-	if took := time.Since(a.last); 2*took > leastLife {
-		slowest.Note(took)
+// noteSaved notes how long the attempt took that has saved the call's write, if that had a limit of its own.
+func (c *caller) noteSaved() {
+	if a := &c.attempts; !a.last.IsZero() {
+		c.slowestAttempt.Note(writeKind{c.keyName, voter.LaneOf(a.sizeBytes)}, time.Since(a.last), leastLife/2)
 	}
 }
 
 // attemptDeadline returns the call's deadline, or else one for its next attempt, or zero. An import
 // gets none, since another attempt would check all its rows again.
 func (c *caller) attemptDeadline(level format.Level, p *change.Proposal) time.Time {
-	if !c.deadline.IsZero() || c.Effect != methods.ChangesOnce || level < format.Level7 {
+	if !c.deadline.IsZero() || c.Memory == budget.Imports || level < format.Level7 {
 		return c.deadline
 	}
 	sizeBytes := p.SizeBytes()
@@ -64,5 +69,5 @@ func (c *caller) attemptDeadline(level format.Level, p *change.Proposal) time.Ti
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.attempts.next(&c.slowestAttempt, sizeBytes)
+	return c.attempts.next(c.slowestAttempt.Get(), sizeBytes)
 }

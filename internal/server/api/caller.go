@@ -181,7 +181,7 @@ var errRestored = fault.Unavailable("a backup has been restored into the cluster
 // still told that it has made them, or may have.
 func (c *caller) mayHear(outcome error) error {
 	if outcome == nil && c.Effect == methods.ChangesOnce {
-		c.attempts.answered(&c.slowestAttempt)
+		c.noteSaved()
 	}
 	if c.Effect == methods.OnlyReads || (outcome != nil && slices.Contains(tellingCodes, statusOf(outcome).Code())) {
 		return cmp.Or(c.check(), outcome)
