@@ -15,6 +15,8 @@ Found by an independent tester (a model), working on the system at its limits.
 | Charge by a message's length prefix | grpc-go has no hook between the prefix and the body. The proxy would have to parse HTTP/2 beneath it, in both directions, and could then only refuse |
 | Charge a window for each call that may have large replies | It would refuse the 65th small Expand, and would not bound large ones |
 
+**On real processes.** 250 calls of Expand, each of about 3.5 MB, went through a proxy and a link of about 40 MB/s. The proxy peaked at 397 MiB before, and at 219 with the fix. All were answered, in 22 s either way. Those are single runs with no limit on memory, so they include garbage.
+
 **What remains.** A proxy can hold a few unfinished replies for each node and key. With dozens of nodes that all send it large replies over a slow link, or behind a balancer that ends HTTP/2 and buffers them, that can still be hundreds of megabytes. Nodes of version 7 interleave as before.
 
 **Cost.** A large reply can wait behind four others on its connection. Speed was not measured.

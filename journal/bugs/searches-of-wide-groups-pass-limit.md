@@ -13,6 +13,9 @@ A quick pass, which nobody charges, may take 2 MiB at once, and otherwise become
 
 Our first plan was to charge by a record's weight before following it. But a link may lead to several sets, or to none that is new. The table of marks is where every kind of search grows, so the charge is there.
 
+**On a real process.** `pemba serve` with a limit of 962 MiB had two groups of 700,000 expiring nestings, and got 32 checks at once. Before, it peaked at 3,856 MiB. With the fix it stayed below the 648 MiB that its import had taken. Both answered one check and refused 31. Those are single runs.
+Our first version refused that check even alone, which the node had answered before: it needed over the 160 MiB that a call may have. So a search from both ends now decodes a record that has no edits in pieces, and a large table of marks doubles, where it grew fourfold.
+
 **Cost.** Searches that take under 64 KiB make no further call. Speed was not measured. A check that needs more than a node has for one call is now refused, where it might have found its answer in the same step.
 
 **Test.** `TestASearchOfWideGroupsIsChargedBeforeItTakesMuchMemory` compares what a pass allocates with what it has been charged for, under each of a series of limits. Without the fix it allocates 11 to 15 MB, having been charged for 9 kB.

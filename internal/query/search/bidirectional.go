@@ -14,6 +14,9 @@ const firstStep, stepGrowth, usualLinks = 3, 48, 3
 // maxStep ends that growth, which would overflow along a chain of a few thousand groups.
 const maxStep = 1024
 
+// decodedAtOnce is how many guarded links of a record that has no edits are held at a time.
+const decodedAtOnce = 1 << 10
+
 // Outcome is how far a bidirectional search has come.
 type Outcome uint8
 
@@ -414,6 +417,13 @@ func (c *chosenGroup) onlyMove(v *skeleton.View, d skeleton.Direction) *skeleton
 }
 
 func (bi *Bidirectional) eachNested(v *skeleton.View, from *chosenGroup, d skeleton.Direction, each func(Membership)) {
+	if !from.at.IsShort() && !from.at.IsEdited() {
+		for piece := range bi.scratch.Stored(from.words, from.at).Pieces(decodedAtOnce) {
+			eachNested(v, from.Set, d, bi.scratch.Decode(piece), bi.Conditions, each)
+			bi.scratch.Reset()
+		}
+		return
+	}
 	eachNested(v, from.Set, d, bi.payer.read(&bi.scratch, v, from.words, from.at), bi.Conditions, each)
 	bi.scratch.Reset()
 }

@@ -18,6 +18,8 @@ type marks struct {
 
 const (
 	firstMarks, keptMarks = 1 << 9, 1 << 16
+	// A table grows fourfold, but from manyMarks cells on its size matters more than its growing.
+	manyMarks = 1 << 19
 
 	markSideBit        = skeleton.WordBits
 	markFlag    uint64 = 1 << (markSideBit + 1)
@@ -88,6 +90,9 @@ func (m *marks) mark(s skeleton.Userset, side skeleton.Direction) markResult {
 // a place in a queue for each mark that will fit. It reports false if that is refused.
 func (m *marks) grow() bool {
 	size := 4 * len(m.cells)
+	if len(m.cells) >= manyMarks {
+		size /= 2
+	}
 	room := size + m.count + 1
 	if !m.payer.affords(room*markBytes + (size/2-m.count)*2*stateBytes) {
 		return false

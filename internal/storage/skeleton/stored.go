@@ -1,6 +1,7 @@
 package skeleton
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"sort"
@@ -68,6 +69,17 @@ func (r Stored) seek(e Edge) (i int, link []uint32) {
 		link = link[storedWords(link):]
 	}
 	return i, link
+}
+
+// Pieces yields the links in order, with at most so many guarded ones at a time.
+func (r Stored) Pieces(guarded int) iter.Seq[Stored] {
+	return func(yield func(Stored) bool) {
+		for piece := r; ; piece.plain, piece.first = r.plain.slice(0, 0), piece.end {
+			if piece.end = min(piece.first+guarded, r.end); !yield(piece) || piece.end == r.end {
+				return
+			}
+		}
+	}
 }
 
 // ReadBytes estimates the memory that a scratch takes to decode the links, and to merge so many
