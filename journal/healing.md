@@ -72,7 +72,7 @@ A cell of two such nodes had 6 million relationships, halos, and 22 MiB each, so
 | A pause of 5 s | 0.3 | 0.6 to 0.7 | 0.6 | 1, 6, 14 | 12, 15, never |
 | A flood of 5 s | 0 | 0.1 | 0.1 to 0.2 | 0, 0.5, 0.7 | 0, 1.9, 6.5 |
 
-**After the change, every node was warm within twice its idle time, or within a second. But the wide cell does not hold the property, since some checks go on failing.** Its last failures came later than before, at rates that were 9% higher on average. Those runs had no control without an event. One run on a crowded machine had none fail in its control, and after a start 1% to 6% for six more seconds, and then a few hundred in an odd second. The likeliest causes are the cold copies of other nodes' lists, which only checks fill, and stalls that a node at 80% cannot make up for. We did not find out.
+**After the change, every node was warm within twice its idle time, or within a second. But the wide cell does not hold the property, since some checks go on failing.** Its last failures came later than before, at rates that were 9% higher on average. Those runs had no control without an event. One run on a crowded machine had none fail in its control, and after a start 1% to 6% for six more seconds, and then a few hundred in an odd second. The likeliest causes are the cold copies of other nodes' lists, which only checks fill, and stalls that a node at 80% cannot make up for. We did not find out then. [The causes](bugs/stand-ins-overload-a-cell.md) were the router's stand-ins, and rates that were over 80%.
 
 ## What it costs
 

@@ -42,6 +42,15 @@ No write failed. None of 536,891 verified answers was wrong or undecided. Versio
 
 At 800,000, version 8's nodes took 2 and 6% less for each check in the two quiet runs. That is within the spread between runs. Its p99.9 at 600,000 was worse in both, and we did not find why.
 
+**A later, smaller comparison did not show that.** `region.sh` had 24 million tuples from seed 8451, `MEMORY=272MiB` and 600,000 checks a second. Version 7 and a later build of version 8 ran side by side on 32 quiet cores, for three runs of 35 s in a row. They did not swap cores, and no verified answer was wrong.
+
+| Version | p99, ms | p99.9, ms | Failed | µs a check |
+|---|---|---|---|---|
+| 7 | 6.4, 26, failed | 33, 76, failed | 0, 0, 355,765 | 5.3, 6.3, 6.6 |
+| 8 | 4.8, 18, 69 | 24, 50, failed | 0, 0, 22,189 | 5.2, 6.2, 6.5 |
+
+Both grew slower from run to run, probably as their deltas filled. So at 100 million the difference may be only that version 8 merges from the first minute. We did not test that.
+
 ## What stands in the way
 
 The nodes reach about 4.6 µs a check only when they are over 90% busy, because batches grow with the queue. So no time is left for a stall, and 10 ms needs nearer 3.5 to 4.

@@ -1,6 +1,6 @@
 # An overloaded cell queues checks, and does not refuse them
 
-State: fixed for a node that has no idle processor. Open for one that has, and whose disk is overloaded, and for [a node that its peers overload](#a-node-that-its-peers-overload).
+State: fixed for a node that has no idle processor, and, once a queue has stood for half a second, for [a node that its peers overload](#a-node-that-its-peers-overload) and for an overloaded disk.
 
 **Found by** [measurements of a cell that is short of memory](../under-the-cap.md#still-open-a-cell-without-subjects).
 
@@ -24,15 +24,15 @@ Bounding the lane (7ac5558e, taken out in 0f77d77d) was our first guess, and sho
 
 At 15,000 and 25,000 a second, three runs each with the fix failed no check. An overloaded run with writes verified 12,356 answers, and 88% of its failures were refusals.
 
-**What remains.** A standard client cannot be told to refuse, so the node [refuses its checks on the same verdict](../one-verdict.md), which only a simulated test shows. With an idle processor they still queue. Nothing was measured at the peak's rates.
+**What remains.** A standard client cannot be told to refuse, so the node [refuses its checks on the same verdict](../one-verdict.md), which only a simulated test shows. Nothing was measured at the peak's rates.
 
 **Cost.** On a node that has had no spare processor for a quarter of a second, a burst that would have been answered late is now partly refused, with checks that need no other node among it.
 
-**Tests.** `TestAStreamWhoseChecksQueueIsLeftUnreadWhileItsNodeHasNoTime` fails without the fix, and `TestASlowPeerAloneLeavesNoStreamUnread` holds the other side. `TestALaneWhoseQueueTakesASecondRefuses` is expected to fail.
+**Tests.** `TestAStreamWhoseChecksQueueIsLeftUnreadWhileItsNodeHasNoTime` fails without the fix, and `TestASlowPeerAloneLeavesNoStreamUnread` holds the other side.
 
 ## A node that its peers overload
 
-This is open. On real machines, in a wide cell with one copy of the data and no skeleton, a host withheld 62% of one node's time. That left it about two thirds of what its load needed, and nearly all of its checks passed their deadlines, for minutes. That build had the one verdict, but not the later changes to the port.
+On real machines, in a wide cell with one copy of the data and no skeleton, a host withheld 62% of one node's time. That left it about two thirds of what its load needed, and nearly all of its checks passed their deadlines, for minutes. That build had the one verdict, but not the later changes to the port.
 
 We tried it on one machine, on the cell of `scripts/measure/small-machines.sh`: 4 million tuples, nodes of one thread, and checks through one proxy. Between 55 and 65% of checks took a round. One node was stopped and continued by signals, and the others shared two cores.
 Its share below is what we asked for. Sleeps ran over, so it got more. No verified answer was wrong.
@@ -53,8 +53,12 @@ The last two columns include 4 s of warm-up.
 **What the counters show.** The proxy takes the node for slow, and sends its checks to the others, which must then ask it for every one. In one run of the third row it answered 192 checks itself, and another node 105,000, while it solved 28,500 subproblems, and the other 19,000.
 The refusals that we sampled there were the verdict of a healthy node. We did not trace those of the wider cell.
 
-**The likely cause, by reading.** The node's load is then its peers' requests, and no verdict covers those. A request carries no deadline, so the node answers each in turn, even if its check has expired.
+**Cause.** The node's load is then its peers' requests, and no verdict covers those. A request carries no deadline, so the node answers each in turn, even if its check has expired.
 Only the askers bound that queue, each for itself and by count: about 512 of a key's checks if the asker is saturated, and otherwise 1,024 or more. So the queue can grow with the cell's width, and takes no account of deadlines or of the slow node's rate.
 
-**Why it is not fixed.** An asker would have to measure each peer's rate, and refuse a check whose only source cannot answer in time, as [the router does for a link](../one-verdict.md#the-router). That must tell overload from a pause, after which every such check is answered today. We did not attempt it.
-`TestALaneWhoseQueueTakesASecondRefuses` shows the asker's part of this. No test shows the whole.
+**Fix.** Each asker measures how fast each source answers it while a queue stands there, and refuses at once a single check that would wait too long at every holder of a list. [Refusing at the asker](../refusing-at-the-asker.md) has the options and the figures.
+
+**What remains.** Checks time out in the half second or so before the verdict. If only a minority of a source's answers queue, as when it has most lists in memory and an overloaded disk, there is no verdict. Searches at a home are not covered. Nothing was run on real machines.
+
+**Tests.** `TestTheExcessOfAnOverloadedSourceIsRefusedAndTheRestAnsweredInTime`, with one asker, with 31 and with a disk, and `TestChecksThatTheirOnlyOwnerHasNoTimeForAreRefusedAndTheRestAnswered`. `TestNoRequestIsRefusedForAPauseOrALongWay` holds the other side.
+They replace the expected failure `TestALaneWhoseQueueTakesASecondRefuses`, which drove a key's lane alone. A lane cannot tell which checks need the slow source.
