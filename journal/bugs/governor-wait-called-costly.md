@@ -8,7 +8,7 @@ Found by an independent tester (a model), with the judge.
 
 **Cause.** [An earlier fix](waiting-check-called-costly.md) blames costly checks only after a second of work. But a long pass read its meter after the pacer's step, so each wait for a slice counted as work. A build that logged the meter blamed checks twice in one run. Of the 1.87 s and 2.25 s that they were charged, they had spent 1.82 s and 2.12 s in the pacer.
 
-We first suspected the latest changes to the governor. The meter is older than those. Whether they make the waits longer was not measured.
+We first suspected the latest changes to the governor. The meter is older than those. Whether they make the waits longer was not measured. By reading, they do so only while healing work waits too, which then takes its half of the cores and a part of the least share. With the fixes below, one run of the judge with that seed on three crowded cores passed.
 
 **Fix.** The meter stops before the step, and starts again after it. A stream on a node that has no time for it ends with `UNAVAILABLE`, and its client tries another node.
 
