@@ -15,4 +15,5 @@ Our first fix moved the time of the read itself. That would have let a write be 
 
 **Cost.** One more reading of the clock for each read of a socket, which was not measured.
 
-**Test.** `TestACallThatArrivesWhileItsReadIsHeldUpHasItsWholeTimeout` failed without the fix.
+**Test.** `TestACallThatArrivesWhileItsReadIsHeldUpHasItsWholeTimeout` failed without the fix. The judge's seed then passed, in one run, which says little of so rare a race.
+In both runs every node served again within 12 s of each repair, where [that seed had twice passed the limit of 90 s](../judging-version-7.md#the-copy-that-was-late).
