@@ -62,7 +62,7 @@ These were checked by an independent tester (a model), who wrote none of the fix
 
 ## The remainders of watermarks
 
-A developer (a model) who had not written [the two arguments](watermark.md#the-two-losses-that-it-left) checked them, and showed both losses on real processes. It then wrote the fix, so the arguments for what is left have had no second reader.
+A developer (a model) who had not written [the two arguments](watermark.md#the-two-losses-that-it-left) checked them, and showed both losses on real processes. It then wrote the fix, and the arguments for what is left.
 
 | Remainder | Verdict |
 |---|---|
@@ -72,7 +72,7 @@ A developer (a model) who had not written [the two arguments](watermark.md#the-t
 
 ## Refusals that version 6 did not make
 
-Each of these made a promise about availability weaker. None stands in for a fix: version 6 went on in both histories, and was wrong in one. The same developer wrote these arguments, and ran nothing for them.
+Each of these made a promise about availability weaker. None stands in for a fix: version 6 went on in both histories, and was wrong in one. The same developer wrote these arguments, and ran nothing for them. Their verdicts [follow](#a-second-reading).
 
 | Refusal | The two histories | What could still be won |
 |---|---|---|
@@ -83,6 +83,24 @@ Each of these made a promise about availability weaker. None stands in for a fix
 
 The manual also lists more wrong clocks that a lone voter believes: a wrong time service, and a pause that nothing shows. Version 6 believed both, and did not say so. Voters that are paused together [now use their hardware clocks](bugs/voters-paused-together-keep-expired-grants.md).
 
+## A second reading
+
+An independent tester (a model), who wrote none of the fixes, checked the arguments of the last two sections, and those on [late writes, copies and leads](late-writes-copies-and-leads.md).
+
+| Argument | Verdict |
+|---|---|
+| A replaced voter that runs in a majority | Holds. It covers more than the manual admitted: [voters that were given up beside a demoted one](bugs/paused-pair-outlives-override.md) go on when they wake, as real processes showed |
+| A replaced voter that runs alone | **Does not hold.** Both histories can be refused, and [the lease](unshipped/lease.patch) does so, at the same kind of price as was accepted for a pause. It is an open fault whose fix was declined |
+| A snapshot that is seconds old | **Holds only if the hypervisor moves the clocks on**, and does not justify the bounds. A return of 3 to 5 s whose connections survive does show in the clock, which is compared only as a stream opens. That, and 45 s in place of 15, are choices |
+| Keyed writes once keys are lost | Holds for callers' own keys. It **does not hold for Pemba's clients**, which could date the keys that they make |
+| A node's file that names a removed voter, and a voter's file that lacks members | Hold, by reading. A pause of most voters for 45 s now counts as such a cold start too |
+| Expiry on a lone voter whose clock is unset; `Pemba-Not-After` while the time is in doubt | Hold. Both histories are refused |
+| A late write with no deadline and no hang-up | Holds. To refuse both is to refuse every write without a deadline |
+| A write that is saved up to 2 s after it has left for the log | Holds that some window remains: the hang-up may be in flight as the leader orders the write. The 2 s are **a choice, and no bound**, since they grow to 4 s and more with the write's size and with each try |
+| A selection by time when every clock that is asked is wrong alike | Holds. To refuse both is to refuse every such selection |
+| The name of an import whose only node is lost | Holds. To refuse until an operator accepts repeats was not discussed, and would make the risk a stated choice |
+| A flood of whole handshakes | Holds for new connections from a peer's own address, but **is incomplete**: it does not say why a peer could not show a proof in its first message. It costs only availability |
+
 ## Known issues that still have an untried fix
 
 A reader (a model) went through the harmful known issues, and ran nothing. It found eight with no checked argument, or with one that did not cover them.
@@ -91,7 +109,7 @@ A reader (a model) went through the harmful known issues, and ran nothing. It fo
 |---|---|
 | [Names and keys that an old backup lacks](bugs/restore-forgets-names.md#why-no-fix-is-possible) | Nothing. That argument had not been checked. It holds, and covers idempotency keys too, since to refuse both histories is to refuse every new job |
 
-The others have since been built: [late writes, copies and leads](late-writes-copies-and-leads.md) has each, and argues what remains. Nobody else has checked those arguments yet.
+The others have since been built: [late writes, copies and leads](late-writes-copies-and-leads.md) has each, and argues what remains. Those arguments have had [a second reading](#a-second-reading).
 
 ## Known issues with no expected failure
 

@@ -50,7 +50,7 @@ The figures are from a few runs on a busy machine. The cost in throughput was no
 
 ### A snapshot that is seconds old
 
-Connections outlive about 5 s of silence, and a clock may be 3 s behind. If the hypervisor moves the machine's clocks on, a return to a snapshot looks like a pause, so it counts only from 45 s, or from 15 s if the voter is restarted. Any bound has two histories below it, and to refuse every pause is to have every stall of a process beside a dead voter wait for an operator.
+Connections outlive about 5 s of silence, and a clock may be 3 s behind. If the hypervisor moves the machine's clocks on, a return to a snapshot looks like a pause, so it counts only from 45 s, or from 15 s if the voter is restarted. The bounds are choices: a clock that is 3 to 5 s behind could also be compared on streams that are already open. Any bound has two histories below it, and to refuse every pause is to have every stall of a process beside a dead voter wait for an operator.
 A witness also allows for a drift of 0.1% since it last heard the clock, and knows nothing if it has not heard it since its own start without a watermark. That takes five voters, or a demoted one. Voters of version 7 expect nothing, and nothing is expected of them, or of a voter whose system does not name its boots.
 If most voters are put back together, no witness need be left. That is the assumption that version 6 made.
 
@@ -64,7 +64,7 @@ The old B is fenced as soon as it, or A, reaches the other side. `TestAVoterThat
 One part could still be refused: an old B that runs but hears no majority during the override, and meets A only later. That needs every voter to lapse once it has been without a majority for 45 s, which [a patch](unshipped/lease.patch) does in a dozen lines. With it, `TestAVoterThatRanAloneThroughAnOverrideNeverCountsAgain` passes, which is otherwise expected to fail.
 But `TestAMajorityGoesOnAfterALongCutBesideADeadVoter` then fails: with one voter of five down, a split of the network for 90 s stops the log until an operator comes, though no other process has stopped. That breaks the promise that regions resume by themselves, and the operator would still have to make sure that the old process does not run. So this is a choice, and no proof.
 
-Two voters that are frozen together with no hardware clock see no sign at all, and count as running.
+Voters that [need no word from the other side](bugs/paused-pair-outlives-override.md) go on after a lapse too. Two voters that are frozen together with no hardware clock see no sign at all, and count as running.
 
 ## The search
 

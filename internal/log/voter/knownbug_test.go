@@ -3,6 +3,7 @@ package voter
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -161,6 +162,29 @@ func TestAVoterThatRanAloneThroughAnOverrideNeverCountsAgain(t *testing.T) {
 			time.Sleep(replacementDelay - OverrideDelay)
 			rejoin()
 			g.mustStayDown(others...)
+		})
+	})
+}
+
+func TestVotersThatWereGivenUpBesideADemotedOneDoNotGoOnWhenTheyWake(t *testing.T) {
+	knownbug.Expect(t, "paused-pair-outlives-override", "acknowledged a write", func(t *testing.T) {
+		withWatermarks(t, 3, func(g *group) {
+			pair, demoted := slices.Clone(g.hosts[:2]), g.hosts[2]
+			replacement := g.addTwin(pair[1])
+			g.cut(pair, []*host{demoted, replacement})
+			time.Sleep(time.Minute)
+			g.start(replacement)
+			time.Sleep(replacementDelay)
+			for _, h := range []*host{demoted, replacement} {
+				_, err := adminCall[struct{}](g.Context(), g.admin(), h.member.Addr, overrideMethod, true)
+				g.must(err)
+			}
+			g.awaitServing(demoted)
+			g.write(demoted, "kept")
+			wake(pair[0])
+			wake(pair[1])
+			time.Sleep(10 * time.Second)
+			g.mustNotWrite(pair...)
 		})
 	})
 }
