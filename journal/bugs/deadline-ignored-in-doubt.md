@@ -18,7 +18,10 @@ To refuse all but deletions in a doubt was rejected, since a ban is an addition.
 
 **Cost.** In a doubt, a write with a short deadline may need a second attempt, since its time counts from its snapshot. A refusal also rejects other proposals of that snapshot or older, which are tried again, or are reported as unconfirmed if they had been sent twice. Below format 7, a deletion by filter with a deadline of under 5 s fails in a doubt, and one with a longer deadline can still be late.
 
-**What is left.** A write that is prepared in the 250 ms between a step back and the node's next probe can be late by up to that long.
+**A new leader** knew only for how long it had led itself. An independent tester (a model) set the clocks back 3 s and stopped the leader, and the next saved a grant 2.3 s after its deadline. Every voter now notes where three batches bore one time. A new leader rejects the limits from until then, or all earlier ones if its own clock is behind the log. `TestANewLeaderTrustsNoLimitFromWhileTheTimeStoodStill` shows that.
+To reject every earlier limit at each election would cost each write in flight a trip, and leave those that had been sent twice unconfirmed.
+
+**What is left.** A step back of up to about a second on an idle log, or one that falls wholly in the time between two leaders, leaves no such sign. If the leader changes, a write can then be late by that step. A write that is prepared in the 250 ms between a step back and the node's next probe can be late by up to that long.
 
 ## The Go client
 

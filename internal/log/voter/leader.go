@@ -155,6 +155,9 @@ func (c *core) fillBatch(began time.Time, now tuple.Time, off Offset, needsRecor
 	before, first := s.Revision(), c.batchedAt.IsZero()
 	c.endTermAtGap()
 	s.DoubtTime(off.TooLarge())
+	if first && len(c.members.List) > 1 { // A lone voter's restart ends the connections that late proposals are on.
+		s.TakeOver(now)
+	}
 	s.BoundTime(off.latest(now))
 	s.Begin(now, began.Sub(cmp.Or(c.batchedAt, began)))
 	c.batchedAt, c.batched = began, 0

@@ -99,3 +99,31 @@ func TestALimitFromBeforeADoubtIsNotTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderTrustsNoLimitFromWhileTheTimeStoodStill(t *testing.T) {
+	const second = tuple.Time(1e6)
+	for name, c := range map[string]struct {
+		// Each of the old leader's batches is step later, and the new leader's first is gap after its last.
+		step, gap tuple.Time
+		accepted  bool
+	}{"it ran": {second / 10, second, true}, "it stood": {0, second, false}, "it stands": {second / 10, -second, false}} {
+		l := newPipeline(t)
+		l.now = 3600 * second
+		l.accepts(0)
+		p := &change.Proposal{ID: change.RequestID{9}, ReadAt: 1, Until: l.now + 2*second, Body: change.Body{Kind: change.Write}}
+		for range 3 {
+			l.now += c.step
+			l.accepts(l.sequencer.Revision())
+		}
+		l.applyAllBut(0)
+		l.sequencer, l.now = NewSequencer(l.machine), l.now+c.gap
+		l.sequencer.TakeOver(l.now)
+		if accepted := len(l.propose(p).Verdicts) == 0; accepted != c.accepted {
+			t.Errorf("%s: the write is accepted: %v", name, accepted)
+		}
+		l.accepts(l.sequencer.Revision())
+		if p.ID[1], p.ReadAt = 1, l.sequencer.Revision(); len(l.propose(p).Verdicts) > 0 {
+			t.Errorf("%s: the next attempt is refused", name)
+		}
+	}
+}

@@ -71,7 +71,11 @@ type Machine struct {
 	State
 	window window
 	ages   ages
-	keys   keys
+	// stoodThrough is the last revision at which the log's time was seen to stand still, or zero.
+	// isStill says that the last two batches with records bore one time.
+	stoodThrough tuple.Revision
+	isStill      bool
+	keys         keys
 	// fewerSpans is for the resolver of a sequencer that continues from the machine.
 	fewerSpans int
 }
@@ -84,6 +88,17 @@ func NewMachine(from State) *Machine {
 		m.ages.add(mark{first: from.Revision, time: from.Time})
 	}
 	return m
+}
+
+// noteStandstill takes three batches of one time for a standstill. Two may only have been made at once.
+func (m *Machine) noteStandstill(b *Batch) {
+	if len(b.IDs) == 0 {
+		return
+	}
+	if b.Time == m.Time && m.isStill {
+		m.stoodThrough = b.Last()
+	}
+	m.isStill = b.Time == m.Time
 }
 
 // Apply applies the next batch. It reports whether the window turned, which makes the state after the batch
@@ -101,6 +116,7 @@ func (m *Machine) Apply(b *Batch) (turned bool, err error) {
 			m.advance(&records[i])
 		}
 	}
+	m.noteStandstill(b)
 	m.Revision, m.Time = b.Last(), b.Time
 	if b.Break {
 		m.BrokenAt = b.Time

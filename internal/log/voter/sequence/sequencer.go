@@ -38,7 +38,8 @@ type Sequencer struct {
 	begun bool
 	// timeInDoubt is set while that may be far from the true time.
 	timeInDoubt bool
-	// doubtedFrom is the first revision that this leader has made in its latest doubt, or zero.
+	// doubtedFrom is the first revision that this leader has made in its latest doubt, or the first
+	// after a standstill under an earlier leader, or zero.
 	doubtedFrom tuple.Revision
 	// latest is the records' change.Record.Latest.
 	latest tuple.Time
@@ -70,6 +71,18 @@ func (s *Sequencer) DoubtTime(inDoubt bool) {
 		s.doubtedFrom = s.state.Revision + 1
 	}
 	s.timeInDoubt = inDoubt
+}
+
+// TakeOver comes before the first batch of a leader that may follow another, with that batch's time.
+// Only the last leader knew for how long the log's time stood still, so a limit from then is not trusted.
+func (s *Sequencer) TakeOver(now tuple.Time) {
+	stoodThrough := s.machine.stoodThrough
+	if elapsedTime(now, s.state.Time) > maxDrift {
+		stoodThrough = s.state.Revision
+	}
+	if stoodThrough != 0 {
+		s.doubtedFrom = max(s.doubtedFrom, stoodThrough+1)
+	}
 }
 
 // BoundTime gives the records of the batches that follow their Latest, if the format allows it.
