@@ -84,7 +84,7 @@ func TestAHardwareClockThatKeepsJumpingRefusesNoCheck(t *testing.T) {
 		for i := range 200 {
 			aheadSeconds.Add([]int64{3600, 1 << 40, -1 << 40}[i%3])
 			time.Sleep(hardwareclock.Interval)
-			expectCheckWithin(time.Second, fmt.Sprint("jump ", i))
+			expectCheckWithin(150*time.Millisecond, fmt.Sprint("jump ", i)) // A trip to the voters takes 65 ms.
 		}
 		time.Sleep(time.Second)
 		expectCheckWithin(10*time.Millisecond, "after the jumps")

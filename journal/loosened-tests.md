@@ -60,3 +60,59 @@ A reader (a model) listed the tests that had become less strict since `21ccd423`
 | `TestAStartGivesWayOnlyOnceListsAreReadFromTheDisk` | It tested `pacerUntilRead`, which the class `Healing` replaced |
 | `TestASkeletonIsCommittingOnlyWhileItHasAnImportsLinksAtHand` | It tested `IsCommitting`, which is gone, as is the checks' wait for it |
 | `TestAPortThatForwardsSendsAConnectionsLastReplyWithoutATick` | It became `TestAPortThatForwardsSendsTheLastReplyOfAReadWithoutATick`, which still wants the connection's last reply within a quarter of a tick, and a read's last reply too |
+
+## The tests that changed after `859a5a8f`
+
+A reader (a model) that wrote none of these changes read every changed line of the existing tests.
+
+### Made stricter again
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestAStoppedBackupIsStillAProblemOnceItsNodeHasLeft` | The node left after a minute, in place of 5 s, and the report before that was not read | Both are back, and pass |
+| `TestALaneWhoseQueueTakesASecondRefuses` | Its successors had only deadlines of 1 s, with which the queue is half as long | `TestTheMostPatientRequestsAreRefusedBeforeAnyHasWaitedASecond` has the old rates and the old assertion, at the dispatcher. It leaves out the check from the node's own disk, since each source now has its own queue |
+| `TestAWriteThatIsWithTheLogIsNotSavedForARemovedKey` | This expected failure got a deadline, so its old case, which had begun to pass, had no test | That case must pass, as `TestAWriteWithNoDeadlineThatIsLongWithTheLogIsNotSavedForARemovedKey` |
+| `TestAWriteWaitsForRoomAndASyncDoesNot` | It forbade every repeat of a sync, which was more than safety needs. Its successors left out `Sync`, and files that are opened again | `TestASyncIsNotTriedAgainUnlessAllItsBytesCanBe` has both |
+| `TestAPositionInAnotherOrderIsRefused` | It read only what today's code writes, so nothing held the bytes of the last release's cursors | It has those bytes too |
+| `TestASearchOfWideGroupsIsChargedBeforeItTakesMuchMemory` | The old expected failure was wrong, since it also counted a charge that is made beforehand. The new form allowed five times the charge | It allows three times. The most that was measured is 2.2 |
+| `TestUntilAnUpgradeEndsACallAssumesInBothHeaders` | In `TestACallMayAssumeInBothHeaders`, no answer rested on what the Go client assumed | One does. The refusal went with format 5 |
+| `TestNoTimeMisplacesAWriteWhileAllClocksAreWrongAlike` | Any error passed for this expected failure | Only a write that is left out does. Its old case must pass, under another name |
+
+### Weaker, because the product is
+
+- **`TestAConditionalSchemaIsNotSentWhereItsConditionWouldBeIgnored`** now holds only for the command. Behind a balancer that drops the header, the Go client and the proxy write the schema and then report an error, where they used to refuse first. The old test was right. That is the price of [fitting any rate](bugs/conditional-write-never-fits-rate.md).
+- **`TestRollingUpgrade`** no longer starts from the sixth release, which is refused on purpose. `TestUpgradeRefusesTheSixthRelease` holds the refusal with the real programs, and `TestUpgradeEndsWithoutADeadNode` has its old assertions from the seventh.
+
+### As strict, or stricter
+
+| Test | Why |
+|---|---|
+| `TestARegionCanBeLostAtAnyMomentOfItsVotersSwap` | It founds its log at format 6. The old form fails one case of 32, in both of two runs. Its write gets a conflict, since the new leader raises a log of format 5, and a second try is saved. No node serves at that format, so the old form was wrong |
+| `TestANodeThatReadsPastTermsThatItMissedLearnsThemAll`, `TestAWriteBearsTheTrueTimeOrASpanThatHoldsIt`, `TestVersionsShowAndSoDoesWhoHoldsTheFormatBack` | The same assertions, at what is now the oldest format |
+| `TestNoVoterResumesWhileAnEarlierReleaseCouldRun`, `TestALookupBeforeFormatSixNeverHurries`, the first lines of `TestTheSchemaConditionIsNeverIgnored` | They went with their gates, since nothing is served below format 6 |
+| The cases of reordering in `preview` | A reordering is now proved from the schemas, and must pass with any sample. The cases that need an evaluation have an edit that cannot be proved, and still count the objects |
+| `TestACutBetweenTwoVotersThatDoNotLeadIsAProblem` | It was an expected failure. Its successor asks every node, and wants the link named first. It cuts the two regions, and not only their voters |
+| The counts of working voters in `status`, "region is down", and the page's "(partial)" | They follow new words, and are as exact. The old counts called a survivor dead |
+| `TestACopyOfTheClusterIsToldTheCommand`, `TestARestoreEndsWithTheCommandThatPromotesIt`, `TestAgainstARealServer`, and the mixed cluster of `TestRollingUpgrade` | They assert more |
+| The searches of `life` | The new moves have no budget in the earlier searches, which lose no path |
+| The model of a flood and the benchmark in `front`, `abandonChecks`, `hog`, the records' codec | They follow the product or share their set-up, with the same bounds |
+| `TestASyncThatFindsTheDiskFullWritesItsBytesAgainOnceThereIsRoom` | Its disk is full for 2 s in place of a minute, which is still eight tries |
+| The other expected failures that now pass | Their bodies are the same |
+
+### Earlier changes that had had no second reader
+
+| Test | Verdict |
+|---|---|
+| `TestAKeyIsKeptForADayIfThereIsRoom` | As strict. The day in memory is still held for logs with no index, by `TestAKeyIsKeptForADayWhileVotersHaveNoIndex`. With an index it is held by `TestEveryKeyIsKeptForADayAndThenItsSpaceIsFreed`, and `TestAKeyIsKeptJustWhileAnIndexMayHaveMissedIt` tries the repeat in each second between the two. The two cases of crowding went with their bounds |
+| `TestAKeyCountsAllTheLogThatItKeeps` | It went with the bound that it tested, and [its bug](bugs/keyed-flood-frees-no-space.md) was that a key held the log for a day. `TestAKeyIsKeptJustWhileAnIndexMayHaveMissedIt` requires that none does so for more than a few minutes, whatever was logged, which is stricter |
+| `TestReadersAreRightWhileSubjectsThatHaveOverlaysAreShed` | As strict, with its two earlier reads. It still fails if [its fix](bugs/shedding-drops-overlay-first.md) is taken out |
+| `TestEveryPathLogsWhatItsClientWasToldOnce` | Its new cases are stricter, but its helper had come to accept any of three keys on each line. **Restored**: each test names the key that it expects |
+| `TestAHardwareClockThatKeepsJumpingRefusesNoCheck` | It allowed a check 1 s during the jumps. **Tightened** to 150 ms, since no check took over 65 ms, which is one trip to the voters. The first form, with no delay, could hide a real freeze |
+| `TestNoRecordBearsASpanThatAnEarlierReleaseCouldNotRead` | The condition had no test. **Restored** as `TestNoRecordBearsASpanThatItsFormatLacks` |
+| `TestAFollowerMissesNothingAcrossAnUpgrade`, `TestTheHashKeyOfAnOlderClusterDoesNotGiveWholeIDs`, `TestSearchesThatMustFindALoneLinkEarnAHubThere`, `TestAJoinedNodeServesAfterAPowerCutWithoutItsSeed` | These had been restored, and each holds what it was restored for |
+| `TestWritesAreLimitedButNotStoppedWhileChecksQueue` | As strict as it can be, since it wants exact values. Only a measurement could show that checks are unharmed, and none was made |
+| `TestDamageToAnyFileOfAVoterCostsNoKeyAndNoWrite` | It stands. Every run of CI harms every file, without the race detector |
+| The bound on `Newer`, and the selections by time that may be refused | They cannot be restored: the old forms were met only by designs that gave wrong answers |
+| `TestChaosOnSegments`, `TestResumptionSeeds` | They stand, with the gaps that [are recorded](replaced-tests.md). More seeds need only a flag |
+| The six simulations that excuse any `UNAVAILABLE`, the journal that is never slow, and the faults that `pemba chaos` lacks | **Still lacking.** They were never stricter, and nobody has tried the rule of the other simulations on them |
+| `.ci/skips.txt` | **Not as strict as it could be.** CI installs haproxy, Chromium, PostgreSQL, Helm and SeaweedFS, yet would pass if their tests were skipped |

@@ -10,10 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-
-	"google.golang.org/grpc"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
@@ -255,13 +254,19 @@ func selectWithWrongClocks(t *testing.T, wrong func(*testcluster.Cluster) []*tes
 		time.Sleep(5 * time.Second)
 		written := f.client.MustWrite(testcluster.Touch("doc:dated#viewer@user:ana"))
 		time.Sleep(2 * time.Second)
+		answers := func(err error) bool {
+			if !isDoubt(err) {
+				must.Do(err)
+			}
+			return err == nil
+		}
 		lines, err := f.trail(trail.ListMethod, trail.Request{Object: "doc:dated", Until: time.Now()})
-		if !isDoubt(err) && (err != nil || !strings.Contains(fmt.Sprint(lines), "doc:dated#")) {
-			t.Errorf("the audit leaves out a write that was made by then, with error %v", err)
+		if answers(err) && !strings.Contains(fmt.Sprint(lines), "doc:dated#") {
+			t.Error("the audit leaves out a write that was made by then")
 		}
 		snapshot, err := loading.Client{Conn: conn.Conn}.Backup(t.Context(), loading.Backup{AsOf: time.Now()})
-		if !isDoubt(err) && token.RevisionOf(snapshot.Token) < testcluster.Revision(written) {
-			t.Errorf("the backup leaves out a write that was made by then, with error %v", err)
+		if answers(err) && token.RevisionOf(snapshot.Token) < testcluster.Revision(written) {
+			t.Error("the backup leaves out a write that was made by then")
 		}
 		must.Get(f.trail(trail.ListMethod, trail.Request{Until: time.Now(), AcceptTimes: true}))
 	})

@@ -16,17 +16,20 @@ func TestAStoppedBackupIsStillAProblemOnceItsNodeHasLeft(t *testing.T) {
 		options         testcluster.Options
 		called, staying int
 		dies            bool
+		leavesAfter     time.Duration
 	}{
-		"a node":                   {twoCells, 1, 0, false},
-		"the controller":           {twoCells, 0, 1, false},
-		"a controller that's dead": {twoCells, 0, 1, true},
-		"a whole region":           {threeRegions, 2, 0, true},
+		"a node, soon":             {twoCells, 1, 0, false, 5 * time.Second},
+		"a node":                   {twoCells, 1, 0, false, time.Minute},
+		"the controller":           {twoCells, 0, 1, false, time.Minute},
+		"a controller that's dead": {twoCells, 0, 1, true, time.Minute},
+		"a whole region":           {threeRegions, 2, 0, true, time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, c.options, func(t *testing.T, cluster *testcluster.Cluster) {
 				staying, called := cluster.Nodes[c.staying], cluster.Nodes[c.called]
 				called.Node.Meter.NoteBackup(time.Hour)
-				time.Sleep(time.Minute)
+				time.Sleep(c.leavesAfter)
+				report(t, staying, "continuous backup")
 				departure := controller.Departure{Nodes: []string{called.Name}}
 				if c.options.Regions > 0 {
 					departure = controller.Departure{Region: called.Region}

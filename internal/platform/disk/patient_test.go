@@ -82,12 +82,18 @@ func (fs *lateFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return &lateFile{File: must.Get(fs.FS.Create(name, category)), fs: fs, name: name}, nil
 }
 
+func (fs *lateFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return &lateFile{File: must.Get(fs.FS.OpenReadWrite(name, category, options...)), fs: fs, name: name}, nil
+}
+
 type lateFile struct {
 	vfs.File
 	fs      *lateFS
 	name    string
 	durable []byte
 }
+
+func (f *lateFile) Sync() error { return f.SyncData() }
 
 func (f *lateFile) SyncData() error {
 	if during := f.fs.duringSync; during != nil {
@@ -127,20 +133,30 @@ func TestASyncThatFindsTheDiskFullWritesItsBytesAgainOnceThereIsRoom(t *testing.
 }
 
 func TestASyncIsNotTriedAgainUnlessAllItsBytesCanBe(t *testing.T) {
-	for _, duringSync := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			late := &lateFS{FS: vfs.NewMem(), fullUntil: time.Now().Add(time.Minute)}
-			file := must.Get(disk.WaitForRoom(t.Context(), late, slog.New(slog.DiscardHandler)).Create("f", vfs.WriteCategoryUnspecified))
-			must.Get(file.Write([]byte("small")))
-			writeMuch := func() { must.Get(file.Write(bytes.Repeat([]byte("-"), 1<<20))) }
-			if duringSync {
-				late.duringSync = writeMuch
-			} else {
-				writeMuch()
-			}
-			if err := file.SyncData(); !errors.Is(err, syscall.ENOSPC) || late.syncs != 1 {
-				t.Errorf("%d syncs gave %v", late.syncs, err)
-			}
-		})
+	much := bytes.Repeat([]byte("-"), 1<<20)
+	for name, spoil := range map[string]func(late *lateFS, patient vfs.FS, file vfs.File) vfs.File{
+		"much was written": func(_ *lateFS, _ vfs.FS, file vfs.File) vfs.File {
+			must.Get(file.Write(much))
+			return file
+		},
+		"much is written meanwhile": func(late *lateFS, _ vfs.FS, file vfs.File) vfs.File {
+			late.duringSync = func() { must.Get(file.Write(much)) }
+			return file
+		},
+		"another handle wrote": func(_ *lateFS, patient vfs.FS, _ vfs.File) vfs.File {
+			return must.Get(patient.OpenReadWrite("f", vfs.WriteCategoryUnspecified))
+		},
+	} {
+		for _, sync := range []func(vfs.File) error{vfs.File.Sync, vfs.File.SyncData} {
+			synctest.Test(t, func(t *testing.T) {
+				late := &lateFS{FS: vfs.NewMem(), fullUntil: time.Now().Add(time.Minute)}
+				patient := disk.WaitForRoom(t.Context(), late, slog.New(slog.DiscardHandler))
+				file := must.Get(patient.Create("f", vfs.WriteCategoryUnspecified))
+				must.Get(file.Write([]byte("small")))
+				if err := sync(spoil(late, patient, file)); !errors.Is(err, syscall.ENOSPC) || late.syncs != 1 {
+					t.Errorf("%s, and %d syncs gave %v", name, late.syncs, err)
+				}
+			})
+		}
 	}
 }

@@ -103,6 +103,17 @@ func TestTheExcessOfAnOverloadedSourceIsRefusedAndTheRestAnsweredInTime(t *testi
 	}
 }
 
+// A second is the longest that a check is told to wait, whatever its deadline.
+func TestTheMostPatientRequestsAreRefusedBeforeAnyHasWaitedASecond(t *testing.T) {
+	q := newQueueing(t, 1, false)
+	s := q.askers[0]
+	for s.within = time.Second; q.refused == 0; q.play(time.Millisecond, 40, 20, 0) {
+		if len(q.queue) > 0 && s.now.Sub(q.queue[0].at) >= time.Second {
+			t.Fatalf("%d requests wait, the first for a second, and none was refused", len(q.queue))
+		}
+	}
+}
+
 func TestNoRequestIsRefusedForAPauseOrALongWay(t *testing.T) {
 	q := newQueueing(t, 3, false)
 	q.play(time.Second, 2, 20, 0)

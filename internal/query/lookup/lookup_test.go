@@ -322,11 +322,13 @@ func TestMemoryIsBounded(t *testing.T) {
 }
 
 func TestAPositionInAnotherOrderIsRefused(t *testing.T) {
-	for _, kind := range []orderKind{fixedCut, notedCut} {
+	for kind, first := range map[orderKind]orderKind{fixedCut: 6, notedCut: 7} { // Clients hold these bytes through an upgrade.
 		for given := range notedCut + 2 {
-			_, position, err := decodePosition(kind, string(appendPosition(nil, order{kind: given}, 7, 0)))
-			if known := given == kind; known != (err == nil) || known != (position == 7) {
-				t.Errorf("in order %d, a position in order %d gave %d, %v", kind, given, position, err)
+			for _, encoded := range [][]byte{{byte(given), 7}, appendPosition(nil, order{kind: given}, 7, 0)} {
+				_, position, err := decodePosition(kind, string(encoded))
+				if known := given == first; known != (err == nil) || known != (position == 7) {
+					t.Errorf("in order %d, the position %v gave %d, %v", kind, encoded, position, err)
+				}
 			}
 		}
 	}

@@ -84,10 +84,14 @@ func TestACallMayAssumeInBothHeaders(t *testing.T) {
 	withKeys(t, testcluster.Options{Format: format.Oldest}, assumingKeys, func(t *testing.T, cluster *testcluster.Cluster) {
 		alone := assuming(t, testcluster.Assumed(boInEng))
 		both := metadata.AppendToOutgoingContext(alone, wire.PlainAssumeHeader, boInEng)
-		more := must.Get(client.Assume(both, client.Relationship{
-			Resource: client.Object{Type: "people/team", ID: "ops"}, Relation: "member", Subject: client.Object{Type: "user", ID: "bo"},
-		}))
-		for name, ctx := range map[string]context.Context{"one header": alone, "both": both, "both, and the Go client's": more} {
+		adding := func(ctx context.Context, team string) context.Context {
+			return must.Get(client.Assume(ctx, client.Relationship{
+				Resource: client.Object{Type: "people/team", ID: team}, Relation: "member", Subject: client.Object{Type: "user", ID: "bo"},
+			}))
+		}
+		for name, ctx := range map[string]context.Context{
+			"one header": alone, "both": both, "the Go client's": adding(t.Context(), "eng"), "both, and the Go client's": adding(both, "ops"),
+		} {
 			reply, err := connectAs(t, cluster.Nodes[0], "sso").CheckPermission(ctx, checkRequest(nil, boMayView))
 			if reply.GetPermissionship() != v1.CheckPermissionResponse_PERMISSIONSHIP_HAS_PERMISSION {
 				t.Errorf("%s gave %v, %v", name, reply, err)

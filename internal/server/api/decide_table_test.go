@@ -83,7 +83,7 @@ func TestEveryMethodThatAsksAboutAPermissionLogsItsAnswerOrItsRefusal(t *testing
 					want = nil
 				}
 				askAbout(t.Context(), connectAs(t, p, key), name, desc)
-				got := logged(p)
+				got := logged(p, strings.Replace(key, testcluster.Key, "default", 1))
 				isWanted := func(end string) bool {
 					return strings.HasSuffix(got[0], end) && strings.HasPrefix(got[0], path.Base(name)+" ") && strings.Contains(got[0], "doc:") == (key != "status")
 				}
@@ -116,7 +116,7 @@ func TestARetryOnANodeThatTrailsItsFirstTryHasNoLine(t *testing.T) {
 			for _, p := range []*testcluster.Process{first, trailing} {
 				must.Get(changing.NewChangeServiceClient(p.Client().Conn).Change(ctx, change))
 			}
-			if lines := logged(trailing); len(lines) > 0 {
+			if lines := logged(trailing, "default"); len(lines) > 0 {
 				t.Errorf("the retry was logged: %q", lines)
 			}
 		})
@@ -130,12 +130,13 @@ func TestQuestionsThatFailBesideOthersAreLogged(t *testing.T) {
 		p, ctx := cluster.Nodes[0], t.Context()
 		c := p.Client()
 		c.MustWrite(testcluster.Touch(anaViews))
-		expect := func(want ...string) {
+		expectOf := func(key string, want ...string) {
 			t.Helper()
-			if got := logged(p); !slices.Equal(got, want) {
+			if got := logged(p, key); !slices.Equal(got, want) {
 				t.Errorf("logged %q, want %q", got, want)
 			}
 		}
+		expect := func(want ...string) { t.Helper(); expectOf("default", want...) }
 		itemsOf := func(subjects ...string) (items []*v1.CheckBulkPermissionsRequestItem) {
 			for _, id := range subjects {
 				r := checkRequest(nil, anaMayView)
@@ -180,7 +181,7 @@ func TestQuestionsThatFailBesideOthersAreLogged(t *testing.T) {
 			"CheckBulkPermissions doc:../pay view user:ana error INVALID_ARGUMENT")
 		post("evaluations", `"action": {"name": "view"}, "evaluations": [{"resource": {"type": "doc", "id": "plan"}}, {"resource": {"type": "doc"}}]`,
 			"Authorization", "Bearer status")
-		expect("CheckBulkPermissions doc:plan view user:ana error PERMISSION_DENIED", "CheckBulkPermissions doc: view user:ana error PERMISSION_DENIED")
+		expectOf("status", "CheckBulkPermissions doc:plan view user:ana error PERMISSION_DENIED", "CheckBulkPermissions doc: view user:ana error PERMISSION_DENIED")
 		post("search/action", `"resource": {"type": "doc", "id": "plan"}`)
 		expect("CheckBulkPermissions doc:plan view user:ana denied")
 		post("search/action", `"resource": {"type": "payroll", "id": "march"}`)

@@ -29,8 +29,12 @@ import (
 	"quillhouse.example/pemba/internal/server/node"
 )
 
-// logging gives each node a decision log. The function returns, in short, the decisions that a node has logged since it was last called.
-func logging(t *testing.T, o testcluster.Options) (_ *testcluster.Cluster, logged func(*testcluster.Process) []string) {
+// logReader returns, in short, the decisions that a node has logged since it was last called. Each
+// must bear the name of one of the given keys.
+type logReader func(p *testcluster.Process, keys ...string) []string
+
+// logging gives each node a decision log.
+func logging(t *testing.T, o testcluster.Options) (*testcluster.Cluster, logReader) {
 	dir, read := t.TempDir(), map[string]int{}
 	configure := o.Configure
 	o.Configure = func(c *node.Config) {
@@ -42,7 +46,7 @@ func logging(t *testing.T, o testcluster.Options) (_ *testcluster.Cluster, logge
 	}
 	cluster := testcluster.Start(t, o)
 	cluster.Nodes[0].Client().MustWriteSchema(documents)
-	return cluster, func(p *testcluster.Process) (lines []string) {
+	return cluster, func(p *testcluster.Process, keys ...string) (lines []string) {
 		time.Sleep(time.Second)
 		text := string(must.Get(os.ReadFile(filepath.Join(dir, p.Name))))
 		if strings.Contains(text, testcluster.Key) || strings.Contains(text, "private") {
@@ -52,8 +56,8 @@ func logging(t *testing.T, o testcluster.Options) (_ *testcluster.Cluster, logge
 			var e decisions.Event
 			must.Do(json.Unmarshal([]byte(line), &e))
 			if d := e.Data; d.Outcome != "" {
-				if !slices.Contains([]string{"default", "typed", "status"}, d.Key) || (d.Token == "" && d.Outcome != decisions.Failed) {
-					t.Errorf("the key or the snapshot is missing from %s", line)
+				if !slices.Contains(keys, d.Key) || (d.Token == "" && d.Outcome != decisions.Failed) {
+					t.Errorf("a key of %q or the snapshot is missing from %s", keys, line)
 				}
 				lines = append(lines, strings.Join(strings.Fields(fmt.Sprintln(path.Base(e.Type), d.ResourceType+":"+d.ResourceID, d.Permission,
 					d.SubjectType+":"+d.SubjectID, d.Outcome, strings.Join(d.Missing, ","), strings.TrimPrefix(fmt.Sprint(d.Results), "0"), d.Code, d.RequestID,
@@ -76,7 +80,7 @@ func TestEveryPathLogsWhatItsClientWasToldOnce(t *testing.T) {
 		defer own.Close()
 		expect := func(want ...string) {
 			t.Helper()
-			if got := logged(p); strings.Join(got, "\n") != strings.Join(want, "\n") {
+			if got := logged(p, "default"); strings.Join(got, "\n") != strings.Join(want, "\n") {
 				t.Errorf("logged %q, want %q", got, want)
 			}
 		}
@@ -149,7 +153,7 @@ func TestACheckThatAPeerAnswersIsLoggedOnlyWhereItWasAsked(t *testing.T) {
 			written := other.Client().MustWrite(testcluster.Touch(anaViews))
 			lagging.Client().MustAllow(wire.AtLeast(written), anaMayView)
 			handedOver = handedOver || lagging.Node.Replica.Head().Revision < testcluster.Revision(written)
-			if here, there := logged(lagging), logged(other); len(here) != 1 || len(there) != 0 {
+			if here, there := logged(lagging, "default"), logged(other, "default"); len(here) != 1 || len(there) != 0 {
 				t.Errorf("the node that was asked logged %q, and its peer %q", here, there)
 			}
 			cluster.Network.Delay(cluster.Voters[0].Name, lagging.Name, 0)

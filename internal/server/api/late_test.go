@@ -382,24 +382,34 @@ func TestAWriteThatWaitsOnItsNodeIsNotSentForARemovedKey(t *testing.T) {
 	})
 }
 
+// removeKeyDuringWrite removes a key while its write, which has the given context, is on its way to the log.
+func removeKeyDuringWrite(ctx context.Context, r rekeyed) {
+	job := r.as("secret")
+	must.Get(job.WriteRelationships(r.Context(), touchRequest("doc:plan#banned@user:bo")))
+	r.Network.Delay(r.Nodes[0].Name, r.Voters[0].Name, 3*time.Second)
+	var writing sync.WaitGroup
+	writing.Go(func() { _, _ = job.WriteRelationships(ctx, touchRequest(anaViews)) })
+	time.Sleep(100 * time.Millisecond)
+	r.change("")
+	r.Network.Delay(r.Nodes[0].Name, r.Voters[0].Name, 0)
+	writing.Wait()
+	time.Sleep(5 * time.Second)
+	if slices.Contains(everything(r.T, r.admin), anaViews) {
+		r.Error("the removed key's write was saved")
+	}
+}
+
+// An attempt with no deadline has only 2 s.
+func TestAWriteWithNoDeadlineThatIsLongWithTheLogIsNotSavedForARemovedKey(t *testing.T) {
+	withKeyFile(t, testcluster.Options{}, "job read-write secret", func(r rekeyed) { removeKeyDuringWrite(r.Context(), r) })
+}
+
 func TestAWriteThatIsWithTheLogIsNotSavedForARemovedKey(t *testing.T) {
 	knownbug.Expect(t, "revoked-key-still-writes", "the removed key's write was saved", func(t *testing.T) {
 		withKeyFile(t, testcluster.Options{}, "job read-write secret", func(r rekeyed) {
-			job := r.as("secret")
-			must.Get(job.WriteRelationships(r.Context(), touchRequest("doc:plan#banned@user:bo")))
-			r.Network.Delay(r.Nodes[0].Name, r.Voters[0].Name, 3*time.Second)
-			var writing sync.WaitGroup
-			ctx, cancel := context.WithTimeout(r.Context(), time.Minute) // With none, an attempt has only 2 s.
+			ctx, cancel := context.WithTimeout(r.Context(), time.Minute)
 			defer cancel()
-			writing.Go(func() { _, _ = job.WriteRelationships(ctx, touchRequest(anaViews)) })
-			time.Sleep(100 * time.Millisecond)
-			r.change("")
-			r.Network.Delay(r.Nodes[0].Name, r.Voters[0].Name, 0)
-			writing.Wait()
-			time.Sleep(5 * time.Second)
-			if slices.Contains(everything(r.T, r.admin), anaViews) {
-				r.Error("the removed key's write was saved")
-			}
+			removeKeyDuringWrite(ctx, r)
 		})
 	})
 }

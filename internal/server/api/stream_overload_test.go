@@ -61,10 +61,10 @@ func queueForASlowPeer(t *testing.T, isSaturated, hasLog bool) {
 	synctest.Test(t, func(t *testing.T) {
 		var cluster *testcluster.Cluster
 		if hasLog {
-			var logged func(*testcluster.Process) []string
+			var logged logReader
 			cluster, logged = logging(t, options)
 			defer func() {
-				if refusals := strings.Count(strings.ToUpper(strings.Join(logged(cluster.Nodes[0]), " ")), "UNAVAILABLE"); refusals != 2 {
+				if refusals := strings.Count(strings.ToUpper(strings.Join(logged(cluster.Nodes[0], "default", "typed"), " ")), "UNAVAILABLE"); refusals != 2 {
 					t.Errorf("the log has %d of the two refusals", refusals)
 				}
 			}()

@@ -62,8 +62,8 @@ func TestABatchLeavesACheckWithLargeContextsToAPass(t *testing.T) {
 // A node charges a pass at its pauses, for what the pass then says that it takes, and may refuse.
 func TestASearchOfWideGroupsIsChargedBeforeItTakesMuchMemory(t *testing.T) {
 	const groups, slackBytes = 40_000, 256 << 10
-	// A slice that grows by quarters leaves behind four times its size, for the collector.
-	const allocatedPerHeld = 5
+	// What grows leaves its earlier forms behind, for the collector.
+	const allocatedPerHeld = 3
 	for name, terms := range map[string]string{"plain": "", "expiring": "[expiration:2040-01-01T00:00:00Z]"} {
 		t.Run(name, func(t *testing.T) {
 			inOffice(t, roomy, func(w *world) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
 
@@ -124,6 +125,19 @@ func TestANewLeaderTrustsNoLimitFromWhileTheTimeStoodStill(t *testing.T) {
 		l.accepts(l.sequencer.Revision())
 		if p.ID[1], p.ReadAt = 1, l.sequencer.Revision(); len(l.propose(p).Verdicts) > 0 {
 			t.Errorf("%s: the next attempt is refused", name)
+		}
+	}
+}
+
+func TestNoRecordBearsASpanThatItsFormatLacks(t *testing.T) {
+	const latest = tuple.Time(1 << 40)
+	for level, want := range map[format.Level]tuple.Time{format.Level4: 0, format.Level5: latest, format.Newest: latest} {
+		l := newPipeline(t)
+		l.raiseFormat(level)
+		l.sequencer.BoundTime(latest)
+		b := l.propose(&change.Proposal{ID: change.RequestID{9}, ReadAt: l.machine.Revision, Body: change.Body{Kind: change.Write}})
+		if records, err := change.DecodeRecords(b.Records); err != nil || len(records) != 1 || records[0].Latest != want {
+			t.Errorf("at format %d, the records are %+v (%v)", level, records, err)
 		}
 	}
 }
