@@ -1,6 +1,6 @@
 # A key with `rate=1` can never write the schema conditionally
 
-State: open.
+State: fixed.
 
 Found by an independent tester (a model), working on quotas.
 
@@ -8,6 +8,9 @@ Found by an independent tester (a model), working on quotas.
 
 **Cause.** The client first makes another call under the same key, to prove that no node of version 6 will ignore the condition.
 
-**What is left to try.** Delete that call once rolling upgrades start only from version 7.
+**Fix.** The Go client and the proxy [refuse a node of version 6](../floor-of-version-7.md) as it greets them, and make no such call. A response that does not confirm the header is an error.
+The command is not greeted, so it still asks first. But it asks once, where it asked before each try, and then waits as long as the key's quota says.
 
-**Test.** `TestAConditionalWriteOfTheSchemaFitsAnyRate` is an expected failure.
+**Cost.** A balancer that drops the header is now reported by the Go client and the proxy only after the write. At `rate=1` the command takes a second longer.
+
+**Tests.** `TestAConditionalWriteOfTheSchemaFitsAnyRate` was an expected failure. `TestTheCommandWritesASchemaConditionallyAtTheLeastRate` covers the command.

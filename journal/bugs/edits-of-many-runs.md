@@ -15,4 +15,4 @@ State: fixed.
 
 **Test.** `TestAListOfVeryManyRunsIsEditedInOnePass` takes about a second. Without the fix it needs 10^11 steps, and we stopped it after 8 s.
 
-**Not mended.** A merge also calls `Find` for some rows of a list (segment/carry.go), and a check calls it for each kind that it tests a subject's list for.
+**Not mended.** A check calls `Find` for each kind that it tests a subject's list for. A merge did so too, [until later](table-of-many-runs.md).

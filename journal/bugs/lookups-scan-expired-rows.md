@@ -1,6 +1,6 @@
 # A lookup scans every expired relationship of its type
 
-State: open.
+State: fixed.
 
 Found by an independent tester (a model), working on lookups.
 
@@ -8,6 +8,8 @@ Found by an independent tester (a model), working on lookups.
 
 **Cause.** A long walk begins a census, which should get a quarter of the work. Its scan passes over expired rows without counting them, so one page can be the whole table.
 
-**What is left to try.** Counting expired rows as candidates looks enough, but is wrong. Nodes sweep such rows at different times, and the point at which a census ends fixes the order of LookupResources, so two pages could repeat or miss results. A scan needs a limit on the rows that it examines, and the cursor must record that the census was given up. Both need cluster format 7. No code was tried.
+**Fix.** Expired rows fill the census's pages like any others, so it gets its quarter and no more. From cluster format 7 on, a cursor of LookupResources records where the census took over. [The design's entry](../census-and-expired-rows.md) has the reasons.
 
-**Test.** `TestALookupDoesNotReadOtherObjectsExpiredRows` is an expected failure.
+**Cost.** Two lookups at one snapshot may list resources in different orders, if their nodes keep different expired rows. Until the upgrade has ended, LookupResources is as slow as before.
+
+**Tests.** `TestALookupDoesNotReadOtherObjectsExpiredRows` was an expected failure. `TestPagesFromNodesThatKeepDifferentExpiredRowsListEachIDOnce` covers the cursors.

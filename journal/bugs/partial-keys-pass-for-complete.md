@@ -26,6 +26,6 @@ Until then a write with a key is refused at once, and both the refusal and statu
 **Wrong guess.** The refusal was first an error with a reason, which the frames between a voter and a node do not carry. On real processes the node tried again until the write timed out. It is now a `change.Refusal`.
 
 **Cost.** The Go client gives every write a key, so after such a loss it cannot write until the operator acts. Two gaps of one voter are recorded as one range that spans both, which can only make it ask when it need not.
-A voter of version 6 does not say which range it lacks, so it counts as lacking all. During an upgrade such a voter can still settle for a part by itself.
+A voter of version 6 does not say which range it lacks, so it counts as lacking all. During an upgrade such a voter could still settle for a part by itself, until [version 6 was refused](../floor-of-version-7.md).
 
 **Tests.** `TestKeysThatNoVoterHasAreGivenUpOnlyByTheOperator` commits a retry twice without the fix. `TestVotersWithDifferentGapsCompleteEachOthersKeys` and `TestAGapLastsUntilItsKeysWouldNoLongerCount` cover the other two ends of a gap.

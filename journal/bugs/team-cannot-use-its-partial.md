@@ -1,6 +1,6 @@
 # A team cannot include a partial that has its prefix
 
-State: open.
+State: fixed.
 
 Found by an independent tester (a model), working on teams' parts of the schema.
 
@@ -8,6 +8,9 @@ Found by an independent tester (a model), working on teams' parts of the schema.
 
 **Cause.** The parser takes a path where a partial is declared, and only a word after `...`.
 
-**What is left to try.** Taking a path there is one line, and passes the test. It was taken out again, because the log holds a schema's text, and a node of version 7 could not compile that record in a rolling upgrade. The syntax must wait for cluster format 7, as extended ids waited for theirs.
+**Fix.** The parser takes a path there. The log holds a schema's text, and a node of version 7 could not compile it, so a write or a restore of such a schema is refused until cluster format 7.
+That holds even if the `...` is in a partial that nothing uses. The name's form is not checked there, since a stored schema may have any word in such a partial.
 
-**Test.** `TestAPartialWithAPrefixCanBeIncluded` is an expected failure.
+**Cost.** `zed` and the commands of version 7 cannot parse a schema that uses this.
+
+**Tests.** `TestAPartialWithAPrefixCanBeIncluded` was an expected failure. `TestATeamIncludesItsPartialOnceTheUpgradeHasEnded` covers the wait, and a partial that another team includes. The restore's wait has no test of its own.
