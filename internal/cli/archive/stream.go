@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -61,11 +60,10 @@ func patiently(ctx context.Context, call func(grpc.ClientConnInterface) error) f
 	return func(node grpc.ClientConnInterface) error {
 		for began := time.Now(); ; {
 			err := call(node)
-			millis, untold := strconv.Atoi(infoOf(err).GetMetadata()[fault.RetryAfterMillis])
-			if untold != nil || time.Since(began) > time.Minute {
+			wait, told := fault.RetryAfter(err)
+			if !told || time.Since(began) > time.Minute {
 				return err
 			}
-			wait := time.Duration(millis+1) * time.Millisecond
 			if due, isKept := ctx.Value(quotaDueKey{}).(*atomic.Pointer[time.Time]); isKept {
 				due.Store(new(time.Now().Add(wait)))
 			}

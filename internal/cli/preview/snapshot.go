@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"strconv"
 	"sync"
 	"time"
 
@@ -116,8 +115,8 @@ func persist[T any](ctx context.Context, read func() (T, error)) (T, error) {
 }
 
 func retryAfter(refusal error) time.Duration {
-	millis, _ := strconv.Atoi(fault.MetadataOf(status.Convert(refusal))[fault.RetryAfterMillis])
-	return time.Duration(max(millis, 1)) * time.Millisecond
+	wait, _ := fault.RetryAfter(refusal)
+	return wait
 }
 
 func (s *snapshot) readPage(ctx context.Context, request *v1.ReadRelationshipsRequest) (page []*v1.ReadRelationshipsResponse, _ error) {
