@@ -13,4 +13,4 @@ That holds even if the `...` is in a partial that nothing uses. The name's form 
 
 **Cost.** `zed` and the commands of version 7 cannot parse a schema that uses this.
 
-**Tests.** `TestAPartialWithAPrefixCanBeIncluded` was an expected failure. `TestATeamIncludesItsPartialOnceTheUpgradeHasEnded` covers the wait, and a partial that another team includes. The restore's wait has no test of its own.
+**Tests.** `TestAPartialWithAPrefixCanBeIncluded` was an expected failure. `TestATeamIncludesItsPartialOnceTheUpgradeHasEnded` covers the wait, and a partial that another team includes. `TestARestoreThatIncludesAPartialWithAPrefixWaitsForTheUpgrade` covers a restore.

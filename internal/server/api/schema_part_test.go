@@ -22,6 +22,7 @@ import (
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/schema"
+	"quillhouse.example/pemba/internal/protocol/loading"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/auth"
 	"quillhouse.example/pemba/internal/server/node"
@@ -209,5 +210,22 @@ func TestATeamIncludesItsPartialOnceTheUpgradeHasEnded(t *testing.T) {
 		must.Get(writeSchema(t.Context(), connectAs(t, cluster.Nodes[0], "team1"), "use partial\ndefinition team1/doc { ...team0/owned }"))
 		_, err := writeSchema(t.Context(), team, strings.Replace(part, "owner: user", "owner: user | user:*", 1))
 		wantError(t, err, codes.FailedPrecondition, "SCHEMA_AFFECTS_OTHERS", "team1/doc")
+	})
+}
+
+func TestARestoreThatIncludesAPartialWithAPrefixWaitsForTheUpgrade(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{Format: format.Level6}, func(t *testing.T, cluster *testcluster.Cluster) {
+		source := testcluster.Start(t, testcluster.Options{})
+		from := source.Nodes[0].Client()
+		from.MustWriteSchema("use partial\ndefinition user {}\npartial team0/owned { relation owner: user }\ndefinition doc { ...team0/owned }")
+		from.MustWrite(testcluster.Touch("doc:plan#owner@user:ana"))
+		backup := must.Get(loading.Client{Conn: from.Conn}.Backup(t.Context(), loading.Backup{}))
+		request := loading.BeginRestore{Backup: must.Get(backup.Lineage.Then(backup.Token)), Schema: []byte(backup.Schema)}
+		to := cluster.Nodes[0].Client()
+		wantError(t, errorOf(loading.Client{Conn: to.Conn}.BeginRestore(t.Context(), request)), codes.FailedPrecondition, "", "finish the upgrade")
+		cluster.RaiseFormat()
+		if cluster.RestoreFrom(source); !to.MustAllow(wire.Latest(), "doc:plan#owner@user:ana") {
+			t.Error("the restore lacks a relationship")
+		}
 	})
 }
