@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -211,11 +212,25 @@ func TestUpgradeOfAClusterThatTheSixthReleaseFounded(t *testing.T) {
 	u.clients[0].MustWriteSchema(smallSchema)
 	granted := u.clients[0].MustWrite(testcluster.Touch(viewer(1, 1)))
 	u.stop(u.Nodes...)
+	behind, aside := []local.Process{u.voters()[1], u.nodes()[1]}, t.TempDir()
+	for _, p := range behind {
+		must(t, os.CopyFS(filepath.Join(aside, p.Name), os.DirFS(p.Data)))
+	}
 	u.start(lastRelease.binary(t), u.Nodes...)
 	u.awaitCleanStatus("the upgrade to the last release")
 	u.awaitFormat(lastRelease.format)
 	for _, client := range u.clients {
 		client.MustAllow(wire.Latest(), viewer(1, 1))
+	}
+	// These disks have format 5, as has one that is half-way through a refill. Only old peers can raise that.
+	for _, p := range behind {
+		u.stop(p)
+		must(t, errors.Join(os.RemoveAll(p.Data), os.Rename(filepath.Join(aside, p.Name), p.Data)))
+		u.start(self(t), p)
+		u.awaitCleanStatus("the return of " + p.Name + " with an old disk")
+		if logged := u.running[p.Name].output.String(); strings.Contains(logged, "too old") {
+			t.Errorf("%s logged:\n%s", p.Name, logged)
+		}
 	}
 	u.restart(u.voters()[0], u.nodes()[0])
 	u.refill(self(t), u.voters()[0])

@@ -45,7 +45,7 @@ type Endpoint struct {
 	cancel      context.CancelCauseFunc
 	running     sync.WaitGroup
 	oldPeerLog  rate.Sometimes
-	format      atomic.Pointer[func() format.Level]
+	format      atomic.Pointer[func() (format.Level, bool)]
 	// arriving counts the connections in either direction that have been made, and have yet to agree on a service.
 	arriving atomic.Int64
 	// favored is the service whose streams take no turns, or nil if no stream takes any.

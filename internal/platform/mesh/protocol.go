@@ -25,13 +25,14 @@ var oldProtocols = []string{"pemba.3", "pemba.2"}
 const tooOld = "runs a version that is too old: a rolling upgrade starts only from version 7 (b3cafb46), at format 6. " +
 	"Stop every voter and node, and then start them all on the new version"
 
-var errFormatUnknown = errors.New("this process has yet to read the cluster's format from its disk")
+var errFormatUnknown = errors.New("this process has yet to learn the cluster's format")
 
 // oldPeerLogInterval spaces the messages about such processes, which call again several times a second.
 const oldPeerLogInterval = 10 * time.Second
 
 // SetFormat tells a member's endpoint the cluster's format, which is zero while its disk is empty.
-func (e *Endpoint) SetFormat(inForce func() format.Level) { e.format.Store(&inForce) }
+// That is asked for only when a peer speaks lastProtocol.
+func (e *Endpoint) SetFormat(inForce func() (_ format.Level, known bool)) { e.format.Store(&inForce) }
 
 // checkVersion is called after the handshake. Without one, both ends are in this process.
 func (e *Endpoint) checkVersion(s *Stream, addr string) error {
@@ -45,7 +46,10 @@ func (e *Endpoint) checkVersion(s *Stream, addr string) error {
 	case spoken == lastProtocol && inForce == nil:
 		return errFormatUnknown
 	case spoken == lastProtocol:
-		if level := (*inForce)(); level == 0 || level >= format.Level6 {
+		switch level, known := (*inForce)(); {
+		case !known:
+			return errFormatUnknown
+		case level == 0 || level >= format.Level6:
 			return nil
 		}
 	}

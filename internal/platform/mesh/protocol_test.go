@@ -60,7 +60,9 @@ func TestTheLastProtocolIsSpokenOnlyWhereTheSixthReleaseCannotBe(t *testing.T) {
 		config.NextProtos = append([]string{lastProtocol}, oldProtocols...)
 		return config, nil
 	}
-	at := func(level format.Level) func() format.Level { return func() format.Level { return level } }
+	at := func(level format.Level) func() (format.Level, bool) {
+		return func() (format.Level, bool) { return level, true }
+	}
 	caller, server := listen(t, TCP{}, "127.0.0.1:0", current), listen(t, TCP{}, "127.0.0.1:0", fixed{last})
 	for level, spoken := range map[format.Level]bool{0: true, format.Level1: false, format.Level5: false, format.Level6: true, format.Level7: true} {
 		for _, judge := range []*Endpoint{caller, server} {

@@ -159,7 +159,8 @@ func (n *Node) assemble(c Config) error {
 	}
 	n.own(n.Replica.Close)
 	onDisk := n.Replica.Store().Checkpoint()
-	endpoint.SetFormat(func() format.Level { return max(onDisk.Format(), n.Replica.Head().Format) }) // There is no head at first.
+	ownFormat := func() format.Level { return max(onDisk.Format(), n.Replica.Head().Format) } // There is no head at first.
+	c.tellFormat(n.process, endpoint, ownFormat, n.Feed.Voters)
 	n.Feed.SetDisk(feed.Disk{FS: c.FS, Dir: c.Dir, HasRecords: onDisk.Revision > 0, LastEpoch: onDisk.Epochs().Last().ID})
 	n.Feed.SetProgress(n.Replica.Store().Applied)
 	n.Feed.SetWriteLimit(n.Replica.Store().WriteLimit)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -100,10 +101,7 @@ func (v *Voter) assemble(c VoterConfig) error {
 		return err
 	}
 	v.closeAtEnd(v.Log.Close)
-	endpoint.SetFormat(func() format.Level {
-		checkpoint := v.Log.Checkpoint()
-		return checkpoint.Format()
-	})
+	c.tellFormat(v.process, endpoint, v.format, func() []string { return v.knownAddrs(c.Voters) })
 	v.closeAtEnd(publisher.Serve(endpoint, v.Log, placement.Count).Close)
 	v.failWith(v.Log.Done(), v.Log.Err)
 	region := v.Log.Status().Region
@@ -115,4 +113,20 @@ func (v *Voter) assemble(c VoterConfig) error {
 		return nearestFirst(members, region)
 	})
 	return nil
+}
+
+func (v *Voter) format() format.Level {
+	checkpoint := v.Log.Checkpoint()
+	return checkpoint.Format()
+}
+
+// knownAddrs adds to the listed voters those of the log, whose list may be an old one.
+func (v *Voter) knownAddrs(listed []voter.Member) (addrs []string) {
+	for _, m := range listed {
+		addrs = append(addrs, m.Addr)
+	}
+	for _, peer := range v.Log.Status().Peers {
+		addrs = append(addrs, peer.Addr)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(addrs)))
 }
