@@ -57,6 +57,8 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Restarting a voter](recovery.md) | Current |
 | [Restarting a voter while a region is down](demotion.md) | Current, but [watermark](watermark.md) covers most restarts sooner |
 | [A voter that proves that it has lost nothing](watermark.md) | Current |
+| [A running voter that may have been replaced or put back](lapses.md) | Current |
+| [A voter's restart after an hour of the peak's keyed writes](aged-voter.md) | Current |
 | [A start that does not grow with the voter's age](bounded-restart.md) | Current |
 | [Replacing a voter while an even number vote](even-votes.md) | Current |
 | [One rule for who counts](who-counts.md) | Current |
@@ -165,6 +167,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Deep groups without a skeleton](deep-groups.md) | Current |
 | [Homes' labels are made afresh, in generations](home-generations.md) | Current |
 | [Letting a cold node take load](warm-starts.md) | Current |
+| [Refusing at the asker what a starved owner cannot answer](refusing-at-the-asker.md) | Current |
 | [Ask the folder's owner, instead of fetching its lists](questions.md) | Superseded by [subproblems](subproblems.md) |
 
 ## Lookups and the rest of the API
@@ -185,6 +188,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [The decision log](decision-log.md) | Current |
 | [Watched checks](watched-checks.md) | Current |
 | [When a client may say that a write is not saved](write-outcomes.md) | Current |
+| [Late writes, copies, and the leads that nobody had tried](late-writes-copies-and-leads.md) | Current |
 | [Erasing an object](erasure.md) | Current |
 | [Backups in a bucket](buckets.md) | Current |
 | [Callers with OIDC tokens](oidc.md) | Current |
@@ -299,6 +303,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [A short run of the tests, and a full one](short-tests.md) | Current |
 | [Tests that failed without a fault](flaky-tests.md) | Current |
 | [A manual that a newcomer can read](manual.md) | Current |
+| [Where the manual disagreed with itself](manual-disagreements.md) | Current |
 
 ## The load generator
 
