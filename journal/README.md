@@ -59,6 +59,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [A voter that proves that it has lost nothing](watermark.md) | Current |
 | [A running voter that may have been replaced or put back](lapses.md) | Current |
 | [A voter's restart after an hour of the peak's keyed writes](aged-voter.md) | Current |
+| [Rolling upgrades start from version 7](floor-of-version-7.md) | Current |
 | [A start that does not grow with the voter's age](bounded-restart.md) | Current |
 | [Replacing a voter while an even number vote](even-votes.md) | Current |
 | [One rule for who counts](who-counts.md) | Current |
@@ -176,6 +177,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 |---|---|
 | [Lookups](lookups.md) | Current, as changed by [hurried lookups](hurried-lookups.md) |
 | [A lookup that hurries](hurried-lookups.md) | Current |
+| [A census that pays for expired rows](census-and-expired-rows.md) | Current |
 | [Covers: sorting and searching by permission](covers.md) | Current |
 | [Filters that cost what they return](filters.md) | Current |
 | [Relationships in a request](assumed.md) | Current |
@@ -184,6 +186,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [AuthZEN as a translation](authzen.md) | Current |
 | [A preview of a change of schema](schema-plan.md) | Current |
 | [Teams own their part of the schema](schema-parts.md) | Current |
+| [The memory of schemas, on every node](memory-of-schemas.md) | Current |
 | [A store for each test](serve-testing.md) | Current |
 | [The decision log](decision-log.md) | Current |
 | [Watched checks](watched-checks.md) | Current |
