@@ -97,6 +97,7 @@ A reader (a model) that wrote none of these changes read every changed line of t
 | The searches of `life` | The new moves have no budget in the earlier searches, which lose no path |
 | The model of a flood and the benchmark in `front`, `abandonChecks`, `hog`, the records' codec | They follow the product or share their set-up, with the same bounds |
 | `TestASyncThatFindsTheDiskFullWritesItsBytesAgainOnceThereIsRoom` | Its disk is full for 2 s in place of a minute, which is still eight tries |
+| `TestUpgradeOfAClusterThatTheSixthReleaseFounded`, and the test of the last protocol in `mesh` | The first gained a step, and the second follows a signature |
 | The other expected failures that now pass | Their bodies are the same |
 
 ### Earlier changes that had had no second reader
@@ -116,3 +117,9 @@ A reader (a model) that wrote none of these changes read every changed line of t
 | `TestChaosOnSegments`, `TestResumptionSeeds` | They stand, with the gaps that [are recorded](replaced-tests.md). More seeds need only a flag |
 | The six simulations that excuse any `UNAVAILABLE`, the journal that is never slow, and the faults that `pemba chaos` lacks | **Still lacking.** They were never stricter, and nobody has tried the rule of the other simulations on them |
 | `.ci/skips.txt` | **Not as strict as it could be.** CI installs haproxy, Chromium, PostgreSQL, Helm and SeaweedFS, yet would pass if their tests were skipped |
+
+### Looking for rare failures
+
+The reader ran 114 new or changed tests about 2,000 times in all, on three crowded cores, and none failed. Of those, 15 also ran with the race detector, and 34 under `.ci/slow`.
+The slow ones ran only two to a dozen times each, which cannot exclude a rare failure. The tests of real upgrades and of the Node.js client were only read.
+`TestTheTimeoutOfAWriteOverHTTPRunsWhileItWaitsInTheSocket` is the likeliest to fail: it allows the kernel's count of ticks to be only 10 ms late. It passed 19 runs.
