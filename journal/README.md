@@ -59,6 +59,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [A voter that proves that it has lost nothing](watermark.md) | Current |
 | [A running voter that may have been replaced or put back](lapses.md) | Current |
 | [A voter's restart after an hour of the peak's keyed writes](aged-voter.md) | Current |
+| [What the later fixes of version 8 cost](cost-of-later-fixes.md) | Current |
 | [Rolling upgrades start from version 7](floor-of-version-7.md) | Current |
 | [A start that does not grow with the voter's age](bounded-restart.md) | Current |
 | [Replacing a voter while an even number vote](even-votes.md) | Current |
