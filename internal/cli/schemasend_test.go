@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/protocol/wire"
@@ -42,7 +43,7 @@ func readAt(t *testing.T, token string) context.Context {
 func TestAConditionalSchemaIsNotSentWhereItsConditionWouldBeIgnored(t *testing.T) {
 	for _, answer := range []error{nil, status.Error(codes.Unimplemented, "unknown method")} {
 		old := &earlierNode{answer: answer}
-		if _, err := sendSchema(readAt(t, "token"), old, ""); !errors.Is(err, errConditionIgnored) || old.writes > 0 {
+		if _, err := sendSchema(readAt(t, "token"), old, ""); !errors.Is(err, router.ErrConditionIgnored) || old.writes > 0 {
 			t.Errorf("after %v: %d writes, and %v", answer, old.writes, err)
 		}
 		if _, err := sendSchema(t.Context(), old, ""); err != nil || old.writes != 1 {

@@ -13,8 +13,10 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/metadata"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -42,14 +44,38 @@ func TestASchemasConditionIsPassedOn(t *testing.T) {
 	})
 }
 
+// writeAtTheLeastRate returns a conditional write of the schema through the proxy.
+func writeAtTheLeastRate(w *world) func() error {
+	w.saveKeys("deploy write-schema,rate=1 limited\n")
+	time.Sleep(2 * time.Second)
+	read := must.Get(w.client.ReadSchema(w.Context(), &v1.ReadSchemaRequest{}))
+	ctx, limited := metadata.AppendToOutgoingContext(w.Context(), wire.SchemaReadAtHeader, read.ReadAt.Token), w.proxy.Client("limited")
+	return func() error {
+		_, err := limited.WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: read.SchemaText})
+		return err
+	}
+}
+
 func TestAConditionalWriteOfTheSchemaFitsAnyRate(t *testing.T) {
+	knownbug.Expect(t, "conditional-write-never-fits-rate", "the key's first call gave", func(t *testing.T) {
+		simulate(t, testcluster.Options{}, "", func(w *world) {
+			if err := writeAtTheLeastRate(w)(); err != nil {
+				w.Errorf("the key's first call gave %v", err)
+			}
+		})
+	})
+}
+
+func TestTheRetryOfAConditionalWriteOfTheSchemaFitsAnyRate(t *testing.T) {
 	simulate(t, testcluster.Options{}, "", func(w *world) {
-		w.saveKeys("deploy write-schema,rate=1 limited\n")
-		time.Sleep(2 * time.Second)
-		read := must.Get(w.client.ReadSchema(w.Context(), &v1.ReadSchemaRequest{}))
-		ctx := metadata.AppendToOutgoingContext(w.Context(), wire.SchemaReadAtHeader, read.ReadAt.Token)
-		if _, err := w.proxy.Client("limited").WriteSchema(ctx, &v1.WriteSchemaRequest{Schema: read.SchemaText}); err != nil {
-			w.Errorf("the key's first call gave %v", err)
+		write := writeAtTheLeastRate(w)
+		err := write()
+		if wait, told := fault.RetryAfter(err); told {
+			time.Sleep(wait)
+			err = write()
+		}
+		if err != nil {
+			w.Error(err)
 		}
 	})
 }

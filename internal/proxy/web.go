@@ -93,6 +93,9 @@ func (p *Proxy) passWeb(w http.ResponseWriter, r *http.Request, errorLog *log.Lo
 		return true, err
 	}
 	method := gateway.MethodOf(r.URL.Path)
+	if err := k.ConfirmSchemaConditionOverHTTP(method, r); err != nil {
+		return account == callers, err
+	}
 	grant := p.memory.Open(account, methods.Of(method).Memory)
 	defer grant.Close()
 	transport, err := prepareBody(r, method, grant, k.Router)

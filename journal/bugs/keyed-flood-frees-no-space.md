@@ -27,4 +27,4 @@ The guess that a flush lacked room was wrong, and the runs that passed had a few
 
 **Cost.** Keys may go from memory to the index on disk up to 10 s of log sooner.
 
-**Test.** `TestAKeyCountsAllTheLogThatItKeeps` fails without the fix. The script then passed five runs of five, two of which filled the disk within 10 s.
+**Test.** `TestAKeyIsKeptJustWhileAnIndexMayHaveMissedIt` fails without the fix. The script then passed five runs of five, two of which filled the disk within 10 s.

@@ -32,6 +32,9 @@ const (
 // Invoke makes a standard unary call on a node that is up. One that only reads is tried elsewhere if it is
 // refused or its node goes down. So is a write, under an idempotency key.
 func (r *Router) Invoke(ctx context.Context, method string, request, reply any, options ...grpc.CallOption) error {
+	if err := r.confirmSchemaCondition(ctx, method); err != nil {
+		return err
+	}
 	send := func(ctx context.Context, l *link) error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()

@@ -70,6 +70,9 @@ func (k *look) repeat(err error) bool {
 // Relay is Invoke for a caller that has its own deadline and its own retries. It repeats a call that
 // does more than read only if that has certainly changed nothing.
 func (r *Router) Relay(ctx context.Context, method string, request, reply proto.Message, options ...grpc.CallOption) error {
+	if err := r.confirmSchemaCondition(ctx, method); err != nil {
+		return err
+	}
 	if methods.Of(method).Effect == methods.OnlyReads {
 		return r.call(ctx, request, true, func(ctx context.Context, l *link) error {
 			return l.invoke(ctx, method, request, reply, options)

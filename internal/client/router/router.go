@@ -124,6 +124,8 @@ type Router struct {
 	outage        outage
 	// comparedAt is when the nodes' speeds were last compared.
 	comparedAt atomic.Pointer[time.Time]
+	// conditionConfirmedAt is when a schema's condition was last seen to reach a node.
+	conditionConfirmedAt atomic.Pointer[time.Time]
 	// returningUntil is a time.Duration from the group's start. See return.go.
 	returningUntil atomic.Int64
 
