@@ -65,5 +65,5 @@ Each run had four minutes of faults, on four crowded cores.
 
 These runs, and those of `.ci/upgrade`, were made before a refilling member learned to ask the voters. The two tests of version 6 passed after that too.
 
-**Seed 2 was then given six minutes, so that its upgrade could end, and failed with one violation that is not settled.** A preview of an undo, on an upgraded node of the mixed cluster, listed 634 relationships where the judge wanted 635 at the nearest snapshot. Nothing was written.
-The missing one seems to be a membership that a selected write had given an expiry in the past. The manual's third reason for a skip may cover it, and the judge has a known false alarm beside that rule. But we did not show that, and did not run the seed again.
+**Seed 2 was then given six minutes, so that its upgrade could end, and failed with one violation.** A preview of an undo, on an upgraded node of the mixed cluster, listed 634 relationships where the judge wanted 635 at the nearest snapshot. Nothing was written.
+An independent tester (a model) then found that [the product was right to skip it](checking-the-later-fixes.md#the-judge). The seed was not run again.
