@@ -73,9 +73,11 @@ func prepareCalls(t testing.TB, calls int, timeoutOf func(int) string) func(judg
 			if err := c.consume(w, data, nil); err != nil {
 				t.Fatal(err)
 			}
-			w.batch.Flush()
 			c.reportRefusals()
-			c.pending, c.opened = c.pending[:0], c.opened[:0]
+			if _, isTimed := t.(*testing.B); isTimed { // A reply has the loop serve the connection too, beside this goroutine.
+				w.batch.Flush()
+				c.pending, c.opened = c.pending[:0], c.opened[:0]
+			}
 		}
 		return answered, refused
 	}
