@@ -42,6 +42,9 @@ type line struct {
 
 func (l *line) usable() bool { return l.channel != nil && l.channel.Usable() }
 
+// down reports whether the line has no channel, and is not making its first try at another.
+func (l *line) down() bool { return l.channel == nil && !l.replacing.Load() }
+
 // unblock sends what it can, and reports whether that was all.
 func (l *line) unblock() bool {
 	l.blocked = l.channel != nil && l.channel.Flush()

@@ -51,6 +51,15 @@ func (s *sender) fallback(region int, except *target.Node, now time.Duration) *l
 	return choose(s.random, s.lines, fits)
 }
 
+// lineTo returns a usable line to one node, or else one that is being replaced, or nil.
+func (s *sender) lineTo(e *endpoint) *line {
+	lines := s.byRegion[e.region]
+	if l := choose(s.random, lines, func(l *line) bool { return l.node == e.node && l.usable() }); l != nil {
+		return l
+	}
+	return choose(s.random, lines, func(l *line) bool { return l.node == e.node && !l.down() })
+}
+
 // errand is a call that another goroutine asks a sender to make: a new-enemy check through a node or, if
 // the call is a retry, the same check again through any but that node.
 type errand struct {
@@ -66,7 +75,7 @@ func (s *sender) runErrands(now time.Duration) {
 		if e.retry {
 			l = s.fallback(e.from, e.node, now)
 		} else {
-			l = choose(s.random, s.byRegion[e.region], func(l *line) bool { return l.node == e.node && l.usable() })
+			l = s.lineTo(&e.endpoint)
 		}
 		s.start(e.call, l, &e.endpoint)
 	}

@@ -213,7 +213,7 @@ func (s *sender) draw(due time.Duration, from int) drawn {
 // start begins a call on a line. If there is no line, or it is down, the call fails at the blamed endpoint.
 // As in a standard client, a call waits for a connection that has just been ended to be replaced.
 func (s *sender) start(c call, l *line, blamed *endpoint) {
-	if l != nil && !l.usable() && (l.channel != nil || l.replacing.Load()) {
+	if l != nil && !l.usable() && !l.down() {
 		l.held = append(l.held, c)
 		return
 	}
