@@ -133,6 +133,12 @@ func Run(ctx context.Context, c Config) (_ *Report, err error) {
 		return nil, err
 	}
 	defer retrier.Close()
+	failures, err := os.Create(filepath.Join(c.Dir, "failed-checks.log"))
+	if err != nil {
+		return nil, err
+	}
+	defer failures.Close()
+	trial.failures = slog.New(slog.NewTextHandler(failures, nil))
 	trial.Witness.Further = &witness.Further{Client: retrier, AssumingKey: assumingKey}
 	schedule := nemesis.Config{
 		Cluster: cluster, Target: trial.Target, Writer: trial.Witness, Dir: c.Dir, Seed: c.Seed, Faults: c.Faults, Progress: c.Progress,
@@ -161,6 +167,8 @@ type Trial struct {
 
 	config Config
 	world  *workload.World
+	// failures, if set, describes each of the benchmark's checks that fails. The report only counts them.
+	failures *slog.Logger
 }
 
 // Open loads the data into an empty cluster that is running.
@@ -220,7 +228,7 @@ func (t *Trial) Drive(ctx context.Context, faults func(ctx context.Context, orig
 		faultErr error
 	)
 	load := c.load()
-	load.Changes = observer.Changes
+	load.Changes, load.Failures = observer.Changes, t.failures
 	if c.Proxied {
 		proxies, stop, err := startProxies(ctx, t.Target, c.Progress)
 		defer stop()

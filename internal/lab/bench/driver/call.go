@@ -79,6 +79,9 @@ func (e *endpoint) countFailed(c *call, code codes.Code, n int) {
 	for place := range e.places(c) {
 		e.meter.Failed(place, e.node.Name, code, n)
 	}
+	if e.Failures != nil {
+		e.Failures.Info("a check failed", "due", c.due.Seconds(), "took", e.now()-c.due, "node", e.node.Name, "class", c.class, "code", code)
+	}
 }
 
 // failed counts a call of n checks that got no reply, and has it retried if it should be.

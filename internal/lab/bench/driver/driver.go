@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -55,6 +56,8 @@ type Config struct {
 	Measuring func(begun bool)
 	// Beside, if set, runs from the run's time zero, beside the traffic. Nothing is read back until it returns.
 	Beside func(ctx context.Context, origin time.Time)
+	// Failures, if set, gets a line for each call of checks that fails.
+	Failures *slog.Logger
 	// Journal, if set, gets the run's pages. The result then lacks what they hold, and is not audited.
 	Journal io.Writer
 	// Changes, if set, stands in for the target's, for a run that outlasts the log's tail.
