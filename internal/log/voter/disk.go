@@ -120,6 +120,7 @@ func (c *core) written(group []diskWrite) {
 		}
 		if w.snapshot != nil {
 			c.restore(*w.Mark, w.snapshot)
+			c.requests.skipBatches()
 			c.markedIndex = w.Mark.Index
 			c.tell(life.ViewChanged{})
 		}

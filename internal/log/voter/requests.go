@@ -121,6 +121,8 @@ type pending struct {
 	hedged bool
 	// repeated is set once the log may meet it more than once.
 	repeated bool
+	// skipped is set once a snapshot has stood in for batches that may have committed it.
+	skipped bool
 }
 
 // abandoned returns why nobody waits for a request or for any copy of it, or else nil.
@@ -171,10 +173,19 @@ func (rs *requests) settleBatch(batch *sequence.Batch) {
 		switch {
 		case errors.Is(err, change.ErrConflict):
 			err = change.ConflictError{Revision: rs.core.machine.Revision}
+		case err != nil && p.skipped: // The log forgets ids and keys.
+			err = fault.Unavailable("the write may or may not be saved: its voter fell behind the log and missed the outcome")
 		case errors.Is(err, change.ErrKeysFull) && p.repeated: // Every other verdict holds for a later copy too.
 			err = fault.Unavailable("the log had no room for the write's idempotency key, but may yet commit a second copy of the write")
 		}
 		rs.settle(p, verdict.Receipt, err)
+	}
+}
+
+// skipBatches is told that the voter will never apply some batches.
+func (rs *requests) skipBatches() {
+	for _, p := range rs.pending {
+		p.skipped = p.resendAt != 0 || p.repeated
 	}
 }
 
