@@ -83,7 +83,9 @@ func erase(ctx context.Context, conn grpc.ClientConnInterface, names []string, w
 			objects = append(objects, object)
 		}
 	}
-	read, err := v1.NewSchemaServiceClient(conn).ReadSchema(ctx, &v1.ReadSchemaRequest{})
+	read, err := outcome.WithinQuota(ctx, func() (*v1.ReadSchemaResponse, error) {
+		return v1.NewSchemaServiceClient(conn).ReadSchema(ctx, &v1.ReadSchemaRequest{})
+	})
 	if err != nil {
 		return "", err
 	}
@@ -101,7 +103,9 @@ func erase(ctx context.Context, conn grpc.ClientConnInterface, names []string, w
 			request.OptionalPreconditions = append(request.OptionalPreconditions, &v1.Precondition{Operation: v1.Precondition_OPERATION_MUST_NOT_MATCH, Filter: wire.Filter(ban)})
 		}
 	}
-	reply, err := changing.NewChangeServiceClient(conn).Change(ctx, &request)
+	reply, err := outcome.WithinQuota(ctx, func() (*changing.ChangeResponse, error) {
+		return changing.NewChangeServiceClient(conn).Change(ctx, &request)
+	})
 	if _, ban, isBan := strings.Cut(grpcstatus.Convert(err).Message(), "a relationship matches "); isBan && grpcstatus.Code(err) == codes.FailedPrecondition {
 		return "", fmt.Errorf("nothing was erased, since removing %s may lift a ban on others; replace or delete those relationships first", ban)
 	}
@@ -117,10 +121,13 @@ func isUnnamed(ctx context.Context, conn grpc.ClientConnInterface, o tuple.Objec
 	defer cancel()
 	for _, filter := range []tuple.Filter{{ResourceType: o.Type, ResourceID: o.ID}, {SubjectType: o.Type, SubjectID: o.ID}} {
 		request := &v1.ReadRelationshipsRequest{Consistency: wire.Latest(), RelationshipFilter: wire.Filter(filter), OptionalLimit: 1}
-		stream, err := v1.NewPermissionsServiceClient(conn).ReadRelationships(ctx, request)
-		if err == nil {
-			_, err = stream.Recv()
-		}
+		_, err := outcome.WithinQuota(ctx, func() (*v1.ReadRelationshipsResponse, error) {
+			stream, err := v1.NewPermissionsServiceClient(conn).ReadRelationships(ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			return stream.Recv()
+		})
 		if !errors.Is(err, io.EOF) {
 			return false
 		}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/types/known/structpb"
 
+	"quillhouse.example/pemba/internal/client/outcome"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/server/decisions"
@@ -92,7 +93,7 @@ func explainDecision(ctx context.Context, permissions v1.PermissionsServiceClien
 	if d.Assumed != "" {
 		ctx = metadata.AppendToOutgoingContext(ctx, wire.AssumeHeader, d.Assumed)
 	}
-	response, err := permissions.CheckPermission(ctx, request)
+	response, err := outcome.WithinQuota(ctx, func() (*v1.CheckPermissionResponse, error) { return permissions.CheckPermission(ctx, request) })
 	if err != nil {
 		return err
 	}

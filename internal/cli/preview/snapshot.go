@@ -5,17 +5,15 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"github.com/cenkalti/backoff/v7"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"quillhouse.example/pemba/internal/model/fault"
+	"quillhouse.example/pemba/internal/client/outcome"
 	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
-	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/protocol/wire"
 )
 
@@ -99,10 +97,7 @@ func (s *snapshot) scan(ctx context.Context, f tuple.Filter, visit func(tuple.Tu
 // persist repeats a read a few times while the cluster is unavailable, and for as long as the key is over a quota.
 func persist[T any](ctx context.Context, read func() (T, error)) (T, error) {
 	result, err := backoff.Retry(ctx, func() (T, error) {
-		result, err := read()
-		for fault.ReasonOf(status.Convert(err)) == fault.OverQuota && pause.For(ctx, retryAfter(err)) {
-			result, err = read()
-		}
+		result, err := outcome.WithinQuota(ctx, read)
 		if err != nil && status.Code(err) != codes.Unavailable {
 			err = backoff.Permanent(err)
 		}
@@ -112,11 +107,6 @@ func persist[T any](ctx context.Context, read func() (T, error)) (T, error) {
 		err = backoff.AsRetryError(err).LastErr
 	}
 	return result, err
-}
-
-func retryAfter(refusal error) time.Duration {
-	wait, _ := fault.RetryAfter(refusal)
-	return wait
 }
 
 func (s *snapshot) readPage(ctx context.Context, request *v1.ReadRelationshipsRequest) (page []*v1.ReadRelationshipsResponse, _ error) {
