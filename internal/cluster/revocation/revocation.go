@@ -7,6 +7,9 @@
 //
 // A node that has left is not asked, and may have been paused with its old keys. But it proposes nothing at a snapshot
 // from after replica.Routes.DeparturesEnd, so the head is read after that time.
+//
+// A key may be put back during the wait. So the nodes are asked again at its end, and unless each
+// has been without the key throughout, the confirmation begins again.
 package revocation
 
 import (
@@ -51,6 +54,8 @@ type Key struct {
 	Rivals [][sha256.Size]byte `json:"rivals,omitempty"`
 	// Age is how long ago the confirmation began. What a node heard from an issuer before that proves nothing.
 	Age time.Duration `json:"age,omitempty"`
+	// Unedited is for how long a node's files must have been as they are.
+	Unedited time.Duration `json:"unedited,omitempty"`
 }
 
 // Confirmation is how far one has come. The operator's command keeps it, so any node can take the next step.
@@ -60,6 +65,8 @@ type Confirmation struct {
 	Stopped []string `json:"stopped,omitempty"`
 	// DeparturesEnd is set once every member has dropped the key, and is then that of their placement.
 	DeparturesEnd tuple.Time `json:"departures_end,omitempty"`
+	// SurveyedAt is the key's Age as the members were asked for that.
+	SurveyedAt time.Duration `json:"surveyed_at,omitempty"`
 	// DroppedBy, once it is set, is a revision after which no node reads a snapshot for a change with the key.
 	DroppedBy tuple.Revision `json:"dropped_by,omitempty"`
 	// Waiting says what has yet to happen. It is empty once the revocation is confirmed.
@@ -71,6 +78,7 @@ type Confirmation struct {
 // Keyring is a node's keys. *auth.Keyring implements it.
 type Keyring interface {
 	TermsInForce(name string, purpose []byte, maxAge time.Duration) (grants, rivals [][sha256.Size]byte, doubt error)
+	EditedWithin(time.Duration) bool
 	Names() []string
 }
 
@@ -104,6 +112,8 @@ func (c *Confirmer) accepts(key Key) (bool, error) {
 		return true, fault.New(codes.FailedPrecondition, "", "%v", doubt)
 	case len(grants) > 0 && !containsAll(rivals, key.Rivals):
 		return true, fault.New(codes.FailedPrecondition, "", "its key file lacks a line that the same tokens may match, which would have them refused")
+	case c.keys.EditedWithin(key.Unedited):
+		return true, fault.New(codes.FailedPrecondition, "", "its keys have changed since it was asked, so the wait begins again")
 	}
 	return false, nil
 }
@@ -119,6 +129,7 @@ func (c *Confirmer) Advance(ctx context.Context, state *Confirmation) error {
 	if state.Key.Name == "" {
 		return fault.New(codes.InvalidArgument, "", "the key has no name")
 	}
+	began := time.Now()
 	state.Waiting = nil
 	if state.DeparturesEnd == 0 {
 		if err := c.survey(ctx, state); err != nil || state.DeparturesEnd == 0 {
@@ -134,7 +145,7 @@ func (c *Confirmer) Advance(ctx context.Context, state *Confirmation) error {
 	inquiry.Ticket = rand.Uint64() | 1 // An inquiry needs a key or a ticket.
 	switch _, err := c.log.Commit(ctx, inquiry); {
 	case errors.Is(err, change.ErrTooOld):
-		state.Remaining = c.keys.Names()
+		c.conclude(ctx, state, state.Key.Age-state.SurveyedAt+time.Since(began))
 	case errors.Is(err, change.ErrConflict):
 		state.Waiting = []string{"every node has dropped the key, but for up to a minute the log could still save a write that was on its way"}
 	default:
@@ -155,18 +166,7 @@ func (c *Confirmer) survey(ctx context.Context, state *Confirmation) error {
 			return fault.New(codes.InvalidArgument, "", "no node is named %.100q; `pemba status` lists them", name)
 		}
 	}
-	members := routes.Placement.Members()
-	obstacles := make([]string, len(members))
-	var asking errgroup.Group
-	asking.SetLimit(askedAtOnce)
-	for i, m := range members {
-		asking.Go(func() error {
-			obstacles[i] = c.obstacleAt(ctx, m, m.Name == routes.Self.Name, state)
-			return nil
-		})
-	}
-	_ = asking.Wait() // None fails.
-	if state.Waiting = slices.DeleteFunc(obstacles, func(o string) bool { return o == "" }); len(state.Waiting) > 0 {
+	if state.Waiting = c.obstacles(ctx, routes, state.Key, state.Stopped); len(state.Waiting) > 0 {
 		return nil
 	}
 	wasNotAsked := func(m *placement.Member) bool {
@@ -180,9 +180,39 @@ func (c *Confirmer) survey(ctx context.Context, state *Confirmation) error {
 	case slices.ContainsFunc(current.Placement.Members(), wasNotAsked):
 		state.Waiting = []string{"a node has just joined or moved"}
 	default:
-		state.DeparturesEnd = current.DeparturesEnd()
+		state.DeparturesEnd, state.SurveyedAt = current.DeparturesEnd(), state.Key.Age
 	}
 	return nil
+}
+
+// conclude ends a confirmation if no member can have had the key since the survey, and otherwise begins it again.
+func (c *Confirmer) conclude(ctx context.Context, state *Confirmation, sinceSurvey time.Duration) {
+	key := state.Key
+	key.Unedited = sinceSurvey
+	if state.Waiting = c.obstacles(ctx, c.replica.Routes(), key, state.Stopped); len(state.Waiting) > 0 {
+		state.DeparturesEnd, state.DroppedBy = 0, 0
+		return
+	}
+	state.Remaining = c.keys.Names()
+}
+
+// obstacles asks every member, and returns why any is not known to have dropped the key.
+func (c *Confirmer) obstacles(ctx context.Context, routes *replica.Routes, key Key, stopped []string) []string {
+	if routes.Placement == nil {
+		return []string{logIsSilent}
+	}
+	members := routes.Placement.Members()
+	obstacles := make([]string, len(members))
+	var asking errgroup.Group
+	asking.SetLimit(askedAtOnce)
+	for i, m := range members {
+		asking.Go(func() error {
+			obstacles[i] = c.obstacleAt(ctx, m, m.Name == routes.Self.Name, key, stopped)
+			return nil
+		})
+	}
+	_ = asking.Wait() // None fails.
+	return slices.DeleteFunc(obstacles, func(o string) bool { return o == "" })
 }
 
 // awaitDepartures sets DroppedBy if the log's time has passed DeparturesEnd, and otherwise Waiting.
@@ -199,20 +229,20 @@ func (c *Confirmer) awaitDepartures(ctx context.Context, state *Confirmation) {
 
 // obstacleAt returns why a node is not known to have dropped the key, or nothing. One that is silent may only be paused,
 // and wake with its old keys, even if it has been taken for dead.
-func (c *Confirmer) obstacleAt(ctx context.Context, m *placement.Member, isSelf bool, state *Confirmation) string {
+func (c *Confirmer) obstacleAt(ctx context.Context, m *placement.Member, isSelf bool, key Key, stopped []string) string {
 	var accepts bool
 	var err error
 	if isSelf {
-		accepts, err = c.accepts(state.Key)
+		accepts, err = c.accepts(key)
 	} else {
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
 		defer cancel()
-		accepts, err = mesh.Call[Key, bool](ctx, c.endpoint, mesh.Named(m.Name, m.Addr), acceptsMethod, state.Key)
+		accepts, err = mesh.Call[Key, bool](ctx, c.endpoint, mesh.Named(m.Name, m.Addr), acceptsMethod, key)
 	}
 	switch {
 	case status.Code(err) == codes.FailedPrecondition:
 		return fmt.Sprintf("node %s may still accept the key: %s", m.Name, status.Convert(err).Message())
-	case err != nil && !slices.Contains(state.Stopped, m.Name):
+	case err != nil && !slices.Contains(stopped, m.Name):
 		return fmt.Sprintf("node %s does not answer; if its process is not running, add --stopped %[1]s", m.Name)
 	case err == nil && accepts:
 		return fmt.Sprintf("node %s still accepts the key", m.Name)

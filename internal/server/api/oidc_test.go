@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,11 +19,13 @@ import (
 	"quillhouse.example/pemba/internal/lab/testissuer"
 )
 
-// withIssuer runs a test with the key "web" for the tokens of an issuer, which publishes its keys in a file.
+// withIssuer runs a test with the key "web" for the tokens of an issuer, which serves its keys from a file.
 func withIssuer(t *testing.T, first testissuer.Key, test func(_ rekeyed, published string)) {
 	published := filepath.Join(t.TempDir(), "jwks")
 	must.Do(os.WriteFile(published, testissuer.Publish(first), 0o600))
-	withKeyFile(t, testcluster.Options{}, "issuer https://id.test jwks="+published+"\nweb read-write oidc https://id.test aud=pemba sub=web",
+	issuer := httptest.NewServer(http.FileServer(http.Dir(filepath.Dir(published))))
+	defer issuer.Close()
+	withKeyFile(t, testcluster.Options{}, "issuer https://id.test jwks="+issuer.URL+"/jwks\nweb read-write oidc https://id.test aud=pemba sub=web",
 		func(r rekeyed) { test(r, published) })
 }
 

@@ -186,3 +186,32 @@ func TestARevocationWaitsForAllThatDecidesWhoGetsIn(t *testing.T) {
 		}
 	})
 }
+
+// A configuration manager may put the old file back while the confirmation waits for the log.
+func TestAKeyThatComesBackDuringAConfirmationHoldsItBack(t *testing.T) {
+	for name, removedAgain := range map[string]bool{"for good": false, "for a moment": true} {
+		t.Run(name, func(t *testing.T) {
+			withKeyFile(t, testcluster.Options{Nodes: 2, Cells: 2}, "job read-write secret", func(r rekeyed) {
+				r.change("")
+				var meddling sync.WaitGroup
+				var lastUse time.Time
+				meddling.Go(func() {
+					time.Sleep(40 * time.Second)
+					r.change("job read-write secret")
+					must.Get(r.as("secret").WriteRelationships(r.Context(), touchRequest(anaViews)))
+					if lastUse = time.Now(); removedAgain {
+						r.change("")
+					}
+				})
+				waiting := confirm(r.T, r.Cluster, revocation.Confirmation{Key: revocation.Key{Name: "job"}}, 3*time.Minute)
+				meddling.Wait()
+				switch since := time.Since(lastUse); {
+				case !removedAgain && !strings.Contains(waiting, "still accepts"):
+					r.Errorf("with the key back, it waits for %q", waiting)
+				case removedAgain && (waiting != "" || since < time.Minute):
+					r.Errorf("%v after the key's last write had left, it waits for %q", since, waiting)
+				}
+			})
+		})
+	}
+}

@@ -82,15 +82,18 @@ func checkSecure(address string) error {
 // issuer holds the signing keys of an OIDC issuer. Calls only read them, and never wait for a fetch.
 type issuer struct {
 	issuerSettings
-	// signing is nil until some keys are known. It changes only when they do, and an outage leaves it as it is.
+	// signing is nil until some keys are known. It changes only when they do, or for a mistake.
+	// An outage leaves it as it is.
 	signing atomic.Pointer[signingKeys]
 	// remembered is the last of those that the node's Memory has taken.
 	remembered atomic.Pointer[signingKeys]
 	// fetched is the last fetch that succeeded.
 	fetched atomic.Pointer[fetch]
-	// failure is the error of the last fetch that failed.
+	// failure is the error of the last fetch, if that failed.
 	failure atomic.Pointer[error]
-	wanted  chan struct{}
+	// edited is that of its jwks file, if it has one.
+	edited editTime
+	wanted chan struct{}
 	// stop ends follow. Only Keyring.Run uses it.
 	stop context.CancelFunc
 }
@@ -100,6 +103,9 @@ type fetch struct {
 	// source is that of the issuer's settings then.
 	source string
 }
+
+// mistake is a fault in one of the node's own files, which no recovery of the issuer's would end.
+type mistake struct{ error }
 
 type signingKeys struct {
 	text string
@@ -112,10 +118,14 @@ func (i *issuer) adopt(text string) (changed bool, _ error) {
 		return false, nil
 	}
 	next, err := parseSigningKeys(text)
-	if err == nil {
-		i.signing.Store(next)
+	if err != nil {
+		return false, err
 	}
-	return err == nil, err
+	if i.hasKeysInFile() {
+		i.edited.note()
+	}
+	i.signing.Store(next)
+	return true, nil
 }
 
 func parseSigningKeys(text string) (*signingKeys, error) {
@@ -158,16 +168,31 @@ func (i *issuer) refresh(ctx context.Context) (changed bool, _ error) {
 	began := time.Now()
 	source, err := i.source()
 	if err != nil {
-		return false, err
+		return false, mistake{err}
 	}
 	text, err := i.fetch(ctx)
-	if err != nil {
-		return false, err
+	if err == nil {
+		changed, err = i.adopt(text)
 	}
-	if changed, err = i.adopt(text); err == nil {
+	if err == nil {
 		i.fetched.Store(&fetch{began, source})
+	} else if i.hasKeysInFile() {
+		err = mistake{fmt.Errorf("its jwks file: %w", err)}
 	}
 	return changed, err
+}
+
+// noteOutcome takes the error of a refresh. A mistake hides the withdrawal of any key, so it ends
+// them all. That takes two in a row, since the first read may have met the file's writer.
+func (i *issuer) noteOutcome(err error) {
+	if err == nil {
+		i.failure.Store(nil)
+		return
+	}
+	if last := i.failure.Swap(&err); last != nil && errors.As(*last, new(mistake)) && errors.As(err, new(mistake)) {
+		i.fetched.Store(nil)
+		i.signing.Store(nil)
+	}
 }
 
 // follow keeps the keys current until the context ends, and wakes a channel while they need saving.
@@ -175,12 +200,11 @@ func (i *issuer) follow(ctx context.Context, changes chan<- struct{}, log *slog.
 	for failed := false; ; {
 		interval := refreshInterval
 		changed, err := i.refresh(ctx)
-		if err != nil {
+		if i.noteOutcome(err); err != nil {
 			interval = 5 * leastInterval
-			i.failure.Store(&err)
 		}
 		if err != nil && !failed && ctx.Err() == nil {
-			log.Warn("an issuer's keys cannot be fetched, so only those that are known are used", "issuer", i.URL, "error", err)
+			log.Warn("an issuer's keys cannot be fetched", "issuer", i.URL, "error", err)
 		}
 		if failed = err != nil; changed {
 			log.Info("fetched an issuer's keys", "issuer", i.URL, "count", len(i.signing.Load().keys))
@@ -233,13 +257,13 @@ func (i *issuer) get(ctx context.Context, address string) (string, error) {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, TLSClientConfig: new(tls.Config)}
 	if i.CA != "" {
 		if transport.TLSClientConfig.RootCAs, err = credentials.ReadAuthorities(i.CA); err != nil {
-			return "", err
+			return "", mistake{err}
 		}
 	}
 	if i.Token != "" {
 		token, err := os.ReadFile(i.Token)
 		if err != nil {
-			return "", err
+			return "", mistake{err}
 		}
 		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
 	}
@@ -292,7 +316,7 @@ func (i *issuer) recall(memory Memory) {
 	var all []rememberedKeys
 	_ = memory.Read(func(r io.Reader) error { return json.NewDecoder(r).Decode(&all) }) // Without it, tokens wait for the issuer.
 	for _, kept := range all {
-		if kept.Settings == i.issuerSettings {
+		if kept.Settings == i.issuerSettings && !i.hasKeysInFile() {
 			_, _ = i.adopt(kept.Keys) // They were adopted before.
 			i.remembered.Store(i.signing.Load())
 		}
@@ -303,8 +327,8 @@ func (r *Keyring) rememberIssuers(memory Memory) error {
 	var all []rememberedKeys
 	saving := map[*issuer]*signingKeys{}
 	for settings, i := range r.issuers {
-		if signing := i.signing.Load(); signing != nil {
-			all, saving[i] = append(all, rememberedKeys{settings, signing.text}), signing
+		if saving[i] = i.signing.Load(); saving[i] != nil {
+			all = append(all, rememberedKeys{settings, saving[i].text})
 		}
 	}
 	text, _ := json.Marshal(all) // It has only strings.

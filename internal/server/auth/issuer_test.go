@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"bytes"
+	"context"
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
@@ -134,4 +136,74 @@ func TestUnusualTokensAndKeysThatTheRFCsAllowAreAccepted(t *testing.T) {
 			}
 		}
 	})
+}
+
+type keptMemory struct{ text []byte }
+
+func (m *keptMemory) Read(decode func(io.Reader) error) error { return decode(bytes.NewReader(m.text)) }
+
+func (m *keptMemory) Write(_ int64, encode func(io.Writer) error) error {
+	var b bytes.Buffer
+	err := encode(&b)
+	m.text = b.Bytes()
+	return err
+}
+
+func TestNoMistakeInAFileOfKeysKeepsOneAlive(t *testing.T) {
+	for cause, spoil := range map[string]func(path string) error{
+		"not a JSON Web Key Set": func(path string) error { return os.WriteFile(path, []byte(`{"keys": [{},]}`), 0o600) },
+		"no such file":           os.Remove,
+	} {
+		dir, signer, memory := t.TempDir(), testissuer.NewKey("1"), new(keptMemory)
+		published := string(testissuer.Publish(signer))
+		keys, jwks := save(t, filepath.Join(dir, "keys"), linesFor(issuerURL)), save(t, filepath.Join(dir, "jwks"), published)
+		run := func(test func(r *Keyring, expectRefusal func(when string))) {
+			synctest.Test(t, func(t *testing.T) {
+				r := must.Get(NewKeyring("", keys))
+				go r.Run(t.Context(), memory, slog.New(slog.DiscardHandler))
+				synctest.Wait()
+				test(r, func(when string) {
+					got, bad := nameOrError(r, signer.Sign(claimsWith(nil))), r.FileErrors()
+					if !strings.HasPrefix(got, "Unavailable") || !strings.Contains(bad.Summary, cause) {
+						t.Errorf("%s, %s: the token got %q, and the errors are %q", cause, when, got, bad.Summary)
+					}
+				})
+			})
+		}
+		run(func(r *Keyring, expectRefusal func(string)) {
+			token := signer.Sign(claimsWith(nil))
+			must.Do(spoil(jwks))
+			time.Sleep(refreshInterval + time.Millisecond)
+			if got := nameOrError(r, token); got != "web" {
+				t.Errorf("%s: at the first read, which may have met a writer, the token got %q", cause, got)
+			}
+			time.Sleep(5 * leastInterval)
+			expectRefusal("at the second read")
+			save(t, jwks, published)
+			time.Sleep(refreshInterval)
+			if got, bad := nameOrError(r, token), r.FileErrors(); got != "web" || bad.Count != 0 {
+				t.Errorf("%s: once mended, the token got %q, and the errors are %q", cause, got, bad.Summary)
+			}
+		})
+		must.Do(spoil(jwks))
+		run(func(_ *Keyring, expectRefusal func(string)) { expectRefusal("at a start") })
+	}
+}
+
+// Without such a file, a node would never hear that a key has been withdrawn.
+func TestOnlyTheIssuersOwnFailureLeavesItsKeysInForce(t *testing.T) {
+	const down = "https://127.0.0.1:1"
+	for settings, wantKept := range map[string]bool{"": true, "ca=absent": false, "token=absent": false} {
+		i := &issuer{issuerSettings: must.Get(parseIssuer(strings.Fields(down+" "+settings), t.TempDir()))}
+		must.Get(i.adopt(string(testissuer.Publish(testissuer.NewKey("1")))))
+		ended, cancel := context.WithCancel(t.Context())
+		cancel() // So nothing is dialled.
+		for range 2 {
+			_, err := i.refresh(ended)
+			i.noteOutcome(err)
+		}
+		if kept := i.signing.Load() != nil; kept != wantKept || (i.unusable() == nil) != wantKept {
+			t.Errorf("with %q, the keys are kept: %t, and the error is %v", settings, kept, i.unusable())
+		}
+	}
 }

@@ -41,6 +41,7 @@ type Keyring struct {
 	issuers   map[issuerSettings]*issuer
 	following sync.WaitGroup
 	table     atomic.Pointer[table]
+	edited    editTime
 }
 
 // FileErrors is what is wrong with the key file. It quotes no bad line, where any word may be a secret.
@@ -126,6 +127,7 @@ func (r *Keyring) Run(ctx context.Context, memory Memory, log *slog.Logger) {
 		file := previous.reread(r.path)
 		if !previous.equal(applied) && !file.equal(applied) {
 			applied = file
+			r.edited.note()
 			if keys, bad := r.load(file); bad.Count > 0 {
 				log.Error("the key file has errors, and only its good lines count", "keys", keys, "error", bad.Summary)
 			} else {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/platform/pause"
@@ -36,6 +37,27 @@ func (r *Keyring) TermsInForce(name string, purpose []byte, maxAge time.Duration
 		doubt = errors.New("its key file has errors, and may give the key once those are mended; see `pemba status`")
 	}
 	return grants, rivals, doubt
+}
+
+// EditedWithin reports whether the key file, or a file of signing keys, has changed so lately.
+// If not, the terms that were read before this call have held for all that time.
+func (r *Keyring) EditedWithin(span time.Duration) bool {
+	for _, i := range r.table.Load().issuers {
+		if i.edited.within(span) {
+			return true
+		}
+	}
+	return r.edited.within(span)
+}
+
+// editTime is when a file last changed. It is noted before the change takes effect.
+type editTime struct{ at atomic.Pointer[time.Time] }
+
+func (e *editTime) note() { e.at.Store(new(time.Now())) }
+
+func (e *editTime) within(span time.Duration) bool {
+	at := e.at.Load()
+	return at != nil && time.Since(*at) < span
 }
 
 // terms returns all that it can, even with an error.
@@ -98,7 +120,7 @@ func (i *issuer) signersInForce(maxAge time.Duration) ([]string, error) {
 	defer pause.Wake(i.wanted)
 	last, signing := i.fetched.Load(), i.signing.Load()
 	switch {
-	case last == nil || time.Since(last.began) > maxAge:
+	case last == nil || signing == nil || time.Since(last.began) > maxAge:
 		return nil, fmt.Errorf("it has yet to fetch the signing keys of %s again", i.URL)
 	case signing != i.remembered.Load():
 		return nil, fmt.Errorf("it has yet to save the signing keys of %s, and would start with older ones", i.URL)
