@@ -58,6 +58,11 @@ var fieldsByName = func() map[string]field {
 	return fields
 }()
 
+func isFieldName(folded string) bool {
+	_, found := fieldsByName[folded]
+	return found
+}
+
 // fold makes resource_id, resourceId and "Resource ID" one name.
 func fold(name string) string {
 	return strings.Map(func(r rune) rune {
@@ -91,12 +96,12 @@ func (c Columns) fieldsOf(names []string) ([]field, error) {
 		switch {
 		case folded == "" && (name == "" || !slices.Contains(c.Ignored, name)):
 			f = unnamed
-		case slices.ContainsFunc(c.Ignored, func(other string) bool { return fold(other) == folded }):
+		case c.ignores(i, names):
 			f = ignored
 		case !known:
 			f, unknown = ignored, append(unknown, typable(name))
 		case slices.Contains(fields[:i], f):
-			return nil, fmt.Errorf("two columns hold the %s", fieldNames[f])
+			return nil, fmt.Errorf("two columns hold the %s; remove one, or give its exact name to --ignore-columns", fieldNames[f])
 		}
 		fields[i] = f
 	}
@@ -109,6 +114,19 @@ func (c Columns) fieldsOf(names []string) ([]field, error) {
 		return nil, fmt.Errorf("some columns are unknown; if they do not limit access, pass --ignore-columns %.4000q; %s", strings.Join(unknown, ","), columnsRule)
 	}
 	return fields, nil
+}
+
+// ignores reports whether the user has named a column. Of several that could hold one field, only
+// an exact name chooses one, since to ignore the real expiry with its twin would grant access.
+func (c Columns) ignores(column int, names []string) bool {
+	name, folded := names[column], fold(names[column])
+	isLike := func(other string) bool { return fold(other) == folded }
+	isSame := func(other string) bool { return strings.TrimSpace(other) == strings.TrimSpace(name) }
+	if isNamed := slices.ContainsFunc(c.Ignored, isLike); !isNamed || !isFieldName(folded) {
+		return isNamed
+	}
+	others := slices.Concat(names[:column], names[column+1:])
+	return !slices.ContainsFunc(others, isLike) || (slices.ContainsFunc(c.Ignored, isSame) && !slices.ContainsFunc(others, isSame))
 }
 
 var columnsRule = "the columns are " + strings.Join(fieldNames[:subjectRelation], ", ") + ", and optionally " + strings.Join(fieldNames[subjectRelation:], ", ")
