@@ -8,7 +8,7 @@ State: fixed.
 
 **Cause.** Each command makes many calls, and neither waited when a node said to. An erasure spent the quota on its reads, and its change was then refused. A refused read also hid the warning about a misspelt id.
 
-**Fix.** Both repeat a call for as long as the node says when to. They share `outcome.WithinQuota` with `pemba schema preview`, which had such a loop.
+**Fix.** Both repeat a call for as long as the node says when to. They share `outcome.WithinQuota` with `pemba schema plan`, which had such a loop.
 
 **Cost.** None.
 

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"quillhouse.example/pemba/internal/lab/knownbug"
 )
 
 // zone drives the pods of zone a by hand. No process runs.
@@ -110,6 +112,20 @@ func TestRollbacksKeepEveryZoneReady(t *testing.T) {
 				z.upgrade(chart, "image=old,replicas.max=4")
 				z.expectSize(size)
 			}
+		})
+
+		t.Run("between later revisions/"+serverSide, func(t *testing.T) {
+			symptom := map[string]string{"true": "conflict", "false": "the zone is to have 2 pods"}[serverSide]
+			knownbug.Expect(t, "later-rollback-undoes-autoscaling", symptom, func(t *testing.T) {
+				z := start(t)
+				z.upgrade(chart, "image=old")
+				z.upgrade(chart, "image=old,replicas.max=4")
+				z.upgrade(chart, "image=good,replicas.max=4")
+				z.scale(6)
+				z.upgrade(chart, "image=bad,replicas.max=4")
+				z.helm("rollback", "pemba")
+				z.expectSize(6)
+			})
 		})
 
 		t.Run("from the released chart/"+serverSide, func(t *testing.T) {
