@@ -22,7 +22,12 @@ The commit "replica: give up slots that lack an import once they crowd the delta
 
 It loses acknowledged imports. Where two nodes had each missed the other's import and could not reach each other, both gave up, and neither could read the slots once they met again. A node that is cut off cannot learn whether its copy is the last. So the next commit reverts it, and `TestCrowdedNodesKeepTheImportsThatOthersLack` keeps it out.
 
-Two other designs were not built. To drop the slots only once the log has been trimmed past them is what happens already, since a node that the log has passed starts over. To keep their writes only in the delta's files would put the stop off, but each row still takes memory, and whole slots of the same shard would lose their lists.
+Two other designs were not built. To drop the slots only once the log has been trimmed past them is what happens already, since a node that follows the log and finds it trimmed starts over. To keep their writes only in the delta's files would put the stop off, but each row still takes memory, and whole slots of the same shard would lose their lists.
+
+## Whether the stop is for good
+
+It ends when a node that has the import can be reached. In the simulation the stopped node served all its slots again within 4 s of that, in each of nine cases. They combined a quarter of an hour with the log trimmed past it, a new epoch, a second missed import, its own restart, and the holder's replacement by a node that it had never heard of.
+It learns of a trim only once it follows again, so it keeps its slots until then.
 
 ## A seed that shows the wait
 

@@ -236,6 +236,9 @@ func (f *follower) awaitRoom(ctx context.Context, records []change.Record) error
 		return nil
 	}
 	f.updates = 0
+	f.awaitsRoom.Store(true)
+	defer f.awaitsRoom.Store(false)
+	f.disk.advanced.Notify() // A copy may be waiting for these records.
 	return f.store.AwaitRoom(ctx)
 }
 

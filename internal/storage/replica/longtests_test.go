@@ -8,6 +8,7 @@ import (
 
 var longTests = longtest.Only(
 	"TestACopyIsKeptThoughItMissesEveryImport",
+	"TestACopyMakesWayForTheMendingThatTheLogAwaits",
 	"TestACrampedDiskShortensHistoryToTenMinutes",
 	"TestAFloodOfDeletionsLeavesRoomForARevocationAndItsSpaceComesBack",
 	"TestANodeAtAnothersAddressIsNotCountedAsBoth",

@@ -198,6 +198,10 @@ func (r *Replica) fillGap(ctx context.Context, routes *Routes, gap store.Gap) (l
 	return gap.Slots, failure
 }
 
+// stoppedForMending reports whether the node may take no more of the log until it has mended slots.
+// Mending follows any copy that is under way, so that must not wait for the log meanwhile.
+func (r *Replica) stoppedForMending() bool { return r.awaitsRoom.Load() && r.store.NeedsMending() }
+
 // mendWhileBehind mends slots whose rows crowd the delta of a node that is replaying the log. They cannot be merged
 // until then, and the replay waits for that. The node's own placement is one of the past, so it takes the log's.
 func (r *Replica) mendWhileBehind(ctx context.Context) error {

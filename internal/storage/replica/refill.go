@@ -175,10 +175,11 @@ type filling struct {
 	firstErr error
 }
 
-// mustYield lets the slots that have been copied be mended, since they serve nothing until then. The copy has a turn first.
+// mustYield lets the slots that have been copied be mended, since they serve nothing until then.
+// The copy has a turn first, unless the log is waiting too.
 func (f *filling) mustYield(ctx context.Context) bool {
 	mendingIsDue := f.disk.misses.Load() != f.misses && time.Since(f.started) > transferTime/2
-	return ctx.Err() != nil || f.Routes().Placement != f.routes.Placement || mendingIsDue
+	return ctx.Err() != nil || f.Routes().Placement != f.routes.Placement || mendingIsDue || f.stoppedForMending()
 }
 
 func (f *filling) mayAsk(peer *placement.Member, slot ident.Slot) bool {

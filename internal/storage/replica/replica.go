@@ -96,6 +96,8 @@ type Replica struct {
 	farTurns sync.Map
 	// hasNoNearCopy is set once the node has had to turn to another region for rows, or has failed to get them.
 	hasNoNearCopy atomic.Bool
+	// awaitsRoom is set while the node takes no records, for lack of room in the delta.
+	awaitsRoom atomic.Bool
 	// fullObjects has a key for each tuple.Object to which a write was last refused. See size.go.
 	fullObjects sync.Map
 }

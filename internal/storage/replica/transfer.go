@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,7 +72,10 @@ func (r *Replica) fetchOn(ctx context.Context, stream *mesh.Stream, request expo
 	})
 }
 
-var errOtherHistory = errors.New("the log has begun another history since the copy began")
+var (
+	errOtherHistory = errors.New("the log has begun another history since the copy began")
+	errMendingFirst = errors.New("it must first fetch the imports that it missed")
+)
 
 // reachUnder returns the store.Reach of a copy that began under some epochs.
 func (r *Replica) reachUnder(ctx context.Context, epochs token.Epochs) store.Reach {
@@ -83,7 +87,14 @@ func (r *Replica) reachUnder(ctx context.Context, epochs token.Epochs) store.Rea
 		waiting, cancel := context.WithTimeout(ctx, stallTimeout)
 		defer cancel()
 		r.disk.hurry(revision)
-		if err := r.disk.advanced.Until(waiting, func() bool { return r.DiskRevision() >= revision }); err != nil {
+		var stopped error
+		err = r.disk.advanced.Until(waiting, func() bool {
+			if r.Head().Revision < revision && r.stoppedForMending() {
+				stopped = errMendingFirst
+			}
+			return stopped != nil || r.DiskRevision() >= revision
+		})
+		if err = cmp.Or(err, stopped); err != nil {
 			return fmt.Errorf("the copy has revision %d, and this node has had only %d from the log: %w", revision, r.DiskRevision(), err)
 		}
 		durable := r.store.Durable()
