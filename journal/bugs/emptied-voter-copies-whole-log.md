@@ -17,4 +17,8 @@ State: open. `TestAnEmptiedVoterBesideADemotedOneResumesSoonHoweverLongTheLogIs`
 A later look found a smaller design, which was not built either. The leader would start the voter from the newest mark that the nodes have saved, so that nothing which it skips is the only copy, and no rule on who counts would change.
 It still needs the new format, and a way to read the skipped records from another voter. It would keep the promise only for a log that has been quiet for some minutes.
 
+**Tried.** [One line](../unshipped/refill-from-the-newest-mark.patch) starts the voter from the leader's newest mark, and the test above then passes. But once both voters have been emptied in turn, neither has the records before that mark, though no node need have saved them. `TestVotersThatAreEmptiedInTurnBesideADemotedOneKeepEveryUntrimmedRecord` fails with that patch.
+
+Two other small rules were considered. The leader cannot trim to what the nodes have saved as the refill begins, since a trim must be committed, which needs the emptied voter. It could keep a short tail for as long as a voter is demoted. But every node that was away for a moment would then have to copy all its slots, during an outage, and the tail would still be too long under load.
+
 A faster copy would only move the size at which the promise fails. A shorter `log_tail` shortens the wait.

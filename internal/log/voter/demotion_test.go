@@ -321,3 +321,22 @@ func TestALeaderThatWakesDemotesNoVoterOnOldAnswers(t *testing.T) {
 		g.write(living, "later")
 	})
 }
+
+// Until it is trimmed, a record may be on no node's disk, so a refill must not skip it to resume sooner.
+func TestVotersThatAreEmptiedInTurnBesideADemotedOneKeepEveryUntrimmedRecord(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		first, second := g.hosts[0], g.hosts[1]
+		revision := g.write(first, "kept")
+		g.kill(g.hosts[2])
+		time.Sleep(3 * time.Minute)
+		for _, h := range []*host{second, first} {
+			g.kill(h)
+			wipe(h)
+			g.start(h)
+			g.awaitServing(first, second)
+			g.write(first, "beside-"+h.member.Name)
+			time.Sleep(10 * time.Second)
+		}
+		g.mustHold(first, revision, "kept")
+	})
+}
