@@ -47,7 +47,7 @@ The judge was left as it is. To wait out every probation, of up to eight minutes
 |---|---|
 | Seed 107907, an hour, 240 faults, on version 8 before its last fixes | No wrong answer, no lost write and no unexcused refusal. One node stopped serving in `large-writes`, as it [tried its subjects again](bugs/retried-subjects-send-clients-away.md) |
 | Seed 4417, 7 minutes, 27 chosen faults, with that fixed and [calm handovers](bugs/handover-falls-into-a-flood.md) | Nothing. It was too short for the subjects to outgrow their room |
-| Seed 222883, an hour, 255 faults, with most of the later fixes, on eight cores of a machine that was otherwise full | No wrong answer among 1.2 million compared, no lost write, and no node that stopped serving. It failed for five checks that were refused with no excuse: two during `lossy-voter`, and one each at 1,537, 2,667 and 3,089 s. Their causes have not been traced |
+| Seed 222883, an hour, 255 faults, with most of the later fixes, on eight cores of a machine that was otherwise full | No wrong answer among 1.2 million compared, no lost write, and no node that stopped serving. It failed for five checks that were refused with no excuse: two during `lossy-voter`, and one each at 1,537, 2,667 and 3,089 s. They fit [a fault of the load generator](bugs/chaos-counted-unsent-checks.md), which was then reproduced and fixed |
 
 The first hour's refusals could not be read until its end. A run now prints each one that no fault excuses after the fault in which it came, and its report lists them all. A run that ends with an error also keeps its logs and its report. No rule changed.
 
