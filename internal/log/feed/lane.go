@@ -192,6 +192,7 @@ func (l *lane) take(f *flight, frame []*proposal) []*proposal {
 			continue
 		}
 		ids.assign(p)
+		p.updateLease()
 		p.sent, p.copied = true, p.sent
 		frame, size = append(frame, p), size+p.weightBytes
 	}

@@ -14,15 +14,19 @@ type Author interface {
 	Permitted() error
 	// Until is the log's time from which a proposal of the call may not be committed, or zero.
 	Until(*Proposal) tuple.Time
+	// Leases returns nil, or a function that makes a lease for this proposal from the present moment.
+	// The caller must be seen to wait after each is made.
+	Leases(*Proposal) func() Lease
 }
 
 type authorKey struct{}
 
 type clusterItself struct{}
 
-func (clusterItself) KeyName() string            { return "" }
-func (clusterItself) Permitted() error           { return nil }
-func (clusterItself) Until(*Proposal) tuple.Time { return 0 }
+func (clusterItself) KeyName() string               { return "" }
+func (clusterItself) Permitted() error              { return nil }
+func (clusterItself) Until(*Proposal) tuple.Time    { return 0 }
+func (clusterItself) Leases(*Proposal) func() Lease { return nil }
 
 // WithAuthor returns the context of a client's call.
 func WithAuthor(ctx context.Context, a Author) context.Context {

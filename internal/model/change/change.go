@@ -96,6 +96,10 @@ type Proposal struct {
 	// OnlyDeadline says that Until is only when the caller gives up, and that nothing here depends on
 	// an expiry. It needs format.Level7.
 	OnlyDeadline bool
+	// Lease, if set, is a further limit, which renewals extend. It needs format.Level7.
+	Lease Lease
+	// Renews is set in a Renewal, to the id of the proposal that Lease is for.
+	Renews RequestID
 	// Creates holds the sorted fingerprints of an import's relationships. They conflict with any update,
 	// and once committed they count as updates themselves. Only the leader sees them. An import without
 	// them conflicts with any other, and once committed counts as an update of every relationship.

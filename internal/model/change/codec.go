@@ -17,6 +17,7 @@ import (
 // A record with an Author has authoredVersion, and a proposal with an Author, a Ticket or an OldKey has fullVersion.
 // One that sends Expiries has expiringVersion. A record with Terms, which has no Author, has termsVersion.
 // A proposal with OnlyDeadline has deadlineVersion before its other version.
+// One with a Lease has leaseVersion, that lease and Renews before either.
 // A Genesis with a slot key has slotKeyVersion and that key before its other version.
 // Any other record that has a Latest has doubtedVersion and that time there.
 const (
@@ -26,6 +27,7 @@ const (
 	fullVersion     = 4
 	expiringVersion = 5
 	deadlineVersion = 6
+	leaseVersion    = 7
 	authoredVersion = 2
 	termsVersion    = 3
 	slotKeyVersion  = 4
@@ -217,6 +219,9 @@ func AppendProposal(b []byte, p *Proposal) []byte {
 // AppendProposalWithID also returns the id's place in the result, so that it can be chosen later.
 func AppendProposalWithID(b []byte, p *Proposal) (_ []byte, idAt int) {
 	b = slices.Grow(b, p.SizeBytes())
+	if p.Lease != (Lease{}) {
+		b = append(appendLease(b, p.Lease), p.Renews[:]...)
+	}
 	if p.OnlyDeadline {
 		b = append(b, deadlineVersion)
 	}
@@ -275,7 +280,12 @@ type ProposalDecoder struct {
 func (into *ProposalDecoder) Decode(b []byte) (*Proposal, error) {
 	p, d := &into.proposal, inPlace(b, into.updates[:])
 	*p = Proposal{}
-	v, err := d.version(deadlineVersion)
+	v, err := d.version(leaseVersion)
+	if v == leaseVersion {
+		p.Lease = Lease{From: tuple.Revision(d.Uint64()), Until: tuple.Time(d.Uint64())}
+		copy(p.Renews[:], d.Fixed(uint64(len(p.Renews))))
+		v, err = d.version(deadlineVersion)
+	}
 	if p.OnlyDeadline = v == deadlineVersion; p.OnlyDeadline {
 		v, err = d.version(expiringVersion)
 	}

@@ -58,6 +58,9 @@ func proposal(body Body) *Proposal {
 	if body.Author == "billing" {
 		p.Ticket, p.OldKey, p.OnlyDeadline = 1<<63, IdempotencyKey{3}, true
 	}
+	if body.Author == "billing" || body.Kind == Tick {
+		p.Lease, p.Renews = Lease{From: 300, Until: 1 << 50}, RequestID{15: 8}
+	}
 	if body.Author == "sessions" {
 		p.Expiries = []tuple.Time{1 << 50, 12}
 	}
@@ -91,6 +94,16 @@ func TestRoundTrips(t *testing.T) {
 		if got, err := decoder.Decode(AppendProposal(nil, want)); err != nil || !reflect.DeepEqual(got, want) {
 			t.Fatalf("got %+v (%v), want %+v", got, err, want)
 		}
+	}
+}
+
+func TestALeaseIsReplacedInPlace(t *testing.T) {
+	want := proposal(Body{Kind: Tick})
+	encoded := AppendProposal(nil, want)
+	want.Lease = Lease{From: 1 << 40, Until: 3}
+	ReplaceLease(encoded, want.Lease)
+	if got, err := new(ProposalDecoder).Decode(encoded); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v (%v), want %+v", got, err, want)
 	}
 }
 

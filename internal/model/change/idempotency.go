@@ -79,5 +79,7 @@ func Inquiry(about Idempotency, readAt tuple.Revision) Proposal {
 	return Proposal{ReadAt: readAt, Idempotency: about, Body: Body{Kind: Tick}}
 }
 
-// IsInquiry reports whether the proposal is one that Inquiry returns.
-func (p *Proposal) IsInquiry() bool { return p.Kind == Tick && (p.Keyed() || p.Ticket != 0) }
+// IsInquiry reports whether the proposal is one that Inquiry or Renewal returns.
+func (p *Proposal) IsInquiry() bool {
+	return p.Kind == Tick && (p.Keyed() || p.Ticket != 0 || p.IsRenewal())
+}

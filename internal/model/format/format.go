@@ -82,6 +82,7 @@ const (
 	// Level7 is that of the eighth. docs/internals/architecture.md has the same list. It adds:
 	//   - a version of the log's entries at which a voter of the seventh release stops.
 	//   - the mark on a proposal whose limit is only its caller's deadline.
+	//   - the lease of a large write or an import, and the proposals that renew it.
 	//   - schemas that include a partial whose name has a prefix.
 	//   - the position at which a census took over a lookup's order, in its cursors.
 	Level7

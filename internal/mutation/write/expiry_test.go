@@ -62,8 +62,9 @@ type lateCall struct {
 
 var errLate = errors.New("late")
 
-func (lateCall) KeyName() string                     { return "" }
-func (c lateCall) Until(*change.Proposal) tuple.Time { return c.until }
+func (lateCall) KeyName() string                             { return "" }
+func (c lateCall) Until(*change.Proposal) tuple.Time         { return c.until }
+func (lateCall) Leases(*change.Proposal) func() change.Lease { return nil }
 
 func (c lateCall) Permitted() error {
 	if c.node.Head().Time >= c.until {

@@ -26,10 +26,11 @@ type call struct {
 	err       error
 }
 
-func (*call) Until(*change.Proposal) tuple.Time { return 0 }
-func (*call) KeyName() string                   { return "app" }
-func (*call) Abandoned() bool                   { return false }
-func (c *call) Permitted() error                { return c.forbidden }
+func (*call) Until(*change.Proposal) tuple.Time           { return 0 }
+func (*call) Leases(*change.Proposal) func() change.Lease { return nil }
+func (*call) KeyName() string                             { return "app" }
+func (*call) Abandoned() bool                             { return false }
+func (c *call) Permitted() error                          { return c.forbidden }
 
 func (c *call) Settle(receipt change.Receipt, err error) { c.receipt, c.err = receipt, err }
 

@@ -81,12 +81,18 @@ func (c *caller) Until(p *change.Proposal) tuple.Time {
 	if deadline.IsZero() {
 		return stated
 	}
-	// The head corrects a probe whose answer was read late, so that an attempt from a newer snapshot is not rejected again.
-	givesUp := max(head.Time+tuple.Time(time.Until(deadline).Microseconds()), 1)
-	if c.Feed.CheckTime(head.Time) == nil {
-		givesUp = max(givesUp, c.Feed.LogTimeAt(deadline))
-	}
+	givesUp := c.logTimeAt(deadline, head.Time)
 	return min(cmp.Or(stated, givesUp), givesUp)
+}
+
+// logTimeAt returns a limit for the log. The head corrects a probe whose answer was read late, so
+// that an attempt from a newer snapshot is not rejected again.
+func (c *caller) logTimeAt(deadline time.Time, head tuple.Time) tuple.Time {
+	limit := max(head+tuple.Time(time.Until(deadline).Microseconds()), 1)
+	if c.Feed.CheckTime(head) == nil {
+		limit = max(limit, c.Feed.LogTimeAt(deadline))
+	}
+	return limit
 }
 
 // Permitted says whether the call may still make a change. The node's head may be old, so the leader judges Until too.

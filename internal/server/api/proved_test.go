@@ -20,6 +20,7 @@ import (
 // unprovedUses lists the functions that may look at a head which is not proved recent, and why.
 var unprovedUses = map[string]string{
 	"admit.go snapshotForUpdates": "the log rejects a write whose schema is outdated",
+	"attempt.go Leases":           "a time that is too old only has an attempt rejected",
 	"caller.go Permitted":         "the leader judges the same limit",
 	"caller.go Until":             "a time that is too old only has an attempt rejected",
 	"convert.go tupleOf":          "a restore's own calls have waited for its start",

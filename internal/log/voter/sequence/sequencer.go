@@ -19,6 +19,7 @@ type Sequencer struct {
 	state    State
 	resolver resolver
 	reserved reservations
+	leases   leases
 	// schemaChanged is the last revision that may have changed the schema. One that repeats its text spoils nothing.
 	schemaChanged tuple.Revision
 	// overflow holds the proposals for which the last batch had no room.
@@ -58,7 +59,7 @@ func NewSequencer(m *Machine) *Sequencer {
 	return &Sequencer{
 		machine: m, state: m.State, ages: slices.Clone(m.ages), resolver: resolver{floor: m.Revision, fewerSpans: m.fewerSpans},
 		reserved: reservations{lapsed: map[uint64]*reservation{}}, schemaChanged: m.SchemaRevision,
-		unappliedKeys: map[change.IdempotencyKey]Keyed{},
+		unappliedKeys: map[change.IdempotencyKey]Keyed{}, leases: leases{renewed: map[change.RequestID]change.Lease{}},
 	}
 }
 
@@ -105,6 +106,7 @@ func (s *Sequencer) Begin(now tuple.Time, elapsed time.Duration) {
 		s.olderIDs, s.newerIDs, s.olderThrough = s.newerIDs, idIndex{}, s.state.Revision
 	}
 	s.forgetAppliedKeys()
+	s.sweepLeases()
 	s.batch = Batch{After: s.state.Revision, Plain: true, IDs: s.batch.IDs[:0], Keys: s.batch.Keys[:0], Records: s.batch.Records[:0]}
 	s.beginOwedTerm()
 	overflow := s.overflow
@@ -172,6 +174,9 @@ func (s *Sequencer) resolve(p waiting) {
 	if s.timeInDoubt && p.DependsOnExpiry() {
 		s.outdate(p.ReadAt)
 	}
+	if p.IsRenewal() {
+		s.renew(p.Renews, p.Lease)
+	}
 	verdict := Verdict{ID: p.ID}
 	switch first, same, repeated := s.committed(p.Proposal); {
 	case repeated && !same:
@@ -182,8 +187,10 @@ func (s *Sequencer) resolve(p waiting) {
 		verdict.Refusal = change.ErrTooOld
 	case p.IsInquiry() || s.conflicts(p.Prepared):
 		verdict.Refusal = change.ErrConflict
-	case s.mayBeLate(p.Proposal): // The horizon makes the refusal hold for its later copies too.
+	case s.mayHavePassed(p.ReadAt, p.Until): // The horizon makes the refusal hold for its later copies too.
 		verdict.Refusal, s.state.Horizon = change.ErrTooOld, p.ReadAt+1
+	case s.hasLapsed(p.Proposal): // So it does here, where a renewal may still be on its way.
+		verdict.Refusal, s.state.Horizon = change.ErrConflict, p.ReadAt+1
 	case p.Keyed() && s.machine.keys.count+len(s.keyOrder) >= maxKeys:
 		verdict.Refusal = change.ErrKeysFull
 	default:
@@ -200,15 +207,15 @@ func (s *Sequencer) resolve(p waiting) {
 	}
 }
 
-// mayBeLate reports whether a proposal's limit may have passed though the log's time has not reached
-// it. That time may have stood still since the proposal's snapshot, or have come into doubt, as it
-// does when the leader's machine was paused with its clocks.
-func (s *Sequencer) mayBeLate(p *change.Proposal) bool {
-	if p.Until == 0 || p.Until == change.Forever {
+// mayHavePassed reports whether a limit may have passed though the log's time has not reached it.
+// That time may have stood still since the snapshot at which the limit was set, or have come into
+// doubt, as it does when the leader's machine was paused with its clocks.
+func (s *Sequencer) mayHavePassed(setAt tuple.Revision, limit tuple.Time) bool {
+	if limit == 0 || limit == change.Forever {
 		return false
 	}
-	steady := s.ages.steadyTime(p.ReadAt, mark{time: s.now, led: s.led})
-	return p.ReadAt < s.doubtedFrom || (p.Until <= steady && elapsedTime(s.now, steady) > maxDrift)
+	steady := s.ages.steadyTime(setAt, mark{time: s.now, led: s.led})
+	return setAt < s.doubtedFrom || (limit <= steady && elapsedTime(s.now, steady) > maxDrift)
 }
 
 // outdate makes every claim about a snapshot conflict, for good: a rejection must hold for a proposal's later copies too.

@@ -1,0 +1,87 @@
+package sequence
+
+import (
+	"testing"
+	"time"
+
+	"quillhouse.example/pemba/internal/model/change"
+	"quillhouse.example/pemba/internal/model/tuple"
+)
+
+const leaseLife = 2 * time.Second
+
+// leasing is a log with a leased write on its way.
+type leasing struct {
+	*pipeline
+	write   *change.Proposal
+	isStill bool
+}
+
+func newLeasing(t *testing.T, isStill bool) leasing {
+	l := leasing{pipeline: newPipeline(t), isStill: isStill}
+	l.now = tuple.Time(time.Hour.Microseconds())
+	l.accepts(0)
+	l.write = &change.Proposal{ID: change.RequestID{15: 9}, ReadAt: 1, Lease: l.lease(), Body: change.Body{Kind: change.Write}}
+	return l
+}
+
+func (l leasing) lease() change.Lease {
+	return change.Lease{From: l.sequencer.Revision(), Until: l.now + tuple.Time(leaseLife.Microseconds())}
+}
+
+func (l leasing) passSeconds(count int) {
+	for range count {
+		if l.elapsed = time.Second; !l.isStill {
+			l.now += tuple.Time(time.Second.Microseconds())
+		}
+		l.accepts(l.sequencer.Revision())
+	}
+	l.elapsed = 0
+}
+
+func (l leasing) renew(id change.RequestID) {
+	renewal := change.Renewal(id, l.lease())
+	renewal.ID = change.RequestID{14: 1}
+	if b := l.propose(&renewal); len(b.IDs) > 0 {
+		l.Error("a renewal has made a record")
+	}
+}
+
+func TestALeasedWriteIsCommittedOnlyWhileALeaseOfItsOwnHolds(t *testing.T) {
+	for _, isStill := range []bool{false, true} {
+		for waited := range 12 {
+			const renewedFor = 5
+			l := newLeasing(t, isStill)
+			for second := 1; second <= waited; second++ {
+				l.passSeconds(1)
+				l.renew(change.RequestID{15: 8})
+				if second <= renewedFor {
+					l.renew(l.write.ID)
+				}
+			}
+			want := time.Duration(waited-renewedFor)*time.Second < leaseLife
+			if accepted := len(l.propose(l.write).Verdicts) == 0; accepted != want {
+				t.Errorf("with the time still: %v, a write that waited %d s is accepted: %v", isStill, waited, accepted)
+			}
+			if l.passSeconds(3); len(l.sequencer.leases.renewed) > 0 {
+				t.Errorf("with the time still: %v, leases are kept after they have run out", isStill)
+			}
+		}
+	}
+}
+
+// The node has made another attempt by then, so the write would be applied twice.
+func TestNoRenewalRevivesAWriteThatWasRejected(t *testing.T) {
+	l := newLeasing(t, false)
+	l.passSeconds(3)
+	if b := l.propose(l.write); len(b.Verdicts) != 1 || b.Verdicts[0].Refusal != change.ErrConflict {
+		t.Fatalf("the verdicts are %+v", b.Verdicts)
+	}
+	for _, leader := range []string{"the same", "the next"} {
+		if l.renew(l.write.ID); len(l.propose(l.write).Verdicts) == 0 {
+			t.Errorf("%s leader has committed a copy", leader)
+		}
+		l.applyAllBut(0)
+		l.sequencer = NewSequencer(l.machine)
+	}
+}
