@@ -55,6 +55,7 @@ export class Connection {
   readonly settings: grpc.ClientOptions;
   readonly #brief: grpc.Client;
   readonly #streaming: grpc.Client;
+  readonly #key: () => string;
   readonly #timeoutMs: number;
 
   constructor(options: Options) {
@@ -62,11 +63,12 @@ export class Connection {
     for (const [name, type] of [["plaintext", "boolean"], ["timeoutMs", "number"]] as const) {
       if (options[name] != null && typeof options[name] !== type) throw mistyped(`the option ${name}`, `a ${type}`, options[name]);
     }
-    const key = keyReader(options);
+    const key = (this.#key = keyReader(options));
     this.#timeoutMs = options.timeoutMs ?? 5000;
     this.channels = new Channels(options);
-    const brief: grpc.ClientOptions = {
+    this.settings = {
       channelOverride: this.channels.main,
+      callInvocationTransformer: this.channels.place,
       interceptors: [(call, next) => new grpc.InterceptingCall(next(call), {
         start(metadata, listener, start) {
           metadata.set("authorization", `Bearer ${key()}`);
@@ -74,8 +76,7 @@ export class Connection {
         },
       })],
     };
-    this.settings = { ...brief, callInvocationTransformer: this.channels.place };
-    this.#brief = new grpc.Client(options.endpoint, this.channels.credentials, brief);
+    this.#brief = new grpc.Client(options.endpoint, this.channels.credentials, { channelOverride: this.channels.main });
     this.#streaming = new grpc.Client(options.endpoint, this.channels.credentials, this.settings);
   }
 
@@ -90,10 +91,10 @@ export class Connection {
   }
 
   /** Makes one try, and returns all its responses. */
-  async #try<Response extends object>(method: string, request: Buffer, type: IMessageType<Response>, headers: Record<string, string> = {}): Promise<Response[]> {
+  async #try<Response extends object>(method: string, request: Buffer, type: IMessageType<Response>, secret: string, headers: Record<string, string> = {}): Promise<Response[]> {
     this.#requireOpen();
     const [metadata, options] = [new grpc.Metadata(), { deadline: Date.now() + this.#timeoutMs }];
-    for (const [name, value] of Object.entries(headers)) metadata.set(name, value);
+    for (const [name, value] of Object.entries({ ...headers, authorization: `Bearer ${secret}` })) metadata.set(name, value);
     const responses = await this.#brief.makeServerStreamRequest(method, () => request, (bytes) => type.fromBinary(bytes), request, metadata, options).toArray();
     if (responses.length === 0) throw failure(grpc.status.UNAVAILABLE, "the call ended with no response");
     return responses;
@@ -105,7 +106,7 @@ export class Connection {
     const encoded = encode(types[0], request);
     for (let tries = 1; ; tries++) {
       try {
-        return await this.#try(method, encoded, types[1]);
+        return await this.#try(method, encoded, types[1], this.#key());
       } catch (error) {
         if (codeOf(error) !== grpc.status.UNAVAILABLE || tries === readTries) throw error;
         await pause(tries);
@@ -119,10 +120,11 @@ export class Connection {
     key ??= randomUUID();
     if (!isPrintable(key) || !key.trim()) throw invalid("an idempotency key must be a string of printable ASCII, and not blank");
     this.#requireOpen();
+    const secret = this.#key(); // A later one may be of another name, under which the idempotency key is unknown.
     for (let tries = 1, end = performance.now() + writeMs; ; tries++) {
       try {
         const headers = { "idempotency-key": key, "pemba-not-after": `+${(Date.now() + writeMs) * 1000}`, [requestID]: randomUUID() };
-        const [response] = await this.#try(method, encoded, OneToken, headers);
+        const [response] = await this.#try(method, encoded, OneToken, secret, headers);
         return response.token!.token;
       } catch (error) {
         const passing = [grpc.status.UNAVAILABLE, grpc.status.DEADLINE_EXCEEDED, grpc.status.CANCELLED, grpc.status.INTERNAL, grpc.status.UNKNOWN].includes(codeOf(error));

@@ -30,7 +30,7 @@ function clientOf(endpoint: string, key: { key: string } | { keyFile: string } =
   return client;
 }
 
-writeFileSync("keys", "admin read-write secret\nslow check,rate=100 slow-secret\n");
+writeFileSync("keys", "admin read-write secret\nother read-write other-secret\nslow check,rate=100 slow-secret\n");
 const node = await start("serve", "--data", "data", "--keys", "keys", "--memory", "256MiB");
 const proxy = await start("proxy", "--endpoint", node, "--tls-ca", "api.crt");
 const pemba = clientOf(proxy);
@@ -165,6 +165,23 @@ test("a key file is read again", async () => {
   writeFileSync("key", "secret\n");
   await sleep(1100);
   await client.check(mayView("plan", "ana"));
+});
+
+test("a write is applied once though its key file changes to another name between tries", async () => {
+  writeFileSync("changing-key", "secret\n");
+  const relay = await startRelay();
+  const client = clientOf(relay.address, { keyFile: "changing-key" });
+  await client.check(mayView("renamed", "cy"));
+  relay.losing = true;
+  const granted = client.write({ updates: [touch(doc("renamed"), "viewer", user("cy"))] });
+  while (!(await pemba.check(mayView("renamed", "cy"))).allowed) await sleep(10);
+  await pemba.write({ updates: [remove(doc("renamed"), "viewer", user("cy"))] });
+  writeFileSync("changing-key", "other-secret\n");
+  await sleep(1100);
+  relay.cut();
+  relay.losing = false;
+  await granted;
+  assert.equal((await pemba.check({ ...mayView("renamed", "cy"), fullyConsistent: true })).allowed, false);
 });
 
 /** Starts a server, and returns a plaintext client of it. */
