@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 
@@ -32,10 +33,23 @@ func (c *Change) describe(d *digest) {
 	digestList(d, c.Required, func(b []byte, t tuple.Tuple) []byte { return tuple.AppendString(tuple.AppendKey(b, t.Key), t.Context) })
 }
 
-// Change applies all of a change or none of it, and returns its revision.
-func (w *Writer) Change(ctx context.Context, c *Change) (tuple.Revision, error) {
+// Changed is the outcome of a change.
+type Changed struct {
+	Revision tuple.Revision
+	// IsRepeat says that another call has saved it, under the same idempotency key, so what this call
+	// has judged has decided nothing. It is set only for a change with Require.
+	IsRepeat bool
+}
+
+// Change applies all of a change or none of it.
+func (w *Writer) Change(ctx context.Context, c *Change) (Changed, error) {
 	if err := distinct(c.Updates); err != nil {
-		return 0, err
+		return Changed{}, err
+	}
+	// The log gives every try the Result of the one that it has committed, so a random one tells them apart.
+	var mark uint32
+	if c.Require != nil && c.IdempotencyKey.Key != "" {
+		mark = rand.Uint32() | 1
 	}
 	cleared, kept := make([]matches, len(c.Clears)), map[tuple.Key]bool{}
 	for i := range c.Updates {
@@ -55,6 +69,7 @@ func (w *Writer) Change(ctx context.Context, c *Change) (tuple.Revision, error) 
 	}
 	receipt, err := w.commit(ctx, c.IdempotencyKey, c.describe, func(a *attempt) error {
 		defer w.graph.Pin(a.snap.Revision)()
+		a.proposal.Result = mark
 		if err := w.admit(a, c); err != nil {
 			return err
 		}
@@ -67,7 +82,7 @@ func (w *Writer) Change(ctx context.Context, c *Change) (tuple.Revision, error) 
 		}
 		return w.guard(a, cleared, guards)
 	})
-	return receipt.Revision, err
+	return Changed{Revision: receipt.Revision, IsRepeat: err == nil && receipt.Result != mark}, err
 }
 
 // Guarded reports whether a precondition is a guard, and of which clear. A guard forbids some kinds of

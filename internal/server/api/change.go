@@ -52,11 +52,12 @@ func (s *writeService) Change(ctx context.Context, req *changing.ChangeRequest) 
 		return nil, err
 	}
 	c.Admit = admitDeletedObjects(ctx, c.Admit, req.GetDeleteObjects())
-	revision, err := s.writer.Change(ctx, c)
+	changed, err := s.writer.Change(ctx, c)
 	if err != nil {
 		return nil, err
 	}
-	return &changing.ChangeResponse{WrittenAt: s.token(revision)}, nil
+	callerOf(ctx).isRepeat = changed.IsRepeat
+	return &changing.ChangeResponse{WrittenAt: s.token(changed.Revision)}, nil
 }
 
 // updatesIn counts the new subjects of replacements too.

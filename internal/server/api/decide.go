@@ -3,13 +3,11 @@ package api
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"quillhouse.example/pemba/internal/model/token"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
@@ -35,6 +33,8 @@ type exchange struct {
 	results int
 	// required holds the outcomes of a change's required permissions at its last attempt, whose snapshot is readAt.
 	required []check.Outcome
+	// isRepeat says that an earlier try had saved the change.
+	isRepeat bool
 	// watched is nil unless the call is a stream.
 	watched *unanswered
 }
@@ -150,14 +150,11 @@ func (c *call) recordBulk(d decisions.Decision, items []*v1.CheckBulkPermissions
 // recordRequired records a change's required permissions as they were judged, even if it then failed of
 // something else. The retry of a change that was saved is answered from the first, and decides nothing.
 func (c *call) recordRequired(d decisions.Decision, request *changing.ChangeRequest) {
+	if c.isRepeat {
+		return
+	}
 	items := request.GetRequiredPermissions()
 	isJudged := len(c.required) == len(items)
-	if saved, _ := c.response.(*changing.ChangeResponse); d.Failure == nil {
-		wasSaved := token.RevisionOf(saved.GetWrittenAt().GetToken()) <= token.RevisionOf(c.readAt.GetToken())
-		if !isJudged || wasSaved || slices.ContainsFunc(c.required, func(o check.Outcome) bool { return o.Err != nil || o.Answer != check.Yes }) {
-			return
-		}
-	}
 	for i, item := range items[:min(len(items), maxChangeParts)] {
 		setQuestion(&d, item)
 		if isJudged {

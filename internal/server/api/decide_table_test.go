@@ -19,7 +19,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/dynamicpb"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/lab/testcluster"
@@ -100,26 +99,27 @@ func TestEveryMethodThatAsksAboutAPermissionLogsItsAnswerOrItsRefusal(t *testing
 
 func TestARetryOnANodeThatTrailsItsFirstTryHasNoLine(t *testing.T) {
 	testcluster.SkipOnRealClock(t)
-	knownbug.Expect(t, "prompt-retry-logged-twice", "the retry was logged", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			cluster, logged := logging(t, testcluster.Options{Nodes: 2})
-			first, trailing := cluster.Nodes[0], cluster.Nodes[1]
-			first.Client().MustWrite(testcluster.Touch(anaViews))
-			time.Sleep(2 * time.Second)
-			r := checkRequest(nil, anaMayView)
-			change := &changing.ChangeRequest{
-				RequiredPermissions: []*v1.CheckBulkPermissionsRequestItem{{Resource: r.Resource, Permission: r.Permission, Subject: r.Subject}},
-				Updates:             must.Get(wire.Updates(testcluster.Touch("doc:plan#viewer@user:bo"))),
-			}
-			ctx := metadata.AppendToOutgoingContext(t.Context(), wire.IdempotencyKey, "share")
-			defer cluster.SlowLinks(testcluster.Names(cluster.Voters[0], first), testcluster.Names(trailing), netem.Slowness{Delay: time.Second})()
-			for _, p := range []*testcluster.Process{first, trailing} {
-				must.Get(changing.NewChangeServiceClient(p.Client().Conn).Change(ctx, change))
-			}
-			if lines := logged(trailing, "default"); len(lines) > 0 {
-				t.Errorf("the retry was logged: %q", lines)
-			}
-		})
+	synctest.Test(t, func(t *testing.T) {
+		cluster, logged := logging(t, testcluster.Options{Nodes: 2})
+		first, trailing := cluster.Nodes[0], cluster.Nodes[1]
+		first.Client().MustWrite(testcluster.Touch(anaViews))
+		time.Sleep(2 * time.Second)
+		r := checkRequest(nil, anaMayView)
+		change := &changing.ChangeRequest{
+			RequiredPermissions: []*v1.CheckBulkPermissionsRequestItem{{Resource: r.Resource, Permission: r.Permission, Subject: r.Subject}},
+			Updates:             must.Get(wire.Updates(testcluster.Touch("doc:plan#viewer@user:bo"))),
+		}
+		ctx := metadata.AppendToOutgoingContext(t.Context(), wire.IdempotencyKey, "share")
+		defer cluster.SlowLinks(testcluster.Names(cluster.Voters[0], first), testcluster.Names(trailing), netem.Slowness{Delay: time.Second})()
+		for _, p := range []*testcluster.Process{first, trailing} {
+			must.Get(changing.NewChangeServiceClient(p.Client().Conn).Change(ctx, change))
+		}
+		if lines := logged(trailing, "default"); len(lines) > 0 {
+			t.Errorf("the retry was logged: %q", lines)
+		}
+		if lines := logged(first, "default"); len(lines) != 1 {
+			t.Errorf("the first try logged %q", lines)
+		}
 	})
 }
 
