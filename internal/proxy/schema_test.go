@@ -13,7 +13,6 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc/metadata"
 
-	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/fault"
@@ -57,12 +56,10 @@ func writeAtTheLeastRate(w *world) func() error {
 }
 
 func TestAConditionalWriteOfTheSchemaFitsAnyRate(t *testing.T) {
-	knownbug.Expect(t, "conditional-write-never-fits-rate", "the key's first call gave", func(t *testing.T) {
-		simulate(t, testcluster.Options{}, "", func(w *world) {
-			if err := writeAtTheLeastRate(w)(); err != nil {
-				w.Errorf("the key's first call gave %v", err)
-			}
-		})
+	simulate(t, testcluster.Options{}, "", func(w *world) {
+		if err := writeAtTheLeastRate(w)(); err != nil {
+			w.Errorf("the key's first call gave %v", err)
+		}
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
@@ -18,7 +19,7 @@ import (
 )
 
 // confirmationTime is how long a router remembers that the header arrives. So the retry of a write
-// needs no further call, which a key with a low rate could never afford.
+// needs no further call, which a key with a low rate could never afford at a node of version 7.
 const confirmationTime = 10 * time.Second
 
 // ErrConditionIgnored refuses a conditional write of the schema whose condition would not arrive.
@@ -26,7 +27,8 @@ var ErrConditionIgnored = status.Error(codes.Unimplemented,
 	"nothing was written: the node would ignore Pemba-Schema-Read-At, because it runs version 6 or earlier, or a balancer drops headers")
 
 // ConfirmSchemaCondition sends the context's condition, if any, with a call that only reads. The
-// response to the write itself would come too late.
+// response to the write itself would come too late. It tries a health check first, which costs the key
+// nothing. A node of version 7, a proxy or a balancer may answer that without a word on the condition.
 func ConfirmSchemaCondition(ctx context.Context, conn grpc.ClientConnInterface) error {
 	md, _ := metadata.FromOutgoingContext(ctx)
 	readAt := md[wire.SchemaReadAtHeader]
@@ -34,6 +36,10 @@ func ConfirmSchemaCondition(ctx context.Context, conn grpc.ClientConnInterface) 
 		return nil
 	}
 	var header metadata.MD
+	_, _ = healthpb.NewHealthClient(conn).Check(ctx, new(healthpb.HealthCheckRequest), grpc.Header(&header))
+	if len(header[wire.SchemaCheckedHeader]) > 0 {
+		return nil
+	}
 	_, err := reducing.NewTokenServiceClient(conn).Reduce(ctx, &reducing.ReduceRequest{Joined: &v1.ZedToken{Token: readAt[0]}}, grpc.Header(&header))
 	switch {
 	case len(header[wire.SchemaCheckedHeader]) > 0: // The write reports a bad token.

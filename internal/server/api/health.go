@@ -16,6 +16,7 @@ import (
 	"quillhouse.example/pemba/internal/protocol/changing"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/loading"
+	"quillhouse.example/pemba/internal/protocol/wire"
 	"quillhouse.example/pemba/internal/query/check"
 	"quillhouse.example/pemba/internal/server/front"
 )
@@ -144,6 +145,9 @@ func (h health) Check(ctx context.Context, req *healthpb.HealthCheckRequest) (*h
 	if err := h.server.prove(ctx); err != nil {
 		return nil, err
 	}
+	if err := confirmSchemaCondition(ctx); err != nil {
+		return nil, err
+	}
 	status := statusFor(req.GetService(), h.server.serving())
 	switch req.GetService() {
 	case loading.Service:
@@ -160,7 +164,8 @@ func (h health) Check(ctx context.Context, req *healthpb.HealthCheckRequest) (*h
 // checkInline is Check without a goroutine, so that it needs no memory that others could have used up.
 func (h health) checkInline(call *front.Call, message string) bool {
 	var req healthpb.HealthCheckRequest
-	if call.HasHeader(checkstream.ChallengeHeader) || proto.Unmarshal([]byte(message), &req) != nil {
+	needsHeaders := call.HasHeader(checkstream.ChallengeHeader) || call.HasHeader(wire.SchemaReadAtHeader)
+	if needsHeaders || proto.Unmarshal([]byte(message), &req) != nil {
 		return false
 	}
 	response, err := h.Check(context.Background(), &req)

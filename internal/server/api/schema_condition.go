@@ -28,6 +28,15 @@ func (s *gate) admitSchemaCondition(ctx context.Context, m methods.Method) error
 	case len(readAt) > 1 || readAt[0] == "" || strings.Contains(readAt[0], token.Separator):
 		return invalidf("the header Pemba-Schema-Read-At must have exactly one token, such as the read_at of ReadSchema")
 	}
+	return confirmSchemaCondition(ctx)
+}
+
+// confirmSchemaCondition tells a call that its header has arrived, if it has one. A health check is
+// told too, so that a client can learn that at no cost to its key's quota.
+func confirmSchemaCondition(ctx context.Context) error {
+	if len(metadata.ValueFromIncomingContext(ctx, wire.SchemaReadAtHeader)) == 0 {
+		return nil
+	}
 	return grpc.SetHeader(ctx, metadata.Pairs(wire.SchemaCheckedHeader, "true"))
 }
 
