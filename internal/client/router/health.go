@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -8,7 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
+	"quillhouse.example/pemba/internal/protocol/checkstream"
 )
 
 const healthTimeout = time.Second
@@ -62,12 +67,21 @@ func (g *Group) askHealth(ctx context.Context, addr string) error {
 		return err
 	}
 	defer conn.Close()
-	reply, err := healthpb.NewHealthClient(conn).Check(ctx, &healthpb.HealthCheckRequest{})
+	if g.position().History == "" { // Without a key it gets no greeting to judge, so the node judges.
+		ctx = metadata.AppendToOutgoingContext(ctx,
+			checkstream.ChallengeHeader, anyChallenge, checkstream.NewClientHeader, cmp.Or(g.config.Cluster, checkstream.NoPin))
+	}
+	var header metadata.MD
+	reply, err := healthpb.NewHealthClient(conn).Check(ctx, &healthpb.HealthCheckRequest{}, grpc.Header(&header))
 	switch {
 	case err != nil:
 		return fmt.Errorf("%s: %w", addr, err)
 	case reply.GetStatus() != healthpb.HealthCheckResponse_SERVING:
 		return fmt.Errorf("%s is %s", addr, reply.GetStatus())
+	case valueOf(header, checkstream.NewClientHeader) != "false":
+		return nil
+	case g.config.Cluster != "":
+		return fmt.Errorf("%s is not of cluster %s, to which this client is pinned, nor promoted in its place", addr, g.config.Cluster)
 	}
-	return nil
+	return fmt.Errorf("%s is of a cluster that has been restored, moved or rolled back, and has not been promoted", addr)
 }

@@ -17,6 +17,7 @@ import (
 	"quillhouse.example/pemba/internal/client/router"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/testcluster"
+	"quillhouse.example/pemba/internal/model/succession"
 	"quillhouse.example/pemba/internal/protocol/checkstream"
 	"quillhouse.example/pemba/internal/protocol/watching"
 )
@@ -184,5 +185,27 @@ func TestAPromotionOfAnEmptyClusterDoesNotCountForALaterRestore(t *testing.T) {
 		drill.Promote()
 		a.expect(unpinned, "definition copied")
 		a.expect(pinned, "definition copied")
+	})
+}
+
+func TestAGroupWithNoKeyIsHealthyOnlyIfItWouldUseTheCluster(t *testing.T) {
+	testcluster.Simulate(t, testcluster.Options{}, func(t *testing.T, original *testcluster.Cluster) {
+		named(original, "copied")
+		drill := restoreOf(t, original)
+		expect := func(pin succession.ID, refusal string) {
+			t.Helper()
+			config := router.Config{Endpoints: []string{"balancer:1"}, Cluster: string(pin), Plaintext: true, Dial: drill.Nodes[0].Dial}
+			err := must.Get(router.NewGroup(config)).CheckHealth(t.Context())
+			if (err == nil) != (refusal == "") || (err != nil && !strings.Contains(err.Error(), refusal)) {
+				t.Errorf("with the pin %q, health gives %v, want %q", pin, err, refusal)
+			}
+		}
+		replaced := original.Nodes[0].Node.ClusterID()
+		expect("", awaitsPromotion)
+		expect(replaced, "this client is pinned")
+		expect(drill.Nodes[0].Node.ClusterID(), "")
+		drill.Promote()
+		expect("", "")
+		expect(replaced, "")
 	})
 }

@@ -122,6 +122,12 @@ func (c Cluster) AwaitsPromotion() bool {
 	return len(c.Epochs.ForksAfter(c.Promotion.After)) > 0 || (c.Lineage != "" && len(c.Identity().Replaces) == 0)
 }
 
+// SuitsNewClient reports whether a client that has met no cluster takes this one. Its pin may be empty.
+func (c Cluster) SuitsNewClient(pin ID) bool {
+	own := c.Identity()
+	return own.ID == pin || (!c.AwaitsPromotion() && (pin == "" || own.Satisfies(pin)))
+}
+
 // Promote returns a promotion in place of the named clusters or, if none is named, of those that the data came from.
 // It returns false if the same has been declared since the last cold start.
 func (c Cluster) Promote(number uint32, after tuple.Revision, named []ID) (_ Promotion, isNews bool) {

@@ -68,6 +68,10 @@ const (
 	// ProofHeader answers that, beside HistoryHeader. On the health check itself it is a ClientProof,
 	// which asks for a greeting without SecretHeader.
 	ProofHeader = "pemba-proof"
+	// NewClientHeader may go with a challenge, from a client that has met no cluster. It holds the
+	// client's pin, or NoPin. The node answers "false" in it if that client would refuse the cluster.
+	NewClientHeader = "pemba-new-client"
+	NoPin           = "none"
 )
 
 // History names a cluster, and tells it from one that was started on a copy of its disks.

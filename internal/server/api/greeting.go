@@ -216,6 +216,10 @@ func (s *greeter) prove(ctx context.Context) error {
 	history := s.history()
 	proof := checkstream.Proof(s.proofSecret(), challenge, history, s.Replica.Routes().Self.API)
 	md := metadata.Pairs(checkstream.HistoryHeader, history)
+	if stated := header(checkstream.NewClientHeader); stated != "" && s.canAnswer() {
+		pin, _ := succession.ParseID(stated) // Anything else is no pin.
+		md.Set(checkstream.NewClientHeader, strconv.FormatBool(s.succession().SuitsNewClient(pin)))
+	}
 	if s.canAnswer() && hmac.Equal([]byte(header(checkstream.ProofHeader)), []byte(checkstream.ClientProof(s.proofSecret(), challenge))) {
 		cluster := s.succession()
 		relation, err := s.relationTo(ctx, checkstream.ParsePosition(header(checkstream.PositionHeader)))
