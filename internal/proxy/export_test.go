@@ -6,3 +6,11 @@ import "google.golang.org/grpc"
 func (p *Proxy) PassStream(caller grpc.ServerStream, method string) error {
 	return p.passStream(caller, method, bothWays)
 }
+
+// HeldBytes is what the proxy has charged for.
+func (p *Proxy) HeldBytes() (total int) {
+	for _, held := range p.memory.Usage().HeldBytes {
+		total += held
+	}
+	return total
+}
