@@ -24,6 +24,6 @@ Each limit is now at least twice what writes have lately taken. That at first le
 
 **Cost.** When the way suddenly becomes slower, the writes that are then on it are sent again. Each proxied change has one more header, and each proposal a limit, of 8 bytes.
 
-**What is left.** A shorter pause, or one while writes are slow. An import, and a body over HTTP that is larger or has no stated length, are not kept for another try, and so get no limit at the proxy. An import or a large write gets none at the node. The node's limit needs format 7.
+**What is left.** A shorter pause, or one while writes are slow. An import, and a body over HTTP that is larger or has no stated length, are not kept for another try, and so get no limit at the proxy. At the node, an import or a large write has since been given [a lease](../leases.md). The node's limit needs format 7.
 
 **Tests.** `TestAWriteThatIsHeldUpInAProxyIsSavedOnlyIfItsCallerStillWaits` and `TestAWriteWithNoDeadlineIsNotSavedLongAfterItsCallerHasHungUp`.

@@ -1,6 +1,6 @@
 # A change that is retried at once can be logged twice
 
-State: open.
+State: fixed.
 
 Found by an independent tester (a model), working on the decision log.
 
@@ -8,6 +8,10 @@ Found by an independent tester (a model), working on the decision log.
 
 **Cause.** A write can return before a node has applied it. That node then judges the retry at an earlier snapshot, and takes it for a first try.
 
-**What is left to try.** Have the log's reply say that a key was used before. That changes the protocol between servers. No fix has been tried.
+**Fix.** The log gives every try the `Result` of the proposal that it has committed, which a change did not use. A keyed change with required permissions now puts a random one there. If another comes back, an earlier try had saved the change.
 
-**Test.** `TestARetryOnANodeThatTrailsItsFirstTryHasNoLine` is expected to fail.
+To have the log's reply say that the key was used before would change the protocol. It would also say so of a second copy of the first try's own proposal, whose line would then be lost.
+
+**Cost.** A voter keeps about four more bytes for each such key. One such retry in 2^31 is still logged.
+
+**Test.** `TestARetryOnANodeThatTrailsItsFirstTryHasNoLine` fails without the fix.

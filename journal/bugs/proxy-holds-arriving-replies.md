@@ -21,4 +21,4 @@ Found by an independent tester (a model), working on the system at its limits.
 
 **Cost.** A large reply can wait behind four others on its connection. Speed was not measured.
 
-**Tests.** `TestAClientOnASlowLinkHoldsPartsOfOnlyAFewLargeReplies`: without the fix the client holds 2.6 to 3.2 MB of the 5.2 MB, where the bound is 0.5. `TestLargeRepliesThatAreUnreadOrCancelledHoldUpNoOther` holds the other side, and `TestLargeRepliesBeginInTheOrderInWhichTheyWereReady` the order.
+**Tests.** `TestAClientOnASlowLinkHoldsPartsOfOnlyAFewLargeReplies`: without the fix the client holds 2.6 to 3.2 MB of the 5.2 MB, where the bound is 0.5. `TestLargeRepliesThatAreUnreadOrCancelledHoldUpNoOther` holds the other side, and `TestLargeRepliesBeginInTheOrderInWhichTheyWereReady` the order. `TestAProxyChargesForTheLargeRepliesThatAreArriving` is expected to fail: the proxy holds 800 KB of four replies, and has charged 33 KB.

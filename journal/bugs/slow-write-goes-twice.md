@@ -8,6 +8,6 @@ State: fixed.
 
 **Cause.** Each attempt had a fixed limit, which allowed for neither the proposal's size nor the queue.
 
-**Fix.** The limit follows what writes have lately taken. A proposal of over 256 KiB has none, so it can land late, which is a known issue.
+**Fix.** The limit follows what writes have lately taken. A proposal of over 256 KiB at first had none, so [it could land late](large-write-lands-late.md). It now has a lease.
 
 **Test.** `TestASlowLogIsNotGivenEveryWriteTwice`. The tester's script passes.
