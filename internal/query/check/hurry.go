@@ -1,8 +1,10 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -29,8 +31,8 @@ var (
 // checkHurried is CheckAll for hurried checks. It waits for each window of them only so long.
 func (e *Engine) checkHurried(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
 	outcomes := make([]Outcome, len(requests))
-	for from := 0; from < len(requests) && ctx.Err() == nil; from += firstWindow {
-		to := min(from+firstWindow, len(requests))
+	for from := 0; from < len(requests) && ctx.Err() == nil; from += maxWindow {
+		to := min(from+maxWindow, len(requests))
 		e.hurry(ctx, snapshot, requests[from:to], outcomes[from:to])
 	}
 	return outcomes, ctx.Err()
@@ -40,18 +42,22 @@ func (e *Engine) hurry(ctx context.Context, snapshot *replica.Snapshot, requests
 	ctx, abandon := context.WithCancel(ctx)
 	defer abandon()
 	// A check that is abandoned still ends in the collector, so that has outcomes of its own.
-	all := &collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan int, len(requests))}
+	all := &hurriedCollector{
+		collector: collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan int, len(requests))},
+		isLong:    make([]atomic.Bool, len(requests)),
+	}
 	b := Batch{engine: e, paced: true, inBulk: len(requests) > 1}
 	for i, request := range requests {
 		if i > 0 && i%batch.Size == 0 {
 			b.Flush()
 			pace.Step(ctx)
 		}
-		request.MaxSteps, outcomes[i].Err = hurriedSteps, ErrWaits
+		request.MaxSteps, outcomes[i].Err = cmp.Or(request.MaxSteps, hurriedSteps), ErrWaits
 		b.Start(snapshot, &request, all, i)
 	}
 	b.Flush()
 	defer time.AfterFunc(patience, abandon).Stop()
+	defer all.blameLong(outcomes)
 	for range requests {
 		i, ended := all.next()
 		if !ended {
@@ -62,6 +68,28 @@ func (e *Engine) hurry(ctx context.Context, snapshot *replica.Snapshot, requests
 			outcomes[i].Err = ErrCostly
 		case !o.crowded && !errors.Is(o.Err, context.Canceled):
 			outcomes[i] = o
+		}
+	}
+}
+
+// hurriedCollector also knows which of its checks are in a long pass, or queue for one.
+type hurriedCollector struct {
+	collector
+	isLong []atomic.Bool
+}
+
+// noteLong says whether a task needs a processor now, if it is hurried.
+func (t *task) noteLong(isLong bool) {
+	if all, isHurried := t.receiver.(*hurriedCollector); isHurried {
+		all.isLong[t.tag].Store(isLong)
+	}
+}
+
+// blameLong calls those checks costly that were given up while they needed a processor.
+func (c *hurriedCollector) blameLong(outcomes []Outcome) {
+	for i := range outcomes {
+		if errors.Is(outcomes[i].Err, ErrWaits) && c.isLong[i].Load() {
+			outcomes[i].Err = ErrCostly
 		}
 	}
 }

@@ -29,6 +29,7 @@ func (t *task) runLong() {
 		if t.awaitSkeleton(ctx) {
 			return
 		}
+		t.noteLong(true)
 	}
 	l.long.Add(1)
 	defer l.long.Add(-1)
@@ -64,6 +65,7 @@ func (t *task) runLong() {
 func (t *task) awaitSkeleton(ctx context.Context) bool {
 	t.lane.waiting.Add(-1)
 	defer t.lane.waiting.Add(1)
+	t.noteLong(false)
 	ctx, cancel := context.WithTimeout(ctx, skeleton.ImportWait)
 	defer cancel()
 	t.skeleton = t.engine.skeleton.Await(ctx, t.view.Snapshot)
@@ -98,6 +100,9 @@ func (t *task) passQuickly(u *turn) bool {
 	effort := eval.Effort{Steps: e.Thresholds.QuickSteps, Spare: &u.spare}
 	if walks {
 		effort.Steps = e.walkSteps()
+	}
+	if t.request.Hurried {
+		effort.Steps = min(effort.Steps, int(t.request.MaxSteps))
 	}
 	enough := t.pass(effort, u)
 	if walks && !enough && effort.Steps == e.Thresholds.QuickSteps {

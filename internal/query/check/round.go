@@ -65,6 +65,7 @@ func (t *task) localFirst(wants []eval.Want) []eval.Want {
 func (t *task) ask(wants []eval.Want, u *turn) {
 	t.fetches++
 	t.awaited, t.trips = 0, 0
+	t.noteLong(false)
 	isMany := len(wants) > plainWants
 	t.fansOut = t.fansOut || len(wants) > mostSubproblems || (isMany && t.resultBytes > subproblem.DefaultMaxBytes/2)
 	within := t.roundLimit()

@@ -55,14 +55,20 @@ func (s *Server) StreamServer(ctx context.Context, authorization string) (func(m
 }
 
 // MakeWatchedChecksCostly has a watched check of a resource such as doc:costly300ms take one of two processors for that long.
+// One of doc:slight takes 10 ms, and can be hurried unless its steps are limited.
 // No work takes any time on a simulated clock.
 func (s *Server) MakeWatchedChecksCostly() {
 	checkAll, processors := s.watched.checkAll, make(chan struct{}, 2)
 	s.watched.checkAll = func(ctx context.Context, at *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
 		outcomes, err := checkAll(ctx, at, requests)
 		for i := range outcomes {
-			switch cost, isCostly := strings.CutPrefix(requests[i].Resource.ID, "costly"); {
-			case isCostly && requests[i].Hurried:
+			cost, isCostly := strings.CutPrefix(requests[i].Resource.ID, "costly")
+			isSlight := requests[i].Resource.ID == "slight"
+			if isSlight {
+				cost, isCostly = "10ms", true
+			}
+			switch {
+			case isCostly && requests[i].Hurried && (!isSlight || requests[i].MaxSteps != 0):
 				outcomes[i] = check.Outcome{Err: check.ErrCostly}
 			case isCostly:
 				took, _ := time.ParseDuration(cost)

@@ -29,6 +29,8 @@ const (
 	checksPerStep, stepsAtOnce = 1024, 4
 	// waitingAtOnce bounds a stream's slow checks that are under way, and wait for a peer or a disk.
 	waitingAtOnce = 256
+	// strainedSteps is all that a quick check of a strained stream may take. A plain one takes tens.
+	strainedSteps = 256
 	// changesBytes is where a message of changes is cut.
 	changesBytes = 256 << 10
 )
@@ -42,6 +44,8 @@ type watchRound struct {
 	began  time.Time
 	snap   *replica.Snapshot
 	at     *v1.ZedToken
+	// quickSteps, unless it is zero, limits its hurried checks.
+	quickSteps int32
 	// close abandons the slow checks.
 	close func()
 
@@ -75,6 +79,9 @@ func (w *watchStream) newRound(ctx context.Context) (*watchRound, error) {
 	snap = w.prefer(snap, w.least)
 	w.least, w.rounds = snap.Revision, w.rounds+1
 	r := &watchRound{watchStream: w, number: w.rounds, began: time.Now(), snap: snap, at: w.token(snap.Revision), ended: make(chan slowOutcome)}
+	if w.isStrained {
+		r.quickSteps = strainedSteps
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	unpin := w.Replica.Pin(snap.Revision)
 	r.ctx, r.close = ctx, func() {
@@ -142,6 +149,7 @@ func (r *watchRound) makeBeside(earlier *watchRound) error {
 // makeQuick makes the quick checks from one position on. Unless it is nil, between is called between their steps.
 func (r *watchRound) makeQuick(from int, between func() error) error {
 	isQuick := func(c *watchedCheck) bool { return c.speed == quickCheck && r.lacks(c) }
+	defer func(began time.Time) { r.isStrained = r.isStrained || time.Since(began) > 2*roundInterval }(time.Now())
 	for some := range slices.Chunk(r.positions(from, isQuick), checksPerStep*min(stepsAtOnce, runtime.GOMAXPROCS(0))) {
 		if err := r.hurry(some); err != nil {
 			return err
@@ -163,8 +171,7 @@ func (r *watchRound) hurry(positions []int32) error {
 		some := positions[n*checksPerStep : min((n+1)*checksPerStep, len(positions))]
 		requests := make([]check.Request, len(some))
 		for i, position := range some {
-			requests[i] = r.checks[position].Request
-			requests[i].Hurried = true
+			requests[i] = r.hurried(r.checks[position].Request)
 		}
 		outcomes[n], err = r.checkAll(r.ctx, r.snap, requests)
 		return err
@@ -186,6 +193,11 @@ func (r *watchRound) hurry(positions []int32) error {
 		}
 	}
 	return r.flush()
+}
+
+func (r *watchRound) hurried(request check.Request) check.Request {
+	request.Hurried, request.MaxSteps = true, r.quickSteps
+	return request
 }
 
 func speedOf(hurried *check.Outcome) checkSpeed {
@@ -227,10 +239,8 @@ func (r *watchRound) beginQueued() {
 // makeSlow hurries a check first, to learn whether it is still slow.
 func (r *watchRound) makeSlow(request check.Request, o slowOutcome) {
 	pace.Yield(r.ctx)
-	request.Hurried = true
-	o.Outcome = r.makeOne(request)
+	o.Outcome = r.makeOne(r.hurried(request))
 	if o.is = speedOf(&o.Outcome); o.is != quickCheck {
-		request.Hurried = false
 		o.Outcome = r.makeOne(request)
 	}
 	select {

@@ -1,0 +1,17 @@
+# Many slightly costly watched checks delayed a revocation by 3 s
+
+State: fixed, from the second round on.
+
+**Found by** an independent tester (a model), as a third trigger of [watched-revocation-waits-for-round](watched-revocation-waits-for-round.md).
+
+**How it showed.** About 45,000 checks of 0.2 ms each delayed the news of a plain one by 3.3 s. The same work in a tenth as many checks delayed nothing.
+
+**Cause.** Each counted as quick, and nothing bounded their sum.
+
+**Fix.** Once a stream's quick checks have taken a second, a check is quick only if it ends within 256 steps. That lasts until a whole round takes half a second or less. The script's denial now comes after 0.3 to 0.4 s.
+
+Our first try ended the stream. The demoted checks could not all be made in time, and were not blamed, since only long passes were metered and these need none. A slow check's quick passes now count too.
+
+**Cost.** Such a stream's demoted checks can get `RESOURCE_EXHAUSTED`, as any costly ones can, where they used to be answered late.
+
+**Tests.** `TestManySlightlyCostlyChecksDelayNoOthersNewsForLong` and `TestAHurriedCheckMayBeGivenFewerStepsThanAQuickPassHas` failed without the fix. `TestTheWorkOfAQuickPassIsMetered` was not run without it, but the script was.
