@@ -60,6 +60,8 @@ type Log struct {
 	// failedUploads counts the tries to move a file to the bucket that have failed, and isUnshipped says that the last has.
 	failedUploads atomic.Int64
 	isUnshipped   atomic.Bool
+	// writingSince is when the write that is under way began, if there is one.
+	writingSince atomic.Pointer[time.Time]
 	// unshippedFile is the oldest that the output has left on the disk as it closed.
 	unshippedFile string
 
@@ -134,6 +136,7 @@ func (l *Log) start(out output, complete bool) {
 	l.pending = make([]byte, 0, l.roomBytes+flushBytes)
 	if !complete {
 		l.note(Gap, `"cause":"the previous process did not close the log, or its last files are gone"`)
+		l.logger.Warn("the decision log may lack the last decisions of the previous process")
 	}
 	l.note(Started, "")
 	go l.run(out)
@@ -201,6 +204,9 @@ func (l *Log) Warnings() (found []string) {
 	defer l.mu.Unlock()
 	if l.gap > 0 || time.Since(l.lostAt) < warningTime {
 		found = append(found, "The decision log has lost decisions in the last five minutes, because its file or its bucket did not keep up")
+	}
+	if since := l.writingSince.Load(); since != nil && time.Since(*since) > checkpointInterval {
+		found = append(found, "The decision log has not been written for over 10 s, and a restart would lose the decisions that wait. Check its disk, or the reader of its pipe")
 	}
 	if l.isUnshipped.Load() {
 		found = append(found, "The decision log does not reach its bucket. The node's log says why")
@@ -287,6 +293,8 @@ func (l *Log) run(out output) {
 
 // write tries until it succeeds or the log is closed. Meanwhile the other buffer fills, and then decisions are dropped.
 func (l *Log) write(out output, lines []byte) bool {
+	l.writingSince.Store(new(time.Now()))
+	defer l.writingSince.Store(nil)
 	for failures := 0; len(lines) > 0; failures++ {
 		taken, err := out.Write(lines)
 		if lines = lines[taken:]; err == nil {
