@@ -193,6 +193,7 @@ The code of the designs that lost in those commits is gone too, and only the ent
 | [Watched checks](watched-checks.md) | Current |
 | [When a client may say that a write is not saved](write-outcomes.md) | Current |
 | [Late writes, copies, and the leads that nobody had tried](late-writes-copies-and-leads.md) | Current |
+| [A lease for a large write or an import](leases.md) | Current |
 | [Erasing an object](erasure.md) | Current |
 | [Backups in a bucket](buckets.md) | Current |
 | [Callers with OIDC tokens](oidc.md) | Current |

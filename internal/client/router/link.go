@@ -80,8 +80,9 @@ type link struct {
 	// noticeDue has the sender tell the node of the cancelled checks.
 	noticeDue bool
 	// holders counts the stream and the standard calls. At zero the connection is closed.
-	holders  int
-	watching bool
+	holders   int
+	watching  bool
+	nextWatch *time.Timer
 	// roundTrip is this link's own, since the way to the node may have become longer than it once was.
 	roundTrip time.Duration
 	// silence counts watches rather than time, so that a client that was itself paused blames nobody.
@@ -202,10 +203,15 @@ func (l *link) addStandard(delta int) {
 }
 
 func (l *link) startWatching() {
-	if !l.watching {
-		l.watching, l.silence = true, 0
-		l.received.Store(0)
-		time.AfterFunc(watchInterval, l.watch)
+	if l.watching {
+		return
+	}
+	l.watching, l.silence = true, 0
+	l.received.Store(0)
+	if l.nextWatch == nil {
+		l.nextWatch = time.AfterFunc(watchInterval, l.watch)
+	} else {
+		l.nextWatch.Reset(watchInterval)
 	}
 }
 
@@ -239,7 +245,7 @@ func (l *link) watch() {
 	if !l.watching {
 		return
 	}
-	time.AfterFunc(watchInterval, l.watch)
+	l.nextWatch.Reset(watchInterval)
 	l.silence += watchInterval
 	if l.received.Swap(0) >= flowBytes {
 		l.silence = 0
