@@ -74,6 +74,10 @@ func symptoms(r *Report, logWorks bool) []symptom {
 			silent + ". The region's other nodes answer for those slots",
 		},
 		{
+			func(n Node) bool { return !n.Fresh && n.diskIsFull },
+			"Disk full, and refusing checks for being behind the log. Enlarge the disk, or remove other programs' files",
+		},
+		{
 			func(n Node) bool { return !n.Fresh },
 			"Refusing checks, being cut off from the log or more than 5 s behind it. If that lasts, see the node's own messages",
 		},

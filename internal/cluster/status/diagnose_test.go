@@ -146,3 +146,11 @@ func TestVotersWhoseDisksAreAllCopiesAreNotSaidToRecoverByThemselves(t *testing.
 		t.Error(remedy)
 	}
 }
+
+func TestANodeThatHasStoppedForAFullDiskIsNotCalledCutOff(t *testing.T) {
+	r := healthy()
+	r.Regions[0].Nodes[0].Fresh, r.Regions[0].Nodes[0].diskIsFull = false, true
+	if problems := diagnose(r); len(problems) != 1 || !strings.Contains(problems[0], "Disk full, and refusing checks") {
+		t.Errorf("status says %q", problems)
+	}
+}
