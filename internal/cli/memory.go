@@ -33,6 +33,7 @@ func fitNode(ctx context.Context, c *node.Config, asked config.Bytes) error {
 	}
 	resident := min(limit.Resident(), config.Bytes(debug.SetMemoryLimit(-1))) // That only reads GOMEMLIMIT.
 	c.MemoryBytes, c.VoterBytes, c.RequestBytes = int64(caches), int(voterBytes), config.RequestRoom(resident, caches, voterBytes)
+	c.ProcessBytes = int(resident)
 	go limitHeap(ctx, int64(limit.Resident()))
 	return nil
 }

@@ -12,9 +12,18 @@ import (
 const leastTag, shortTags = 1 << 7, 1 << 14
 
 // Load returns the plan of a schema as the log stores it, which says in what format its lists are laid out.
-func Load(stored string) (*Plan, error) {
+func Load(stored string) (*Plan, error) { return LoadIf(stored, AnySchema) }
+
+// AnySchema has LoadIf refuse none.
+func AnySchema(*schema.Schema) error { return nil }
+
+// LoadIf is Load, for a caller that may refuse the schema before its plan takes any memory.
+func LoadIf(stored string, admit func(*schema.Schema) error) (*Plan, error) {
 	parts := change.UnmarkSchema(stored)
 	s, err := schema.Load(parts.Text)
+	if err == nil {
+		err = admit(s)
+	}
 	if err != nil {
 		return nil, err
 	}

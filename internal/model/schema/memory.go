@@ -69,13 +69,47 @@ func (s *Schema) PreparingBytes() int {
 	if s == nil {
 		return 0
 	}
-	caveatParts := caveatOwnParts * len(s.Caveats)
+	return preparedPartBytes*s.parts() + keptPlans*(partBytes*s.caveatParts()+len(s.Text))
+}
+
+// What a node holds for each thing that a schema in use declares: parsed, in the plan, and in the
+// skeleton's layouts. A caveat's parameters take partBytes.
+const (
+	heldDefinitionBytes, heldRelationBytes = 1100, 1200
+	heldAllowedBytes, heldOperandBytes     = 300, 400
+	heldTextCopies                         = 4
+)
+
+// HeldBytes estimates the memory that a node holds while the schema is in use. PreparingBytes allows
+// for the worst shape and for the plans before, since it judges a schema that can still be refused.
+// This judges one that is stored, so it follows the shape. A nil schema takes none.
+func (s *Schema) HeldBytes() int {
+	if s == nil {
+		return 0
+	}
+	sizeBytes := heldDefinitionBytes*len(s.Definitions) + partBytes*s.caveatParts() + heldTextCopies*len(s.Text)
+	for _, d := range s.Definitions {
+		for _, r := range d.Relations {
+			sizeBytes += heldRelationBytes + heldAllowedBytes*len(r.Allowed)
+			r.Expr.Walk(func(e *Expr) {
+				if len(e.Args) == 0 {
+					sizeBytes += heldOperandBytes
+				}
+			})
+		}
+	}
+	return sizeBytes
+}
+
+// caveatParts returns the memory of the caveats, in units of partBytes.
+func (s *Schema) caveatParts() int {
+	parts := caveatOwnParts * len(s.Caveats)
 	for _, c := range s.Caveats {
 		for _, p := range c.Parameters {
 			for t := &p.Type; t != nil; t = t.Elem {
-				caveatParts++
+				parts++
 			}
 		}
 	}
-	return preparedPartBytes*s.parts() + keptPlans*(partBytes*caveatParts+len(s.Text))
+	return parts
 }

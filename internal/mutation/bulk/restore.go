@@ -15,10 +15,10 @@ import (
 
 // BeginRestore gives a cluster that has never had a schema that of a backup, and has it refuse every other call until the Load of
 // that backup is committed. It may take the place of another unfinished restore, unless that brings idempotency keys.
-// Clients is set if this one does. It reports whether this one has finished.
+// Clients is set if this one does. It reports whether this one has finished. RequireRoom may refuse the schema.
 //
 // The schema is there from the start, unseen, so that the rows are checked against it and stored in its layout.
-func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage, clients change.Clients) (finished bool, _ error) {
+func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup token.Lineage, clients change.Clients, requireRoom func(*schema.Schema) error) (finished bool, _ error) {
 	restored, err := schema.LoadPaying(schemaText, budget.Payer(ctx))
 	if err == nil {
 		err = restored.CheckParts(schema.MaxRestoredParts)
@@ -46,6 +46,9 @@ func (im *Importer) BeginRestore(ctx context.Context, schemaText string, backup 
 			return fault.New(codes.FailedPrecondition, "", "the cluster already has a schema, or has had one; restore into a new cluster, before any application writes to it")
 		}
 		if err := cmp.Or(restored.CheckFormat(snap.Format), im.checkPossible()); err != nil {
+			return err
+		}
+		if err := requireRoom(restored); err != nil {
 			return err
 		}
 		origin := change.Origin{Lineage: backup, Restoring: true, Heir: change.Heir{Clients: clients, Since: snap.Time}}

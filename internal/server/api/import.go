@@ -37,6 +37,7 @@ type importService struct {
 	Importer *bulk.Importer
 	retries  idempotency
 	trail    *audit.Trail
+	rooms    schemaRooms
 }
 
 // ImportBulkRelationships creates all the relationships of a stream, or none.

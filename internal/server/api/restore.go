@@ -106,7 +106,7 @@ func (s *importService) beginRestore(ctx context.Context, request loading.BeginR
 		return loading.Begun{}, err
 	}
 	clients := change.ClientsOf(string(request.Clients))
-	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup, clients)
+	finished, err := s.Importer.BeginRestore(ctx, string(request.Schema), request.Backup, clients, s.rooms.newCheck(ctx).requireForRestore)
 	if err == nil { // A restore that this one has replaced may have got further meanwhile.
 		err = s.checkRestorable(ctx, request.Backup)
 	}

@@ -28,8 +28,7 @@ type schemaService struct {
 	retries idempotency
 	writer  *write.Writer
 	turns   schemaTurns
-	budget  *budget.Budget
-	rooms   Rooms
+	rooms   schemaRooms
 }
 
 // ReadSchema returns the newest schema, as it was written.
@@ -116,7 +115,7 @@ func (s *schemaService) replacePart(ctx context.Context, w schemaWrite) (tuple.R
 
 // commit writes what next makes of the schema, if the call's condition holds.
 func (s *schemaService) commit(ctx context.Context, w schemaWrite, next func(old *schema.Schema) (*schema.Schema, error)) (tuple.Revision, error) {
-	readAt, room := incoming{ctx}.Header(wire.SchemaReadAtHeader), s.newRoomCheck(ctx)
+	readAt, room := incoming{ctx}.Header(wire.SchemaReadAtHeader), s.rooms.newCheck(ctx)
 	return s.writer.EditSchema(ctx, write.SchemaEdit{Text: w.text, ReadAt: readAt, Partial: w.key.Limited(), Apply: func(at *replica.Snapshot) (*schema.Schema, error) {
 		if err := s.requireUnchanged(ctx, readAt, at); err != nil {
 			return nil, err

@@ -21,18 +21,32 @@ type roomCheck struct {
 	all      func() (map[string]int, error)
 }
 
-func (s *schemaService) newRoomCheck(ctx context.Context) roomCheck {
-	return roomCheck{s.budget.MostBytes(), sync.OnceValues(func() (map[string]int, error) { return s.rooms(ctx) })}
+// schemaRooms is what the nodes can spare for a schema.
+type schemaRooms struct {
+	own *budget.Budget
+	all Rooms
+}
+
+func (r schemaRooms) newCheck(ctx context.Context) roomCheck {
+	return roomCheck{r.own.MostBytes(), sync.OnceValues(func() (map[string]int, error) { return r.all(ctx) })}
 }
 
 // require asks the other nodes only if the smallest possible one would lack the room. Nor does it
 // for a schema that needs no more than the old one, so that a dead node cannot hold up a revocation.
 func (r roomCheck) require(old, next *schema.Schema) error {
-	needed := next.PreparingBytes()
+	return r.requireBytes(next.PreparingBytes(), old.PreparingBytes())
+}
+
+// requireForRestore asks for no more than the schema will take, since a backup cannot be made smaller.
+func (r roomCheck) requireForRestore(restored *schema.Schema) error {
+	return r.requireBytes(min(restored.HeldBytes(), restored.PreparingBytes()), 0)
+}
+
+func (r roomCheck) requireBytes(needed, provenBytes int) error {
 	if needed > r.ownBytes {
 		return errNoRoomToPrepare(needed, "this one", r.ownBytes)
 	}
-	if needed <= max(budget.LeastMostBytes(), old.PreparingBytes()) {
+	if needed <= max(budget.LeastMostBytes(), provenBytes) {
 		return nil
 	}
 	rooms, err := r.all()

@@ -129,6 +129,7 @@ func New(cfg Config) *Server {
 	trail := &audit.Trail{Log: cfg.Feed, Replica: cfg.Replica, Writer: writer}
 	tables := cover.NewCache(cfg.Budget.Open("all covers", budget.Lookups))
 	cfg.Replica.Observe(tables)
+	rooms := schemaRooms{cfg.Budget, cfg.Rooms}
 	s := &Server{
 		Config: cfg, gate: g, drain: drain,
 		permissions: permissionsService{
@@ -139,9 +140,9 @@ func New(cfg Config) *Server {
 			},
 			readService:   &readService{snaps},
 			writeService:  &writeService{gate: g, retries: retries, writer: writer},
-			importService: &importService{snaps, cfg.Keys, cfg.Importer, retries, trail},
+			importService: &importService{snaps, cfg.Keys, cfg.Importer, retries, trail, rooms},
 		},
-		schemas: &schemaService{snapshots: snaps, retries: retries, writer: writer, turns: newSchemaTurns(), budget: cfg.Budget, rooms: cfg.Rooms},
+		schemas: &schemaService{snapshots: snaps, retries: retries, writer: writer, turns: newSchemaTurns(), rooms: rooms},
 		watches: &watchService{readiness: ready, stretches: newStretches(cfg.Budget.Open("all watchers", budget.Watches))},
 		watched: &watchedService{gate: g, checkAll: g.checkInReach},
 		audit:   &auditService{snaps, cfg.Keys, cfg.Meter, trail},

@@ -67,6 +67,8 @@ type Config struct {
 	MemoryBytes int64
 	// RequestBytes is the room that the process has for requests, with those that overdraw. Zero means no limit.
 	RequestBytes int
+	// ProcessBytes is all that the process may hold. Zero means no limit.
+	ProcessBytes int
 	// ColumnBlocks and MergeRows are the store's.
 	ColumnBlocks bool
 	MergeRows    int
@@ -147,17 +149,18 @@ func (n *Node) assemble(c Config) error {
 	n.Budget = budget.New(c.MemoryBytes, c.RequestBytes)
 	condition.KeepProgramsWithin(n.Budget.MostBytes() / programsShare)
 	sizes, listBytes := c.divideMemory()
-	sizes.Governor = pace.New(c.Processors)
+	sizes.Governor, sizes.SchemaBytes = pace.New(c.Processors), n.Budget.MostBytes()
 	n.run(sizes.Governor.Run)
 	timedFS := disk.TimeSyncs(c.FS)
 	n.Replica, err = replica.Open(replica.Config{
 		Self: c.Self, Initial: c.Initial, Format: c.Format, FS: timedFS, Dir: c.Dir, Store: sizes,
-		History: c.History, Endpoint: endpoint, Log: n.Feed, Logger: c.Logger,
+		ProcessBytes: c.ProcessBytes, History: c.History, Endpoint: endpoint, Log: n.Feed, Logger: c.Logger,
 	})
 	if err != nil {
 		return err
 	}
 	n.own(n.Replica.Close)
+	listBytes -= sizes.ListBytes - n.Replica.Store().ListBytes()
 	onDisk := n.Replica.Store().Checkpoint()
 	ownFormat := func() format.Level { return max(onDisk.Format(), n.Replica.Head().Format) } // There is no head at first.
 	c.tellFormat(n.process, endpoint, ownFormat, n.Feed.Voters)

@@ -61,6 +61,8 @@ type Config struct {
 	Dir    string
 	// Store holds the store's sizes. The replica sets the rest.
 	Store store.Config
+	// ProcessBytes is all that the process may hold. Zero means no limit.
+	ProcessBytes int
 	// History is how long exact snapshots stay readable while the disk has room. Zero means DefaultHistory.
 	History  time.Duration
 	Endpoint *mesh.Endpoint
@@ -112,6 +114,7 @@ func Open(config Config) (*Replica, error) {
 		logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 	}
 	r.history.heardPins, r.pastSchemas.inUse = map[tuple.Revision]time.Time{}, map[tuple.Revision]pastSchema{}
+	r.schemas.room.acceptedBytes, r.schemas.room.processBytes = config.Store.SchemaBytes, config.ProcessBytes
 	r.head.Store(&Snapshot{Plan: noPlan})
 	r.router.current.Store(newRoutes(config.Self, nil, 0))
 	var err error

@@ -196,6 +196,7 @@ func before(t tuple.Time, d time.Duration) tuple.Time { return t - tuple.Time(d.
 
 // schemaCache keeps the last few schemas used, compiled, so that one revision's plan is usually one pointer.
 type schemaCache struct {
+	room   schemaRoom
 	mu     sync.Mutex // guards recent
 	recent []cachedSchema
 }
@@ -226,7 +227,9 @@ func (c *schemaCache) compile(revision tuple.Revision, stored string) (*plan.Pla
 		return noPlan, nil
 	}
 	p, err := c.entry(revision, stored).plan()
-	if err != nil {
+	if errors.As(err, new(schemaTooLargeError)) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("this version of pemba cannot compile the schema of revision %d, so upgrade it: %w", revision, err)
 	}
 	return p, nil
@@ -239,7 +242,7 @@ func (c *schemaCache) entry(revision tuple.Revision, stored string) cachedSchema
 		return c.recent[i]
 	}
 	added := cachedSchema{revision: revision, plan: sync.OnceValues(func() (*plan.Plan, error) {
-		p, err := store.Compile(revision, stored)
+		p, err := store.CompileIf(revision, stored, func(s *schema.Schema) error { return c.room.admit(revision, s) })
 		if err == nil {
 			c.weigh(revision, p.SizeBytes())
 		}

@@ -166,6 +166,7 @@ func Extended[T any](table []T, l Lane) []T {
 }
 
 func (l *Layout) analyse() {
+	l.Sets = make([]Set, 0, len(l.Plan.Relations)+len(l.Plan.Types))
 	for _, r := range l.Plan.Relations {
 		l.Sets = append(l.Sets, Set{Relation: r})
 	}

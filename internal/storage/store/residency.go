@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/pause"
 	"quillhouse.example/pemba/internal/storage/list"
@@ -48,6 +49,21 @@ func newResidency(s *Store, config Config) *residency {
 	}
 }
 
+// leastListShare is the part of their budget that lists keep beside any schema.
+const leastListShare = 8
+
+// makeWayFor takes from the lists' budget what the schema needs beyond its own room. That is nothing
+// unless the schema was written while the node had more memory, or before it joined.
+func (r *residency) makeWayFor(s *schema.Schema, roomBytes int) {
+	neededBytes := s.HeldBytes() / 4 * 5 // A layout is made beside the one that it replaces.
+	if roomBytes == 0 || neededBytes <= roomBytes {
+		return
+	}
+	r.listBytes = max(r.listBytes-(neededBytes-roomBytes), r.listBytes/leastListShare)
+	r.store.logger.Warn("the schema leaves less memory for lists and the skeleton; make it smaller, or raise the process's memory limit",
+		"schema_mib", neededBytes>>20, "lists_mib", r.listBytes>>20)
+}
+
 // IsLoaded reports whether the lists that the store was opened with are in memory, as far as they fit and are not spared.
 // Reads do not wait for that.
 func (r *residency) IsLoaded() bool {
@@ -59,7 +75,7 @@ func (r *residency) IsLoaded() bool {
 	}
 }
 
-// ListBytes returns Config.ListBytes.
+// ListBytes returns Config.ListBytes, less what the schema has taken of that.
 func (r *residency) ListBytes() int { return r.listBytes }
 
 // ResidentBytes returns the part of Config.ListBytes that is reserved or that the lists use, or soon will, and the size of any indexes of names.

@@ -30,6 +30,7 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/plan"
+	"quillhouse.example/pemba/internal/model/schema"
 	"quillhouse.example/pemba/internal/model/tuple"
 	"quillhouse.example/pemba/internal/platform/disk"
 	"quillhouse.example/pemba/internal/platform/pace"
@@ -54,6 +55,9 @@ type Config struct {
 	Dir string
 	// ListBytes is the budget for the segments' lists, and DeltaBytes that for the delta. Zero means 64 MiB.
 	ListBytes, DeltaBytes int
+	// SchemaBytes is what the schema may take beside those. If the one on disk takes more, the
+	// lists make way for it. Zero means no limit.
+	SchemaBytes int
 	// SlackBytes is what the process may take beyond the least that a node needs.
 	SlackBytes int
 	// SortBytes is what the parts that are sorted alone may take together, and the least that a spill may. Zero means 64 MiB.
@@ -139,6 +143,7 @@ func Open(config Config) (*Store, error) {
 		s.closeFiles()
 		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", s.dir, err), s.closeDatabase())
 	}
+	s.makeWayFor(s.layers.Load().plan.Schema, config.SchemaBytes)
 	return s, nil
 }
 
@@ -173,6 +178,11 @@ func (s *Store) closeDatabase() error {
 
 // Compile returns the plan of the Schema record at a revision, given its Text.
 func Compile(revision tuple.Revision, stored string) (*plan.Plan, error) {
+	return CompileIf(revision, stored, plan.AnySchema)
+}
+
+// CompileIf is Compile, as plan.LoadIf is plan.Load.
+func CompileIf(revision tuple.Revision, stored string, admit func(*schema.Schema) error) (*plan.Plan, error) {
 	if revision == 0 {
 		return plan.Compile(nil), nil
 	}
@@ -180,7 +190,7 @@ func Compile(revision tuple.Revision, stored string) (*plan.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return plan.Load(text)
+	return plan.LoadIf(text, admit)
 }
 
 // Close waits for calls in progress, then makes everything applied durable and releases the disk. Run must have returned.
