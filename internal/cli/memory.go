@@ -23,15 +23,15 @@ func fitNode(ctx context.Context, c *node.Config, asked config.Bytes) error {
 		log.Warn("--memory cannot be checked against the process's limit", "error", err)
 		limit = min(limit, config.MemoryLimit(2*asked+512<<20))
 	}
+	resident := min(limit.Resident(), goMemoryLimit())
 	var voterBytes config.Bytes
 	if len(c.Voters) == 0 {
-		voterBytes = min(limit.Half()/4, voter.FullMemoryBytes)
+		voterBytes = min(limit.Within(resident).Half()/4, voter.FullMemoryBytes)
 	}
 	caches := min(cmp.Or(asked, limit.DefaultCaches(voterBytes)), limit.MostCaches(voterBytes))
 	if caches < asked {
 		log.Warn("--memory does not fit in the process's limit, and is lowered", "asked", asked, "limit", config.Bytes(limit), "memory", caches)
 	}
-	resident := min(limit.Resident(), config.Bytes(debug.SetMemoryLimit(-1))) // That only reads GOMEMLIMIT.
 	c.MemoryBytes, c.VoterBytes, c.RequestBytes = int64(caches), int(voterBytes), config.RequestRoom(resident, caches, voterBytes)
 	c.ProcessBytes = int(resident)
 	go limitHeap(ctx, int64(limit.Resident()))
@@ -45,6 +45,10 @@ func fitVoter(ctx context.Context, log *slog.Logger) config.Bytes {
 		log.Warn("the voter keeps as little in memory as it can", "error", err)
 		return config.LeastMemory
 	}
+	voterBytes := min(limit.Within(goMemoryLimit()).Half(), voter.FullMemoryBytes)
 	go limitHeap(ctx, int64(limit.Resident()))
-	return min(limit.Half(), voter.FullMemoryBytes)
+	return voterBytes
 }
+
+// goMemoryLimit returns GOMEMLIMIT, or the largest size if that is not set. It must be read before limitHeap runs.
+func goMemoryLimit() config.Bytes { return config.Bytes(debug.SetMemoryLimit(-1)) }

@@ -41,6 +41,14 @@ func lowerOf(machine, cgroup memlimit.Provider) (MemoryLimit, error) {
 // Resident is what the collector keeps the process under. The rest is for the kernel and the page cache.
 func (l MemoryLimit) Resident() Bytes { return Bytes(l) / 10 * 9 }
 
+// Within returns the limit of a process that the collector also keeps under a size, as GOMEMLIMIT has it do.
+func (l MemoryLimit) Within(resident Bytes) MemoryLimit {
+	if resident >= l.Resident() {
+		return l
+	}
+	return MemoryLimit(resident / 9 * 10)
+}
+
 // Half is the share of a voter that is a process of its own.
 func (l MemoryLimit) Half() Bytes { return max(LeastMemory, Bytes(l)/2>>20<<20) }
 
