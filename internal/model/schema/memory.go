@@ -1,5 +1,7 @@
 package schema
 
+import "slices"
+
 // Estimates of memory. A few kilobytes of partials can expand to hundreds of thousands of parts, and a part may be
 // four bytes of text, so the length of the text says little.
 const (
@@ -77,7 +79,9 @@ func (s *Schema) PreparingBytes() int {
 const (
 	heldDefinitionBytes, heldRelationBytes = 1100, 1200
 	heldAllowedBytes, heldOperandBytes     = 300, 400
-	heldTextCopies                         = 4
+	// heldNestingBytes is for a relation that allows usersets, which the skeleton may search.
+	heldNestingBytes = 1000
+	heldTextCopies   = 4
 )
 
 // HeldBytes estimates the memory that a node holds while the schema is in use. PreparingBytes allows
@@ -91,6 +95,9 @@ func (s *Schema) HeldBytes() int {
 	for _, d := range s.Definitions {
 		for _, r := range d.Relations {
 			sizeBytes += heldRelationBytes + heldAllowedBytes*len(r.Allowed)
+			if slices.ContainsFunc(r.Allowed, func(a Allowed) bool { return a.Relation != "" }) {
+				sizeBytes += heldNestingBytes
+			}
 			r.Expr.Walk(func(e *Expr) {
 				if len(e.Args) == 0 {
 					sizeBytes += heldOperandBytes

@@ -133,6 +133,7 @@ func (s *state) applySome(records []list.Resolved, limits list.Limits) []list.Re
 		s.applied = records[0].Revision
 		for i := range records[0].Changes {
 			c := &records[0].Changes[i]
+			s.recent.newer.contextBytes += len(c.Context)
 			for _, side := range [...]list.Side{list.Resource, list.Subject, list.Probe} {
 				if side.Holds(c.Kind) {
 					s.note(c, side, limits.Of(side, c.Kind), hot)

@@ -11,12 +11,14 @@ import (
 	"quillhouse.example/pemba/internal/storage/list"
 )
 
-// A span closes at either bound. Two are kept, so edits are remembered for at least spanTime
+// A span closes at any bound. Two are kept, so edits are remembered for at least spanTime
 // at up to spanEdits in that time. A cache with little memory has fewer, so that they take a sixteenth of it.
+// The contexts of a span's edits may take a contextShare of that memory, or leastContextBytes.
 const (
-	spanTime          = 2 * time.Second
-	spanEdits         = 1 << 19
-	cacheBytesPerEdit = 4 << 10
+	spanTime                        = 2 * time.Second
+	spanEdits                       = 1 << 19
+	cacheBytesPerEdit               = 4 << 10
+	contextShare, leastContextBytes = 16, 4 << 20
 	// spanHashes is small enough to stay in the processor's cache. Few searches go far back.
 	spanHashes = 1 << 14
 )
@@ -24,9 +26,9 @@ const (
 // recent remembers the last few seconds of edits to every list, whoever holds it. With them a
 // node brings up to date a list from a disk or a peer that is behind it, instead of waiting.
 type recent struct {
-	older, newer span
-	opened       time.Time
-	mostEdits    int
+	older, newer                span
+	opened                      time.Time
+	mostEdits, mostContextBytes int
 }
 
 // span holds the edits after one revision.
@@ -36,6 +38,8 @@ type span struct {
 	last     *[spanHashes]int32
 	edits    paged.Slice[pastEdit]
 	payloads []tuple.Payload
+	// contextBytes counts each change once, since its edits share its context.
+	contextBytes int
 	// The first indexed edits can be found. newest is the index of the first of those that have the last one's revision.
 	indexed, newest int32
 	imports         []pastImport
@@ -71,10 +75,11 @@ func (s *span) editOf(e *pastEdit) list.Edit {
 
 func newRecent(after tuple.Revision, cacheBytes int) recent {
 	return recent{
-		older:     span{after: after, last: new([spanHashes]int32)},
-		newer:     span{after: after, last: new([spanHashes]int32)},
-		opened:    time.Now(),
-		mostEdits: min(max(cacheBytes/cacheBytesPerEdit, spanEdits/8), spanEdits),
+		older:            span{after: after, last: new([spanHashes]int32)},
+		newer:            span{after: after, last: new([spanHashes]int32)},
+		opened:           time.Now(),
+		mostEdits:        min(max(cacheBytes/cacheBytesPerEdit, spanEdits/8), spanEdits),
+		mostContextBytes: max(cacheBytes/contextShare, leastContextBytes),
 	}
 }
 
@@ -95,7 +100,7 @@ func (r *recent) addImport(revision tuple.Revision, touched *list.Touched) {
 
 // age forgets the older span if the newer one is due to close. No edit is past applied.
 func (r *recent) age(applied tuple.Revision) {
-	if r.newer.edits.Len() < r.mostEdits && time.Since(r.opened) < spanTime {
+	if r.newer.edits.Len() < r.mostEdits && r.newer.contextBytes < r.mostContextBytes && time.Since(r.opened) < spanTime {
 		return
 	}
 	clear(r.older.last[:])

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// queueCapacity bounds how far the disk may fall behind the head, counting each record and each update.
+	// queueCapacity bounds how far the disk may fall behind the head, in the units of weigh.
 	queueCapacity = 1 << 18
 	// Unless a read needs them, records wait up to gatherTime for a batch of gatherChanges.
 	gatherTime    = 50 * time.Millisecond
@@ -66,13 +66,23 @@ func newDisk(s *store.Store, router *router, logger *slog.Logger) (*disk, error)
 	}, err
 }
 
-// enqueue waits only if the disk is a whole queue behind.
-func (d *disk) enqueue(ctx context.Context, records []change.Record) error {
-	weight := int64(len(records))
+// weigh counts the updates, whose rows stay in memory until they are written. Their contexts count
+// too, so that a queue holds no more of those than the delta's budget.
+func (d *disk) weigh(records []change.Record) (weight int64) {
+	var contextBytes int64
 	for i := range records {
-		weight += int64(len(records[i].Updates))
+		updates := records[i].Updates
+		weight += int64(len(updates))
+		for j := range updates {
+			contextBytes += int64(len(updates[j].Context))
+		}
 	}
-	weight = min(weight, queueCapacity/2) // So that one huge deletion does not hold up the head while it is written.
+	return weight + contextBytes*queueCapacity/int64(d.store.DeltaBudget())
+}
+
+// enqueue takes records with their weight. It waits only if the disk is a whole queue behind.
+func (d *disk) enqueue(ctx context.Context, records []change.Record, weight int64) error {
+	weight = min(weight+int64(len(records)), queueCapacity/2) // So that one huge deletion does not hold up the head while it is written.
 	if err := d.room.Acquire(ctx, weight); err != nil {
 		return err
 	}

@@ -48,8 +48,8 @@ type follower struct {
 	// at is the last record taken. It is published as the head only once there is a placement, so no
 	// relationship can be written before the first placement, and that placement's slots start out whole.
 	at Snapshot
-	// updates counts those since the store was last asked for room.
-	updates int
+	// weight is that of the records since the store was last asked for room.
+	weight int64
 	// spell is the records that have come without a gap.
 	spell pace.Spell
 }
@@ -211,7 +211,8 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 		}
 		batch := records[start : i+1]
 		start = i + 1
-		if err := f.awaitRoom(ctx, batch); err != nil {
+		weight := f.disk.weigh(batch)
+		if err := f.awaitRoom(ctx, weight); err != nil {
 			return err
 		}
 		resolved, err := f.store.Follow(batch)
@@ -219,7 +220,7 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 			return err
 		}
 		f.publish(resolved)
-		if err := f.disk.enqueue(ctx, batch); err != nil {
+		if err := f.disk.enqueue(ctx, batch, weight); err != nil {
 			return err
 		}
 	}
@@ -227,15 +228,12 @@ func (f *follower) take(ctx context.Context, records []change.Record) error {
 }
 
 // awaitRoom lets a node whose merges cannot keep up fall behind the log, rather than run out of memory.
-func (f *follower) awaitRoom(ctx context.Context, records []change.Record) error {
-	const updatesPerLook = 1 << 14
-	for i := range records {
-		f.updates += len(records[i].Updates)
-	}
-	if f.updates < updatesPerLook {
+func (f *follower) awaitRoom(ctx context.Context, weight int64) error {
+	const weightPerLook = queueCapacity / 16
+	if f.weight += weight; f.weight < weightPerLook {
 		return nil
 	}
-	f.updates = 0
+	f.weight = 0
 	f.awaitsRoom.Store(true)
 	defer f.awaitsRoom.Store(false)
 	f.disk.advanced.Notify() // A copy may be waiting for these records.

@@ -51,16 +51,17 @@ func (s *Store) debtOf(v *Layers, slots ident.SlotSet) float64 {
 	if !v.rows.Occupied().Minus(slots).Empty() {
 		part = v.rows.Size(slots)
 	}
-	return float64(v.editBytes()+all.MemoryBytes) * float64(part.Rows) / float64(max(all.Rows, 1)) / float64(s.deltaBudget())
+	return float64(v.editBytes()+all.MemoryBytes) * float64(part.Rows) / float64(max(all.Rows, 1)) / float64(s.DeltaBudget())
 }
 
-func (s *Store) deltaBudget() int {
+// DeltaBudget returns the size past which the delta is merged.
+func (s *Store) DeltaBudget() int {
 	return max(s.deltaBytes, min(s.mergeRowsAtLeast, math.MaxInt32)*leastBytesPerMergeRow)
 }
 
 // crowdingDebt is neededDebt, less what the delta has lent. Writers are slowed no sooner for that.
 func (s *Store) crowdingDebt() float64 {
-	return neededDebt - float64(s.borrowedDeltaBytes())/float64(s.deltaBudget())
+	return neededDebt - float64(s.borrowedDeltaBytes())/float64(s.DeltaBudget())
 }
 
 // NeedsMending reports whether slots that lack an import, and so cannot be merged, have filled the delta's budget.
@@ -79,10 +80,10 @@ func (s *Store) WriteLimit() int {
 	return int(cores * writeBytesPerCore * math.Exp2(-max(excess, 0)/halvingDebt))
 }
 
-// AwaitRoom waits until the delta has room for more records. It looks at every slot, so call it once in some thousands of updates.
+// AwaitRoom waits until the delta has room for more records. It looks at every slot, so call it once in some thousands of plain updates.
 func (s *Store) AwaitRoom(ctx context.Context) error {
 	underWayBytes := min(s.mergeRowsAtLeast, DefaultMergeRows) * underWayBytesPerMergeRow
-	most := max(stoppingDebt, overdueDebt+float64(underWayBytes)/float64(s.deltaBudget()))
+	most := max(stoppingDebt, overdueDebt+float64(underWayBytes)/float64(s.DeltaBudget()))
 	for v := s.layers.Load(); s.debtOf(v, v.mergeable().Union(v.missedImport)) > most; v = s.layers.Load() {
 		if !pause.For(ctx, debtPause) {
 			return ctx.Err()

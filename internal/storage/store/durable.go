@@ -115,6 +115,6 @@ func (s *Store) openDelta() error {
 		return err
 	}
 	v := s.layers.Load()
-	s.files, v.rows, err = delta.Open(s.fs, dir, s.deltaBudget(), extents, func(slot ident.Slot) tuple.Revision { return v.stacks[slot].base })
+	s.files, v.rows, err = delta.Open(s.fs, dir, s.DeltaBudget(), extents, func(slot ident.Slot) tuple.Revision { return v.stacks[slot].base })
 	return err
 }

@@ -157,7 +157,7 @@ func (c *cursor) divide(ctx context.Context, w *segment.Writer, a archiver, pace
 // preloadDelta reads all the delta's rows that the cursor will need, unless they would take too much memory.
 func (c *cursor) preloadDelta(pace func()) {
 	for _, s := range c.all {
-		if s.layer == nil && c.layers.rows.Size(s.slots).FileBytes <= c.store.deltaBudget()/4 {
+		if s.layer == nil && c.layers.rows.Size(s.slots).FileBytes <= c.store.DeltaBudget()/4 {
 			c.stop(s.written.Preload(s.slots, pace))
 		}
 	}

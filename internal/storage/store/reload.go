@@ -16,7 +16,7 @@ import (
 // been merged, which starts at once.
 func (s *Store) loadDeltas() error {
 	var room atomic.Int64
-	room.Store(int64(overdueDebt*float64(s.deltaBudget())) - int64(s.layers.Load().rows.Size(allSlots).MemoryBytes))
+	room.Store(int64(overdueDebt*float64(s.DeltaBudget())) - int64(s.layers.Load().rows.Size(allSlots).MemoryBytes))
 	var reading errgroup.Group
 	reading.SetLimit(2 * runtime.GOMAXPROCS(0))
 	loaded := new(Layers)
