@@ -2,6 +2,7 @@ package config
 
 import (
 	"io/fs"
+	"math"
 	"testing"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -42,6 +43,14 @@ func TestCachesTakeHalfOfAMachineOrAllThatFitsAContainer(t *testing.T) {
 	for machine, want := range map[uint64]Bytes{4 << 30: 2 << 30, 16 << 30: limit.MostCaches(0)} {
 		if got := limit.defaultCaches(0, memlimit.Limit(machine)); got != want {
 			t.Errorf("on a machine of %d bytes they get %v, want %v", machine, got, want)
+		}
+	}
+}
+
+func TestGOMEMLIMITLowersALimit(t *testing.T) {
+	for resident, want := range map[Bytes]MemoryLimit{360 << 20: 400 << 20, 1 << 30: 1 << 30, math.MaxInt64: 1 << 30} {
+		if got := MemoryLimit(1 << 30).Within(resident); got != want {
+			t.Errorf("within %d, the limit is %d, not %d", resident, got, want)
 		}
 	}
 }

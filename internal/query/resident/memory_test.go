@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -64,4 +65,24 @@ func storeWithLists(t *testing.T, docs int) *store.Store {
 		t.Fatal(err, ended)
 	}
 	return s
+}
+
+func TestTheContextsOfRecentEditsAreBoundedInBytes(t *testing.T) {
+	const contextBytes = 64 << 10
+	synctest.Test(t, func(t *testing.T) {
+		f := follow(t)
+		ban := tuple.Update{Tuple: tuple.MustParse("doc:plan#banned@user:ana")}
+		ban.Caveat, ban.Context = "listed", strings.Repeat("x", contextBytes)
+		var latest *View
+		for range 1000 {
+			latest = f.commit(change.Body{Kind: change.Write, Updates: []tuple.Update{ban}})
+		}
+		const writesPerSpan = leastContextBytes / contextBytes
+		if !latest.Reaches(latest.Revision - writesPerSpan) {
+			t.Error("the last span is forgotten")
+		}
+		if latest.Reaches(latest.Revision - 2*writesPerSpan - 1) {
+			t.Error("over two spans of contexts are kept")
+		}
+	})
 }
