@@ -78,7 +78,7 @@ func (s *Schema) PreparingBytes() int {
 // skeleton's layouts. A caveat's parameters take partBytes.
 const (
 	heldDefinitionBytes, heldRelationBytes = 1100, 1200
-	heldAllowedBytes, heldOperandBytes     = 300, 400
+	heldAllowedBytes, heldOperandBytes     = 350, 400
 	// heldNestingBytes is for a relation that allows usersets, which the skeleton may search.
 	heldNestingBytes = 1000
 	heldTextCopies   = 4

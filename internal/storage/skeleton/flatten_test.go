@@ -53,6 +53,31 @@ func TestAStoredSchemaIsPreparedInBoundedMemoryAndStillSearchesItsGroups(t *test
 	}
 }
 
+// A node stops for a schema that its process cannot hold, so the estimate must follow what it takes.
+func TestTheMemoryOfAStoredSchemaIsEstimatedWithinHalf(t *testing.T) {
+	const user = "definition user {}\n"
+	types := repeated(200, "definition t_$ { relation member: user }\n")
+	for shape, text := range map[string]string{
+		"types":     repeated(20_000, "definition t_$ {}\n"),
+		"relations": "definition doc {\n" + repeated(20_000, "relation r_$: user\n") + "}",
+		"nested":    repeated(8000, "definition t_$ { relation member: user | t_$#member }\n"),
+		"kinds":     types + repeated(300, "definition d_$ { relation viewer: user"+repeated(200, " | t_$#member")+" }\n"),
+		"chain":     "definition dir { relation parent: dir\n relation p_0: user\n" + repeated(10_000, "permission p_$ = p_< + parent->p_$\n") + "}",
+	} {
+		var before, after runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		p := must.Get(plan.Load(change.MarkSchema(user+text, format.Newest)))
+		layouts := []*Layout{wantedLayout(p, &ident.Cluster{}, nil), wholeLayout(p)}
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		runtime.KeepAlive(layouts)
+		if took, estimate := int(after.HeapAlloc-before.HeapAlloc), p.Schema.HeldBytes(); took > estimate*5/4 || took < estimate/2 {
+			t.Errorf("%s took %d KiB, and the estimate is %d", shape, took>>10, estimate>>10)
+		}
+	}
+}
+
 func TestALargeUnionIsSearchedAmongManySmallOnes(t *testing.T) {
 	l := wholeLayout(must.Get(plan.Load("definition user {}\n" + repeated(5000, "definition t_$ { relation member: user | t_$#member }\n") +
 		"definition org { relation all: org#staff\n" + repeated(2000, "relation r_$: user\n") + "permission staff = nil" + repeated(2000, " + r_$") + "}")))

@@ -22,6 +22,7 @@ var longTests = longtest.Only(
 	"TestASearchPassesExclusionsThatExcludeNothing",
 	"TestASlowImportLeavesTheRestInUse",
 	"TestAStoredSchemaIsPreparedInBoundedMemoryAndStillSearchesItsGroups",
+	"TestTheMemoryOfAStoredSchemaIsEstimatedWithinHalf",
 	"TestATypeThatWasLeftOutComesBackOnlyOnceItHasShrunk",
 	"TestAWideGraphMatchesTheReference",
 	"TestAnImportLeavesTheSkeletonLittleLargerThanOneFilledAfresh",
