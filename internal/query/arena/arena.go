@@ -210,7 +210,12 @@ func following(number uint32) uint32 { return cmp.Or((number+1)%chunkNumbers, 1)
 // addChunk makes chunks grow with the table, so that there are few enough to stay in the processor's cache.
 func (t *Table) addChunk(atLeastBytes int) *chunk {
 	t.newest = following(t.newest)
-	c := &chunk{number: t.newest, bytes: hugepage.Take[byte](&t.supply, max(atLeastBytes, t.stride, min(t.chunkBytes/chunksPerTable, maxChunkBytes)))}
+	c := &chunk{number: t.newest}
+	if usualBytes := max(t.stride, min(t.chunkBytes/chunksPerTable, maxChunkBytes)); atLeastBytes <= usualBytes {
+		c.bytes = hugepage.Take[byte](&t.supply, usualBytes)
+	} else { // One value is about to fill it. Clearing it and making huge pages would cost more than that.
+		c.bytes = hugepage.Room[byte](atLeastBytes)[:atLeastBytes]
+	}
 	t.place(c.number).Store(c)
 	t.usage.Bytes, t.chunkBytes = t.usage.Bytes+len(c.bytes), t.chunkBytes+len(c.bytes)
 	return c

@@ -221,13 +221,13 @@ func (d *diskReader) read(view *resident.View, name *list.Name) (_ resident.Read
 	if r, ok := view.Find(name, new(store.Scratch)); ok {
 		return r, nil
 	}
+	if r, ok := view.Outdated(name.Key()); ok {
+		return view.AdvancePaying(r, func(sizeBytes int) error { return d.admit(name, sizeBytes) })
+	}
 	if name.Side != list.Probe {
 		if err := d.admit(name, d.fetcher.Replica.Store().StoredBytes(name)); err != nil {
 			return resident.Reading{}, err
 		}
-	}
-	if r, ok := view.Outdated(name.Key()); ok {
-		return view.Advance(r)
 	}
 	if name.Side != list.Probe && view.Owns(name.ID) {
 		l, from, ok, err := d.fetcher.Replica.Store().Read(view.Layers, name.Ref(), view.Revision, &d.lists)

@@ -27,24 +27,31 @@ func (s *Shared) Release() {
 // Share returns the list as it is at a waiter's revision, which must release it. Waiters between the same two edits
 // of the list get the same one. The first of them pays, in the account of its grant.
 func (a *Arrival) Share(view *resident.View, payer *budget.Grant) (*Shared, error) {
-	s, err := a.versionAt(view)
+	s, err := a.versionAt(view, payer)
+	if err == nil && s.holders.Load() == 0 {
+		err = s.charge(payer, len(s.List))
+	}
 	if err != nil {
 		return nil, err
-	}
-	if s.holders.Load() == 0 {
-		s.grant = payer.Sibling()
-		if err := s.grant.Take(len(s.List)); err != nil {
-			s.grant.Close()
-			return nil, err
-		}
-		s.holders.Store(1) // The arrival's own hold, since one waiter may finish before the next is told.
 	}
 	s.holders.Add(1)
 	return s, nil
 }
 
-// versionAt returns the version that holds at the view's revision. If there is none, it makes it from the nearest before.
-func (a *Arrival) versionAt(view *resident.View) (*Shared, error) {
+// charge pays for a version that nobody holds yet.
+func (s *Shared) charge(payer *budget.Grant, sizeBytes int) error {
+	s.grant = payer.Sibling()
+	if err := s.grant.Take(sizeBytes); err != nil {
+		s.grant.Close()
+		return err
+	}
+	s.holders.Store(1) // The arrival's own hold, since one waiter may finish before the next is told.
+	return nil
+}
+
+// versionAt returns the version that holds at the view's revision. If there is none, it pays for it,
+// and makes it from the nearest before.
+func (a *Arrival) versionAt(view *resident.View, payer *budget.Grant) (*Shared, error) {
 	if a.versions == nil {
 		a.versions = []*Shared{{Reading: a.Reading}}
 	}
@@ -57,16 +64,17 @@ func (a *Arrival) versionAt(view *resident.View) (*Shared, error) {
 	if view.Revision <= nearest.Through {
 		return nearest, nil
 	}
-	r, err := view.Advance(nearest.Reading)
+	made := new(Shared)
+	r, err := view.AdvancePaying(nearest.Reading, func(sizeBytes int) error { return made.charge(payer, sizeBytes) })
 	switch {
 	case err != nil:
 		return nil, err
-	case r.From == nearest.From:
+	case made.grant == nil:
 		nearest.Through = r.Through
 		return nearest, nil
 	}
-	a.versions = append(a.versions, &Shared{Reading: r})
-	return a.versions[len(a.versions)-1], nil
+	made.Reading, a.versions = r, append(a.versions, made)
+	return made, nil
 }
 
 // releaseVersions ends the arrival's own holds.

@@ -170,7 +170,7 @@ func (g *generation) editCopy(t touch) {
 }
 
 // advance returns a list as it is at a later revision. It holds the lock only to find the edits.
-func (g *generation) advance(r Reading, to tuple.Revision) (Reading, error) {
+func (g *generation) advance(r Reading, to tuple.Revision, pay Payer) (Reading, error) {
 	if r.Through == to || g.unchanged(&r) {
 		r.Through = to
 		return r, nil
@@ -182,9 +182,13 @@ func (g *generation) advance(r Reading, to tuple.Revision) (Reading, error) {
 	if behind {
 		return r, ErrBehind
 	}
-	if r.Through = to; last != 0 {
+	if last != 0 {
+		if err := pay(r.List.EditedBytes(edits)); err != nil {
+			return r, err
+		}
 		r.List, r.From = list.Apply(nil, r.List, edits), last
 	}
+	r.Through = to
 	return r, nil
 }
 

@@ -150,8 +150,16 @@ func (v *View) Follows(other *View) bool {
 
 // Advance returns, as it is at the view's revision, a list that was read at or before it.
 func (v *View) Advance(r Reading) (Reading, error) {
+	return v.AdvancePaying(r, func(int) error { return nil })
+}
+
+// Payer is asked for memory before it is taken, and may refuse.
+type Payer func(sizeBytes int) error
+
+// AdvancePaying is Advance, and pays for the new list if it must make one.
+func (v *View) AdvancePaying(r Reading, pay Payer) (Reading, error) {
 	if v.state != nil {
-		return v.state.advance(r, v.Revision)
+		return v.state.advance(r, v.Revision, pay)
 	}
 	if r.Through != v.Revision {
 		return r, ErrBehind

@@ -12,6 +12,7 @@ import (
 	"quillhouse.example/pemba/internal/model/invariants"
 	"quillhouse.example/pemba/internal/model/plan"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/hugepage"
 )
 
 // Entry is one relationship of a list.
@@ -52,11 +53,12 @@ type Builder struct {
 func (b *Builder) Grow(sizeBytes int) { b.list = withCapacity(b.list, sizeBytes) }
 
 // withCapacity is like slices.Grow, which allocates twice in a build with the race detector.
+// Nor does it clear the room, which takes half as long as filling it.
 func withCapacity(b []byte, sizeBytes int) []byte {
 	if cap(b) >= sizeBytes {
 		return b
 	}
-	return append(make([]byte, 0, sizeBytes), b...)
+	return append(hugepage.Room[byte](sizeBytes), b...)
 }
 
 // longBytes is the size past which a list or its payloads are not grown by steps.
@@ -225,7 +227,7 @@ func Apply(dst, l List, edits []Edit) List {
 		edits = slices.CompactFunc(edits, func(x, y Edit) bool { return x.Tag == y.Tag && x.ID == y.ID })
 	}
 	if len(l) > longBytes {
-		dst = withCapacity(dst, start+l.editedBytes(edits))
+		dst = withCapacity(dst, start+l.EditedBytes(edits))
 	}
 	olds := make(runIndex, 0, usualRuns)
 	for rest := l; len(rest) > 0; {
@@ -251,8 +253,8 @@ func Apply(dst, l List, edits []Edit) List {
 	return dst
 }
 
-// editedBytes returns the most that the list can take after some edits.
-func (l List) editedBytes(edits []Edit) int {
+// EditedBytes returns the most that the list can take after some edits.
+func (l List) EditedBytes(edits []Edit) int {
 	sizeBytes, payloads := len(l)+len(edits)*(2*binary.MaxVarintLen32+idBytes), 0
 	for i := range edits {
 		payloads += payloadBytes(edits[i].Payload)
