@@ -171,27 +171,38 @@ func TestSearchesThatMustFindALoneLinkEarnAHubThere(t *testing.T) {
 	})
 }
 
-// A set's index is its relation's place in a plan. Here that of a team's members becomes that of a group's.
-func TestAHubsCentreDoesNotOutliveItsPlan(t *testing.T) {
-	const depth, teams = 40, `definition user {}
+const (
+	teamsSchema = `definition user {}
 definition group {
 	relation member: user | group#member
 	relation admin: team#member
 }
 definition team { relation member: user | group#member | team#member }
 definition doc { relation viewer: group#admin }`
+	billsSchema = "definition bill {\nrelation payer: user\nrelation payee: user\n}\n"
+)
+
+// earnHubAmongTeams writes a chain of teams that lie between two groups, and searches it until it has a hub.
+func (w *world) earnHubAmongTeams() []reference.Query {
+	const depth = 40
+	w.setSchema(teamsSchema)
+	for level := range depth {
+		w.write(testcluster.Touch(fmt.Sprintf("team:%d#member@team:%d#member", level, level+1)))
+		w.write(testcluster.Touch(fmt.Sprintf("group:board#admin@team:%d#member", level), fmt.Sprintf("team:%d#member@group:desk#member", level)))
+	}
+	w.write(testcluster.Touch(fmt.Sprintf("team:%d#member@user:ana", depth), "group:desk#member@user:eve"))
+	settle()
+	queries := []reference.Query{query("team:0#member@user:ana")}
+	w.earnHubs(queries, 1)
+	return queries
+}
+
+// A set's index is its relation's place in a plan. Here that of a team's members becomes that of a group's.
+func TestAHubsCentreDoesNotOutliveItsPlan(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, roomy)
-		w.setSchema(teams)
-		for level := range depth {
-			w.write(testcluster.Touch(fmt.Sprintf("team:%d#member@team:%d#member", level, level+1)))
-			w.write(testcluster.Touch(fmt.Sprintf("group:board#admin@team:%d#member", level), fmt.Sprintf("team:%d#member@group:desk#member", level)))
-		}
-		w.write(testcluster.Touch(fmt.Sprintf("team:%d#member@user:ana", depth), "group:desk#member@user:eve"))
-		settle()
-		queries := []reference.Query{query("team:0#member@user:ana")}
-		w.earnHubs(queries, 1)
-		w.setSchema("definition bill {\nrelation payer: user\nrelation payee: user\n}\n" + teams)
+		queries := w.earnHubAmongTeams()
+		w.setSchema(billsSchema + teamsSchema)
 		for range 200 {
 			w.holdBatchTo([]string{"yes", "no"}, w.head, append(queries, query("group:board#member@user:eve")), map[string]int{})
 			synctest.Wait()

@@ -55,6 +55,8 @@ type hubs struct {
 	wanted chan struct{}
 	// The rest is the writer's. all holds the hubs of all places.
 	all []*hub
+	// earned counts those that searches have paid for, since the graph was first read.
+	earned int
 	// cuts holds the nesting that has been cut while a hub is being made, and is nil otherwise.
 	cuts    []nesting
 	scratch Scratch
@@ -177,6 +179,7 @@ func (f *follower) replaceHub(place *hubPlace) error {
 			}
 		}
 		g.hubs.cuts = nil
+		g.hubs.earned++
 		g.putHub(place, made)
 		g.limitHubs(f.keeper.config.MaxBytes)
 		f.reserve(g.Bytes)

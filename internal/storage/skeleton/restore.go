@@ -124,6 +124,7 @@ func (k *Keeper) resume(ctx context.Context, g *Graph, d *description, end saved
 	}
 	f.tracks.prune(k.head.Plan) // Another version of the program may keep other kinds.
 	f.relayOut()
+	g.hubs.restore(d.Hubs, f.layout)
 	k.add(f)
 	k.mu.Unlock()
 

@@ -41,6 +41,7 @@ type description struct {
 	Banks                 []savedBank
 	Wear, Labelled, Parts int
 	Garbage               garbage
+	Hubs                  savedHubs
 
 	// These are the follower's.
 	Tracks     savedTracks
@@ -124,7 +125,7 @@ func (f *follower) imageIfDue(s *saving) *image {
 	}
 	f.keeper.unsaved.Mark()
 	return &image{at: f.through, ticket: f.ticket(&f.premises.part[subjectPart]), description: description{
-		MaxBytes: config.MaxBytes, Usage: g.Usage, Garbage: g.garbage,
+		MaxBytes: config.MaxBytes, Usage: g.Usage, Garbage: g.garbage, Hubs: g.hubs.saved(f.through.Plan),
 		Shape: shape{int(g.vertexBits), f.tracks.laneBits, int(g.bankBits)}, Banks: g.savedBanks(), Wear: g.wear, Labelled: g.labelled, Parts: g.parts,
 		Tracks: f.tracks.saved(), Omitted: f.omitted.types, Subjects: f.keepsSubjects,
 		UnfitBytes: f.omitted.unfitBytes, Kinds: slices.Sorted(maps.Keys(kindsByName(f.through.Plan))),
@@ -148,7 +149,8 @@ func (f *follower) staleness(s *saving) (_ saved.Staleness, isStale bool) {
 		!areRecorded && f.through.Revision-last.Revision >= saved.ManyRevisions:
 		return saved.Behind, true
 	default:
-		return saved.Slight, s.lacksFile || !areRecorded || last.Subjects != f.keepsSubjects || f.hasNewMemberLanes(last)
+		hasGained := last.Subjects != f.keepsSubjects || f.hasNewMemberLanes(last) || f.graph.hubs.haveOutgrown(last.Hubs)
+		return saved.Slight, s.lacksFile || !areRecorded || hasGained
 	}
 }
 
