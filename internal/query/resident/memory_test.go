@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/ident"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -83,6 +84,33 @@ func TestTheContextsOfRecentEditsAreBoundedInBytes(t *testing.T) {
 		}
 		if latest.Reaches(latest.Revision - 2*writesPerSpan - 1) {
 			t.Error("over two spans of contexts are kept")
+		}
+	})
+}
+
+// longList writes so many subgroups of group:all, and returns its list.
+func (f *follower) longList(subgroups int) Reading {
+	before, rows := empty(f.id("group", "all"), f.tick()), make([]tuple.Update, subgroups)
+	for i := range rows {
+		rows[i].Tuple = tuple.MustParse(fmt.Sprintf("group:all#member@group:%d#member", i))
+	}
+	return must.Get(f.commit(change.Body{Kind: change.Write, Updates: rows}).Advance(before))
+}
+
+func TestANewVersionOfAListIsPaidForBeforeItIsMade(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, errFull := follow(t), errors.New("no room")
+		long, paidBytes := f.longList(2000), 0
+		refuse, pay := func(int) error { return errFull }, func(sizeBytes int) error { paidBytes += sizeBytes; return nil }
+		if _, err := f.write("group:other#member@group:new#member", false).AdvancePaying(long, refuse); err != nil {
+			t.Errorf("a list that has not changed: %v", err)
+		}
+		changed := f.write("group:all#member@group:new#member", false)
+		if _, err := changed.AdvancePaying(long, refuse); !errors.Is(err, errFull) {
+			t.Errorf("a refusal gave %v", err)
+		}
+		if l := must.Get(changed.AdvancePaying(long, pay)).List; l.Count() != 2001 || paidBytes < len(l) || paidBytes > len(l)+100 {
+			t.Errorf("it paid %d bytes for %d entries in %d", paidBytes, l.Count(), len(l))
 		}
 	})
 }
