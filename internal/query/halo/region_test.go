@@ -75,7 +75,7 @@ func TestARegionRulesOutOnlyThoseWhomItDoesNotLeadTo(t *testing.T) {
 		}
 		w.write(mostlyPlain(3 * folders))
 		cases := map[string]int{}
-		for i := range 600 {
+		for i := 0; i < 600 || (len(cases) < 4 && i < 12_000); i++ { // Goroutines take turns by chance, and one case is rare.
 			switch {
 			case i%40 == 0:
 				w.NoteLongSearch(leastOpens, slices.Collect(maps.Keys(w.needed())))
