@@ -17,13 +17,13 @@ A rejection must hold for every copy, since the node then tries again under a ne
 
 A caller's deadline may be an hour off, so a proposal with one has a lease too.
 
-**A wrong guess.** The first version sent the proposal with the lease that it had been given at the door. With a sudden delay of 4.5 s both lanes had to open a stream first, no renewal got through in time, and `TestASlowLogIsNotGivenEveryWriteTwice` failed. A proposal now leaves its node with the newest lease.
+**A wrong guess.** The first version sent the proposal with the lease that it had been given at the door. With a sudden delay of 4.5 s both lanes had to open a stream first, no renewal got through in time, and `TestASlowLogIsNotGivenEveryWriteTwice` failed. A proposal now leaves its node with the newest lease. So renewals are sent only once it has left, and the door's window bounds their rate.
 
 **Measured,** on real processes and two cores, once each. A write of 430 KB whose caller waited took 10.9 s on a slow link from its node, and 13 s on slow links between the voters, both with and without leases. A deletion of 30,000 rows at 300 kB/s took 5.8 s, as in version 7. No other speed was measured.
 
 **Cost.**
 
-- Each large write or import that takes over half a second adds two small entries a second to the log. They make no record.
+- Each large write or import that is on its way for over half a second adds two small entries a second to the log. They make no record.
 - It is sent again if no renewal reaches the leader for the life of its lease, as after a long election, or while the voters' disks are too full for an inquiry. An import from a stream then has its rows checked again. Each attempt's lease is longer.
 - A lease that runs out also rejects the proposals in flight whose snapshots are as old. Their nodes try again, unless they had sent a second copy, in which case the caller hears that the write may be saved.
 - It needs format 7.

@@ -1,8 +1,8 @@
 package feed
 
 import (
-	"context"
 	"crypto/rand"
+	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/model/change"
@@ -12,22 +12,32 @@ import (
 // renewalInterval is a quarter of the shortest lease.
 const renewalInterval = 500 * time.Millisecond
 
-// takeLease gives a proposal its first lease, and an id for the renewals to name, if its author
-// wants that. It returns the source of later leases, or nil.
-func takeLease(ctx context.Context, p *change.Proposal) (lease func() change.Lease) {
-	if lease = change.AuthorIn(ctx).Leases(p); lease == nil {
+// leased is what a proposal with a lease shares with the goroutine that renews it.
+type leased struct {
+	newest atomic.Pointer[change.Lease]
+	// hasLeft is set as the proposal is first sent. Until then the leader needs no renewal, so the
+	// door's window bounds their rate.
+	hasLeft atomic.Bool
+}
+
+// takeLease gives a proposal its first lease, and an id for the renewals to name. It returns nil if
+// there is no source of leases.
+func takeLease(p *change.Proposal, leases func() change.Lease) *leased {
+	if leases == nil {
 		return nil
 	}
-	if p.Lease = lease(); p.ID == (change.RequestID{}) {
+	if p.Lease = leases(); p.ID == (change.RequestID{}) {
 		rand.Read(p.ID[:])
 	}
-	return lease
+	l := new(leased)
+	l.newest.Store(new(p.Lease))
+	return l
 }
 
 // keepLease renews a proposal's lease until it is settled, for as long as its caller waits and is
 // permitted. Renewals have the small lane and no client's key, so they wait behind neither a large
 // proposal nor a flood.
-func (c *Client) keepLease(id change.RequestID, lease func() change.Lease, w *blocked) {
+func (c *Client) keepLease(id change.RequestID, leases func() change.Lease, w *blocked) {
 	ticker := time.NewTicker(renewalInterval)
 	defer ticker.Stop()
 	for {
@@ -38,31 +48,34 @@ func (c *Client) keepLease(id change.RequestID, lease func() change.Lease, w *bl
 			return
 		case <-ticker.C:
 		}
-		renewal := change.Renewal(id, lease()) // Before the look, since a pause may follow that.
-		if hangup.Check(w.ctx) == nil && w.Permitted() == nil {
-			w.renewed.Store(new(renewal.Lease))
-			_ = c.Submit(&renewal, time.Time{}, renewer{w}) // Or else the lease may run out.
+		later := leases() // Before the look, since a pause may follow that.
+		if hangup.Check(w.ctx) != nil || w.Permitted() != nil {
+			continue
+		}
+		if w.leased.newest.Store(&later); w.leased.hasLeft.Load() {
+			_ = c.Submit(new(change.Renewal(id, later)), time.Time{}, renewer{w}) // Or else the lease may run out.
 		}
 	}
 }
 
 // updateLease has a proposal leave with its newest lease, so that its wait on the node costs it
-// nothing even if no renewal has got through. A link may still be reading one that has been sent.
+// nothing. A link may still be reading one that has been sent.
 func (p *proposal) updateLease() {
-	if p.renewed != nil && !p.sent {
-		change.ReplaceLease(p.encoded, *p.renewed.Load())
+	if p.leased != nil && !p.sent {
+		p.leased.hasLeft.Store(true)
+		change.ReplaceLease(p.encoded, *p.leased.newest.Load())
 	}
 }
 
 // renewer is the waiter of a renewal, whose outcome is always a rejection.
-type renewer struct{ leased *blocked }
+type renewer struct{ writer *blocked }
 
 func (r renewer) Abandoned() bool {
 	select {
-	case <-r.leased.settled:
+	case <-r.writer.settled:
 		return true
 	default:
-		return r.leased.Abandoned()
+		return r.writer.Abandoned()
 	}
 }
 

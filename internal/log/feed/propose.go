@@ -7,7 +7,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"quillhouse.example/pemba/internal/log/voter"
@@ -47,7 +46,7 @@ func (c *Client) Submit(proposed *change.Proposal, deadline time.Time, waiter ch
 		refusable: proposed.Kind == change.Write, isInquiry: proposed.IsInquiry(), waiter: waiter,
 	}
 	if b, ok := waiter.(*blocked); ok {
-		p.renewed = b.renewed
+		p.leased = b.leased
 	}
 	p.encoded, p.idAt = change.AppendProposalWithID(p.encoded, proposed)
 	if err := change.CheckSize(p.encoded); err != nil {
@@ -91,21 +90,18 @@ func (c *Client) IsBusy(key string, updates []tuple.Update) bool {
 // Commit is Submit, for a caller that waits. It proposes nothing for a client that has hung up,
 // and keeps up the proposal's lease, if its author gives it one.
 func (c *Client) Commit(ctx context.Context, p change.Proposal) (change.Receipt, error) {
-	lease := takeLease(ctx, &p)
+	leases := change.AuthorIn(ctx).Leases(&p)
+	lease := takeLease(&p, leases)
 	if err := hangup.Check(ctx); err != nil {
 		return change.Receipt{}, err
 	}
 	deadline, _ := ctx.Deadline()
-	w := &blocked{ctx: ctx, settled: make(chan struct{})}
-	if lease != nil {
-		w.renewed = new(atomic.Pointer[change.Lease])
-		w.renewed.Store(new(p.Lease))
-	}
+	w := &blocked{ctx: ctx, settled: make(chan struct{}), leased: lease}
 	if err := c.Submit(&p, deadline, w); err != nil {
 		return change.Receipt{}, err
 	}
 	if lease != nil {
-		c.keepLease(p.ID, lease, w)
+		c.keepLease(p.ID, leases, w)
 	}
 	select {
 	case <-w.settled:
@@ -129,8 +125,8 @@ type blocked struct {
 	settled chan struct{}
 	receipt change.Receipt
 	err     error
-	// renewed is set if the proposal has a lease, and holds the newest.
-	renewed *atomic.Pointer[change.Lease]
+	// leased is nil unless the proposal has a lease.
+	leased *leased
 }
 
 func (b *blocked) Abandoned() bool { return b.ctx.Err() != nil }
@@ -181,8 +177,8 @@ type proposal struct {
 	// waiter is nil once it has been told the outcome.
 	waiter change.Waiter
 	queue  *keyQueue
-	// renewed, if set, is that of a waiter that is blocked.
-	renewed *atomic.Pointer[change.Lease]
+	// leased is that of its waiter, or nil.
+	leased *leased
 	// inFlood is set if it came while its key was being refused for a flood.
 	inFlood bool
 	// copied is set once more than one copy may have been sent.

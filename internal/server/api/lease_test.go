@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -113,5 +114,42 @@ func TestAnImportOutlastsADelayThatIsLongerThanItsFirstLease(t *testing.T) {
 		cluster.Network.Delay(cluster.Nodes[0].Name, cluster.Voters[0].Name, 3*time.Second)
 		must.Do(importRows(context.Background(), c, []string{anaViews}))
 		wantSame(t, everything(t, c), []string{anaViews})
+	})
+}
+
+func TestLargeWritesThatWaitOnTheirNodeSendNoRenewals(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		var mu sync.Mutex
+		leftAt, firstRenewedAt := map[change.RequestID]time.Time{}, map[change.RequestID]time.Time{}
+		cluster.Nodes[0].Node.Feed.Observe(func(a feed.Attempt) {
+			mu.Lock()
+			defer mu.Unlock()
+			if !a.IsRenewal() {
+				leftAt[a.ID] = a.Sent
+			} else if first, seen := firstRenewedAt[a.Renews]; !seen || a.Sent.Before(first) {
+				firstRenewedAt[a.Renews] = a.Sent
+			}
+		})
+		defer cluster.SlowLinks(testcluster.Names(cluster.Nodes...), testcluster.Names(cluster.Voters...), netem.Slowness{BytesPerSecond: 600_000})()
+		var writers sync.WaitGroup
+		for range 8 { // The door lets three pass at first.
+			writers.Go(func() {
+				if err := dearChanges["a large write"].send(context.Background(), c); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		writers.Wait()
+		mu.Lock()
+		defer mu.Unlock()
+		for id, renewedAt := range firstRenewedAt {
+			if renewedAt.Before(leftAt[id]) {
+				t.Errorf("a write was renewed %v before it passed the door", leftAt[id].Sub(renewedAt))
+			}
+		}
+		if len(firstRenewedAt) == 0 {
+			t.Error("no write was renewed")
+		}
 	})
 }
