@@ -12,6 +12,7 @@ import (
 
 	"quillhouse.example/pemba/internal/lab/netem"
 	"quillhouse.example/pemba/internal/log/voter/lapse"
+	"quillhouse.example/pemba/internal/log/voter/life"
 	"quillhouse.example/pemba/internal/model/format"
 	"quillhouse.example/pemba/internal/model/tuple"
 )
@@ -379,5 +380,81 @@ func TestAMajorityGoesOnAfterALongCutBesideADeadVoter(t *testing.T) {
 		heal()
 		time.Sleep(time.Second)
 		g.mustHold(g.hosts[2], revision, "kept")
+	})
+}
+
+// The other voters need no restart after a change of members, so they keep the config file with which they started.
+func TestALapseDoesNotGoByAConfigThatTheLogHasSinceChanged(t *testing.T) {
+	replace := func(g *group, i int, machine string) {
+		old := g.hosts[i]
+		fresh := g.addHost(machine, old.member.Region)
+		fresh.member.Name = old.member.Name
+		g.kill(old)
+		time.Sleep(2 * healthyTime)
+		g.members[i], g.hosts[i], g.hosts[len(g.hosts)-1] = fresh.member, fresh, old
+		g.start(fresh)
+		g.awaitServing(fresh)
+		time.Sleep(5 * time.Second)
+	}
+	// Each case returns the voters that then die.
+	for name, change := range map[string]func(g *group) []*host{
+		"a new address": func(g *group) []*host {
+			replace(g, 1, "second")
+			return g.hosts[2:3]
+		},
+		"two new addresses in turn": func(g *group) []*host {
+			replace(g, 1, "second")
+			g.kill(g.hosts[0])
+			g.start(g.hosts[0])
+			g.awaitServing(g.hosts[0])
+			replace(g, 1, "third")
+			return g.hosts[2:3]
+		},
+		"growth": func(g *group) []*host {
+			for _, region := range netem.Regions()[3:5] {
+				fresh := g.addHost(region, region)
+				g.members = append(g.members, fresh.member)
+				g.start(fresh)
+				g.must(g.admin().ChangeMembers(g.within(time.Minute), MemberChange{Add: &fresh.member}))
+			}
+			time.Sleep(5 * time.Second)
+			return g.hosts[1:3]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withWatermarks(t, 3, func(g *group) {
+				paused := g.hosts[0]
+				g.crash(change(g)...)
+				time.Sleep(life.DemotionTime + 10*time.Second)
+				for range 2 {
+					revision := g.write(paused, "kept")
+					wake(paused)
+					began := time.Now()
+					time.Sleep(time.Second)
+					if g.mustHold(paused, revision, "kept"); time.Since(began) > 5*time.Second {
+						g.Errorf("it resumed after %v", time.Since(began))
+					}
+				}
+			})
+		})
+	}
+}
+
+// The file is then the voter's only word that the old process has been given up.
+func TestALapseStillHeedsAConfigThatIsAheadOfTheLog(t *testing.T) {
+	withWatermarks(t, 3, func(g *group) {
+		paused, old := g.hosts[0], g.hosts[1]
+		g.members[1].Addr = "replacement:1"
+		g.kill(paused)
+		g.start(paused)
+		g.awaitServing(paused)
+		g.crash(g.hosts[2])
+		time.Sleep(life.DemotionTime + 10*time.Second)
+		g.write(old, "kept")
+		wake(paused)
+		time.Sleep(time.Second)
+		if g.mustStayDown(paused); !paused.Status().DoubtsAddress {
+			g.Errorf("it says: %s", paused.Status().Problem)
+		}
 	})
 }

@@ -228,6 +228,11 @@ func (f *fingerprint) hasTwin(h *host) bool {
 	return f.reboots || f.left.Twins+f.left.Strays > 0 || f.hostsWhere(func(other *host) bool { return other.Name == h.Name }).size() > 1
 }
 
+func (f *fingerprint) addListing(r Membership, h *host) {
+	s, isListed := r.Find(h.machine.id)
+	f.add(bit(isListed), bit(s.Addr == h.Addr))
+}
+
 func (f *fingerprint) addHost(h *host) {
 	m := &h.machine
 	f.addLog(h.log)
@@ -257,6 +262,10 @@ func (f *fingerprint) addHost(h *host) {
 		f.add(bit(noted.Contested), bit(m.hasPledged()), bit(m.hasPledged() && m.note.Pledge.Other == other.lockset), bit(noted.Lockset != Lockset{} && matters), bit(noted.Lockset == other.lockset && matters))
 		p := m.peer(other.machine.id)
 		f.add(bit(p != nil), bit(m.lists(other.Name)), bit(m.listing(other.Name).Addr == other.Addr), max(h.match[i], h.commit)*bit(h.leads))
+		f.addListing(m.expected, other)
+		if f.left.Lapses+f.left.Rewinds > 0 {
+			f.addListing(m.amended, other)
+		}
 		if p == nil {
 			continue
 		}

@@ -19,7 +19,7 @@ func (e Lapsed) happen(m *Machine) {
 		m.do(StopRaft{})
 	}
 	if m.warm { // A leader has accepted the disk since then.
-		m.config.Copied, m.copyAccepted = false, false
+		m.config.Copied, m.copyAccepted, m.expected = false, false, m.amended
 	}
 	m.warm, m.overridden, m.mayFound, m.began = false, false, false, m.view.Now
 	m.random.Seed(e.Seed, 0)

@@ -92,6 +92,8 @@ type Machine struct {
 	membership   Membership
 	membershipAt time.Duration
 	peers        []*peer
+	// expected is the config's list as a survey takes it, and amended is what it would be after a lapse. See listed.go.
+	expected, amended Membership
 	// runs holds the current run of each peer. It is replaced, never changed, since envelopes share it.
 	runs []Incarnation
 
@@ -122,6 +124,7 @@ func (m *Machine) Step(v View, e Event) []Action {
 	if m.phase == Stopped {
 		return nil
 	}
+	m.followChange(m.view.Members, v.Members)
 	m.view, m.actions = v, nil
 	e.happen(m)
 	m.adoptMembership(v.Members)

@@ -21,6 +21,8 @@ type Note struct {
 func (e Started) happen(m *Machine) {
 	m.config, m.id, m.started, m.note = e.Config, e.Config.Self.ID(), e.Clock, e.Note
 	m.random.Seed(e.Seed, 0)
+	m.expected = MembershipOf(m.config.Listed)
+	m.amended = m.expected
 	m.enter(Surveying)
 	empty := m.view.Last.Index == 0
 	m.setLossy(m.note.Lossy || empty)

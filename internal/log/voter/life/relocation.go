@@ -47,7 +47,7 @@ func (m *Machine) doubtfulRelocation() (_ relocation, found bool) {
 
 // relocationIn compares the addresses of a membership's voters that answer with those in the config and in the log.
 func (m *Machine) relocationIn(r Membership, logged []Membership) (_ relocation, found bool) {
-	present, lists := []Member{m.config.Self}, append(slices.Clip(logged), MembershipOf(m.config.Listed))
+	present, lists := []Member{m.config.Self}, append(slices.Clip(logged), m.expected)
 	for _, p := range m.witnesses(r) {
 		present = append(present, p.Member)
 		// This voter may have had its membership from one that passes on no address.

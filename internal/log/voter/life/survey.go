@@ -175,19 +175,13 @@ func (m *Machine) awaited() (names []string) {
 	voters := m.membership.Restored() // The survey itself allows for a demoted voter.
 	mayHaveShrunk := m.listsFewerThan(voters)
 	for _, p := range m.peers {
-		mayVoteNow := m.lists(p.Name) || m.membership.Has(p.id) || m.view.Now-p.activeAt < nonMemberTime
-		mayBeNeeded := !voters.Votes(p.id) || (mayHaveShrunk && m.lists(p.Name))
+		mayVoteNow := m.expected.Has(p.id) || m.membership.Has(p.id) || m.view.Now-p.activeAt < nonMemberTime
+		mayBeNeeded := !voters.Votes(p.id) || (mayHaveShrunk && m.expected.Has(p.id))
 		if p.said == nil && mayVoteNow && mayBeNeeded {
 			names = append(names, p.Name)
 		}
 	}
 	return names
-}
-
-// listsFewerThan reports whether the config has only some of a membership's voters, and no other voter. The rest may have
-// been removed since, and the survey would count them in place of the listed voter that knows it.
-func (m *Machine) listsFewerThan(r Membership) bool {
-	return len(m.config.Listed) < r.Voters() && !slices.ContainsFunc(m.config.Listed, func(listed Member) bool { return !r.Votes(listed.ID()) })
 }
 
 // Listening reports whether a cold start is still giving others the time to call.
