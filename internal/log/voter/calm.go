@@ -4,7 +4,8 @@ import "time"
 
 // A handover pauses every write, and gains some tens of milliseconds on each. A probation ends
 // by a timer, which could make that pause fall into a flood or into the next fault. So a voter
-// that has proved itself stays last in line until the cluster is calm.
+// that has proved itself stays last in line until the cluster is calm. If it leads meanwhile, its
+// wait is over, since that could then only cause a handover.
 const (
 	// The cluster is calm once the term and the number of other voters that are able have not
 	// changed for calmTime, and no node has asked for fewer writes.
@@ -30,14 +31,14 @@ type surroundings struct {
 	busy bool
 }
 
-func (c *calm) step(now time.Duration, seen surroundings, proving bool) {
+func (c *calm) step(now time.Duration, seen surroundings, proving, leads bool) {
 	if seen != c.last || seen.busy {
 		c.last, c.disturbedAt = seen, now
 	}
 	switch {
 	case proving:
 		c.awaited, c.provingAt = true, now
-	case now-c.disturbedAt >= calmTime, now-c.provingAt >= maxCalmWait:
+	case leads, now-c.disturbedAt >= calmTime, now-c.provingAt >= maxCalmWait:
 		c.awaited = false
 	}
 }
@@ -49,7 +50,7 @@ func (c *core) tickCalm() {
 			seen.able++
 		}
 	}
-	c.calm.step(c.uptime(), seen, c.fitness.OnProbation())
+	c.calm.step(c.uptime(), seen, c.fitness.OnProbation(), c.leads())
 }
 
 // onProbation reports whether others are to be preferred for the lead.

@@ -63,3 +63,22 @@ func TestTheLeadIsHandedBackUnderALoadThatNeverEases(t *testing.T) {
 		}
 	})
 }
+
+// It may be elected as the best of several that wait. To hand over whenever another's wait ends would gain nothing.
+func TestAVoterThatHasProvedItselfKeepsALeadThatFallsToIt(t *testing.T) {
+	withGroup(t, 3, func(g *group) {
+		best, leader, third := g.dismissBestVoter()
+		third.SetLimits([]int{64 << 20})
+		time.Sleep(time.Minute)
+		if !best.Status().OnProbation {
+			g.Fatal("it is not waiting for calm")
+		}
+		g.inCore(leader, func(c *core) { c.transferee = best.member.ID() })
+		g.eventually("it leads again", func() bool { return best.Status().Leader == best.member.Name })
+		term := best.term()
+		time.Sleep(time.Minute)
+		if now := best.term(); now != term {
+			g.Errorf("the term went from %d to %d", term, now)
+		}
+	})
+}
