@@ -62,7 +62,9 @@ type Bucket struct {
 	reached atomic.Bool
 	// unquotes is set once the server has refused an ETag in quotes, as Ceph's does.
 	unquotes atomic.Bool
-	lease    atomic.Pointer[Lease]
+	// isDown is set from when a request has been tried for all of its patience, until any succeeds.
+	isDown atomic.Bool
+	lease  atomic.Pointer[Lease]
 	// Tests lower these.
 	partBytes, pageKeys int
 	leaseTime           time.Duration
@@ -189,10 +191,15 @@ func (b *Bucket) do(r request) (response, error) {
 			}
 		}
 		answer, err := b.try(r)
+		isSpent := err != nil && b.mayPass(err) && time.Since(began) > patience
+		if err == nil || isSpent {
+			b.isDown.Store(isSpent)
+		}
 		if err == nil {
 			return answer, nil
 		}
-		if !b.mayPass(err) || time.Since(began) > patience || b.stopping.Err() != nil {
+		isEnding := b.isDown.Load() && b.lease.Load() != nil // Its holder fails, and should not wait again to give it up.
+		if !b.mayPass(err) || isSpent || isEnding || b.stopping.Err() != nil {
 			isOutage := b.mayPass(err) || (statusOf(err) == http.StatusNotFound && !errors.Is(err, fs.ErrNotExist))
 			if statusOf(err) == 0 {
 				err = errors.New(err.Error()) // A reader must not take a connection that was cut for the end of a file.

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -160,4 +161,36 @@ func TestATryThatIsGivenUpCannotLeaveItsConnectionToTheNext(t *testing.T) {
 	b := openAt(t, server.URL)
 	b.client.Transport.(*http.Transport).TLSClientConfig.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
 	must.Get(b.Size("s3://test/a"))
+}
+
+// failing answers 503 while it is set, and otherwise as its server does.
+type failing struct {
+	atomic.Bool
+	server http.RoundTripper
+}
+
+func (f *failing) RoundTrip(r *http.Request) (*http.Response, error) {
+	if f.Load() {
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+	}
+	return f.server.RoundTrip(r)
+}
+
+func TestALeaseAddsNoWaitToAnOutageThatHasOutlastedARequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := new(oneObject).open(t)
+		b.partBytes = 1 << 20
+		outage := &failing{server: b.client.Transport}
+		b.client.Transport = outage
+		lease, began := must.Get(b.Lock("s3://test/lock")), time.Now()
+		lease.Abandon() // A wait for its renewals' lock would stop the simulated clock.
+		time.Sleep(b.leaseTime)
+		outage.Store(true)
+		err := put(b, "s3://test/a", []byte("1"))
+		failedAfter := time.Since(began)
+		_ = lease.Close() // It cannot succeed.
+		if took := time.Since(began); err == nil || failedAfter < patience || took > patience+time.Minute {
+			t.Errorf("the write gave %v after %v, and the lease was closed after %v", err, failedAfter, took)
+		}
+	})
 }
