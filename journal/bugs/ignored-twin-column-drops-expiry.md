@@ -8,8 +8,10 @@ State: fixed.
 
 **Cause.** Ignored names were compared without their case and spacing, as the columns' names are.
 
-**Fix.** If several columns could hold one field, only an exact name ignores one, and columns of the very same name are refused. The refusal says so. A table's lone column is still found by any spelling. A line of JSON does not show whether other lines have a twin, so there a name that Pemba would read must be given exactly.
+**Fix.** A column that could hold a field is ignored only by its exact name. Another spelling is refused unless it names a twin beside it, and so are columns of the very same name.
 
-**Cost.** An import of JSON Lines that ignored such a name by another spelling is now refused.
+Our first fix still found a table's lone column by any spelling. A second tester imported two files at once, of which only one had the twin, and the other lost its expiry (`second-file-loses-expiry`).
+
+**Cost.** An import that ignored such a name by another spelling is now refused.
 
 **Test.** `TestIgnoringOneOfTwoLikeColumnsKeepsTheOther` and `TestALineOfJSONLosesNoFieldToItsAbsentTwin` failed without the fix.

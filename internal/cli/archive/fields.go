@@ -93,10 +93,12 @@ func (c Columns) fieldsOf(names []string) ([]field, error) {
 	for i, name := range names {
 		folded := fold(name)
 		f, known := fieldsByName[folded]
-		switch {
+		switch isIgnored, err := c.ignores(i, names); {
+		case err != nil:
+			return nil, err
 		case folded == "" && (name == "" || !slices.Contains(c.Ignored, name)):
 			f = unnamed
-		case c.ignores(i, names):
+		case isIgnored:
 			f = ignored
 		case !known:
 			f, unknown = ignored, append(unknown, typable(name))
@@ -116,17 +118,25 @@ func (c Columns) fieldsOf(names []string) ([]field, error) {
 	return fields, nil
 }
 
-// ignores reports whether the user has named a column. Of several that could hold one field, only
-// an exact name chooses one, since to ignore the real expiry with its twin would grant access.
-func (c Columns) ignores(column int, names []string) bool {
+// ignores reports whether the user has named a column. One that could hold a field needs its exact
+// name, since to ignore the real expiry for a twin in this file or another would grant access.
+func (c Columns) ignores(column int, names []string) (bool, error) {
 	name, folded := names[column], fold(names[column])
 	isLike := func(other string) bool { return fold(other) == folded }
-	isSame := func(other string) bool { return strings.TrimSpace(other) == strings.TrimSpace(name) }
 	if isNamed := slices.ContainsFunc(c.Ignored, isLike); !isNamed || !isFieldName(folded) {
-		return isNamed
+		return isNamed, nil
+	}
+	isSame := func(a string) func(string) bool {
+		return func(b string) bool { return strings.TrimSpace(a) == strings.TrimSpace(b) }
 	}
 	others := slices.Concat(names[:column], names[column+1:])
-	return !slices.ContainsFunc(others, isLike) || (slices.ContainsFunc(c.Ignored, isSame) && !slices.ContainsFunc(others, isSame))
+	switch {
+	case slices.ContainsFunc(c.Ignored, isSame(name)):
+		return !slices.ContainsFunc(others, isSame(name)), nil
+	case slices.ContainsFunc(others, func(twin string) bool { return isLike(twin) && slices.ContainsFunc(c.Ignored, isSame(twin)) }):
+		return false, nil
+	}
+	return false, fmt.Errorf("--ignore-columns has a name like %q; to ignore this column, give its name exactly, and to read it, leave the other out", name)
 }
 
 var columnsRule = "the columns are " + strings.Join(fieldNames[:subjectRelation], ", ") + ", and optionally " + strings.Join(fieldNames[subjectRelation:], ", ")

@@ -21,9 +21,10 @@ func TestIgnoringOneOfTwoLikeColumnsKeepsTheOther(t *testing.T) {
 		{more: "Caveat?,caveat", ignore: "Caveat?", want: []field{ignored, caveat}},
 		{more: "expires_at, Expires At", ignore: "Expires At", want: []field{expiry, ignored}},
 		{more: "expires_at,Expires At", ignore: "expires_at,Expires At", want: []field{ignored, ignored}},
-		{more: "expires_at,Expires At", ignore: "expiresat", refusal: twice},
+		{more: "expires_at,Expires At", ignore: "expiresat", refusal: "has a name like"},
 		{more: "expiry,expiry", ignore: "expiry", refusal: twice},
-		{more: "Expires At", ignore: "expires_at", want: []field{ignored}},
+		{more: "Expires At", ignore: "Expires At", want: []field{ignored}},
+		{more: "expires_at", ignore: "Expires At", refusal: "has a name like"}, // Another file may have the twin.
 		{more: "note,Note,note", ignore: "note", want: []field{ignored, ignored, ignored}},
 	} {
 		names := slices.Concat(fieldNames[:subjectRelation], strings.Split(c.more, ","))

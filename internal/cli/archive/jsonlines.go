@@ -76,22 +76,11 @@ func (j *jsonLines) checkRepeats(line string) error {
 	return nil
 }
 
-// fieldsOfLine ignores a field only by its exact name, since the user may mean a like one of other lines.
-func (j *jsonLines) fieldsOfLine(names []string) ([]field, error) {
-	fields, err := j.fieldsOf(names)
-	for i, f := range fields {
-		if f == ignored && isFieldName(fold(names[i])) && !slices.Contains(j.Ignored, names[i]) {
-			return nil, fmt.Errorf("--ignore-columns has a name like %q; give it exactly to ignore it, or else remove the other from the file", names[i])
-		}
-	}
-	return fields, err
-}
-
 func (j *jsonLines) relationshipIn(object map[string]json.RawMessage) (string, error) {
 	if j.fields == nil || len(object) != len(j.names) || slices.ContainsFunc(j.names, func(name string) bool { return object[name] == nil }) {
 		var err error
 		j.names = slices.Sorted(maps.Keys(object))
-		if j.fields, err = j.fieldsOfLine(j.names); err != nil {
+		if j.fields, err = j.fieldsOf(j.names); err != nil {
 			return "", err
 		}
 	}
