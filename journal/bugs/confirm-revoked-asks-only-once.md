@@ -12,6 +12,8 @@ State: fixed.
 
 To track each name's changes would spare an unrelated edit the second minute. We did not, since every setting that bears on a name would have to be tracked, and a missed one would confirm wrongly.
 
-**Cost.** Any edit of a key file during the wait, or a node that is silent at its end, adds a minute. A node of version 7 says only whether it accepts the key now. A node that starts with the old file and then restarts with the new one, all within the minute, goes unnoticed. The manual has always excepted nodes that start later.
+**Cost.** Any edit of a key file or start of a node during the wait, or a node that is silent at its end, adds a minute. A node of version 7 says only whether it accepts the key now.
+
+At first a start did not count as an edit. A second tester restarted a node with the key and again without it, and the command succeeded (`confirm-revoked-misses-restart`). `TestAKeyringVouchesForNoTimeBeforeItsStart` failed for that.
 
 **Test.** Both cases of `TestAKeyThatComesBackDuringAConfirmationHoldsItBack` failed without their parts of the fix.

@@ -113,7 +113,7 @@ func (c *Confirmer) accepts(key Key) (bool, error) {
 	case len(grants) > 0 && !containsAll(rivals, key.Rivals):
 		return true, fault.New(codes.FailedPrecondition, "", "its key file lacks a line that the same tokens may match, which would have them refused")
 	case c.keys.EditedWithin(key.Unedited):
-		return true, fault.New(codes.FailedPrecondition, "", "its keys have changed since it was asked, so the wait begins again")
+		return true, fault.New(codes.FailedPrecondition, "", "it has restarted or its keys have changed since it was asked, so the wait begins again")
 	}
 	return false, nil
 }

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -107,6 +108,16 @@ type fetch struct {
 // mistake is a fault in one of the node's own files, which no recovery of the issuer's would end.
 type mistake struct{ error }
 
+func (m mistake) Unwrap() error { return m.error }
+
+// isMistake leaves out a shortage of descriptors, which says nothing of the file.
+func isMistake(err error) bool {
+	return errors.As(err, new(mistake)) && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE)
+}
+
+// distrust says that the issuer refuses the node's token, or the node the issuer's certificate. Either may be at fault.
+type distrust struct{ error }
+
 type signingKeys struct {
 	text string
 	keys []jose.JSONWebKey
@@ -163,6 +174,14 @@ func (i *issuer) unusable() error {
 	return nil
 }
 
+// unrenewable says why the issuer's keys cannot be renewed, if that may be for the node's own files.
+func (i *issuer) unrenewable() error {
+	if failure := i.failure.Load(); failure != nil && errors.As(*failure, new(distrust)) {
+		return *failure
+	}
+	return nil
+}
+
 // refresh fetches and adopts the keys, and reports whether they are others than before.
 func (i *issuer) refresh(ctx context.Context) (changed bool, _ error) {
 	began := time.Now()
@@ -189,7 +208,7 @@ func (i *issuer) noteOutcome(err error) {
 		i.failure.Store(nil)
 		return
 	}
-	if last := i.failure.Swap(&err); last != nil && errors.As(*last, new(mistake)) && errors.As(err, new(mistake)) {
+	if last := i.failure.Swap(&err); last != nil && isMistake(*last) && isMistake(err) {
 		i.fetched.Store(nil)
 		i.signing.Store(nil)
 	}
@@ -265,15 +284,24 @@ func (i *issuer) get(ctx context.Context, address string) (string, error) {
 		if err != nil {
 			return "", mistake{err}
 		}
+		if len(strings.Fields(string(token))) != 1 {
+			return "", mistake{fmt.Errorf("%s must hold a token, as one word", i.Token)}
+		}
 		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
 	}
 	response, err := transport.RoundTrip(request)
-	if err != nil {
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return "", distrust{err}
+	} else if err != nil {
 		return "", err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return "", fmt.Errorf("%s answered %s", address, response.Status)
+		err := fmt.Errorf("%s answered %s", address, response.Status)
+		if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+			err = distrust{err}
+		}
+		return "", err
 	}
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxFileBytes))
 	return string(text), err

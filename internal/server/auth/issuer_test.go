@@ -6,13 +6,17 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -206,4 +210,55 @@ func TestOnlyTheIssuersOwnFailureLeavesItsKeysInForce(t *testing.T) {
 			t.Errorf("with %q, the keys are kept: %t, and the error is %v", settings, kept, i.unusable())
 		}
 	}
+}
+
+func TestAnIssuerThatTheNodesFilesCannotReachIsAnErrorOfTheKeyFile(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") == "Bearer sound" {
+			w.WriteHeader(http.StatusBadGateway)
+		} else {
+			w.WriteHeader(http.StatusUnauthorized)
+		}
+	}))
+	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	server.StartTLS()
+	defer server.Close()
+	dir := t.TempDir()
+	save(t, filepath.Join(dir, "ca"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
+	for _, c := range []struct{ settings, token, want string }{
+		{"ca=ca", "sound", ""}, {"ca=ca", "stale", "401"}, {"", "sound", "certificate"}, {"ca=ca", "", "one word"}, {"ca=ca", "an\nerror", "one word"},
+	} {
+		save(t, filepath.Join(dir, "token"), c.token)
+		lines := fmt.Sprintf("issuer %s token=token %s\nweb check oidc %[1]s aud=pemba sub=web\n", server.URL, c.settings)
+		r := must.Get(NewKeyring("", save(t, filepath.Join(dir, "keys"), lines)))
+		i := r.table.Load().issuers[server.URL]
+		must.Get(i.adopt(string(testissuer.Publish(testissuer.NewKey("1")))))
+		for range 2 {
+			_, err := i.refresh(t.Context())
+			i.noteOutcome(err)
+		}
+		if bad := r.FileErrors(); (bad.Count == 0) != (c.want == "") || !strings.Contains(bad.Summary, c.want) {
+			t.Errorf("with %q and the token %q, the errors are %q", c.settings, c.token, bad.Summary)
+		}
+	}
+}
+
+func TestAShortageOfDescriptorsIsNoMistakeInAFile(t *testing.T) {
+	i := new(issuer)
+	must.Get(i.adopt(string(testissuer.Publish(testissuer.NewKey("1")))))
+	for range 3 {
+		i.noteOutcome(mistake{fmt.Errorf("its jwks file: %w", &fs.PathError{Op: "open", Err: syscall.EMFILE})})
+	}
+	if i.signing.Load() == nil {
+		t.Error("the keys are gone")
+	}
+}
+
+func TestAKeyringVouchesForNoTimeBeforeItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := must.Get(NewKeyring("secret", ""))
+		if time.Sleep(time.Minute); r.EditedWithin(time.Minute) || !r.EditedWithin(time.Minute+time.Second) {
+			t.Error("its start does not count as an edit")
+		}
+	})
 }

@@ -72,6 +72,7 @@ func (e *FileErrors) add(description string) {
 func NewKeyring(secret, path string) (*Keyring, error) {
 	r := &Keyring{secret: strings.TrimSpace(secret), path: path, accounts: map[string]*pace.Account{}}
 	r.table.Store(newTable())
+	r.edited.note() // The last process may have had other keys.
 	if path != "" {
 		r.first = r.first.reread(path)
 	}
@@ -96,6 +97,8 @@ func (r *Keyring) FileErrors() FileErrors {
 	for _, url := range slices.Sorted(maps.Keys(t.issuers)) {
 		if err := t.issuers[url].unusable(); err != nil {
 			bad.add(fmt.Sprintf("no token of the issuer %s can be accepted: %v", url, err))
+		} else if err := t.issuers[url].unrenewable(); err != nil {
+			bad.add(fmt.Sprintf("the keys of the issuer %s cannot be renewed, so a withdrawn one still works: %v", url, err))
 		}
 	}
 	return bad
