@@ -47,15 +47,16 @@ func (e *Engine) hurry(ctx context.Context, snapshot *replica.Snapshot, requests
 		isLong:    make([]atomic.Bool, len(requests)),
 	}
 	b := Batch{engine: e, paced: true, inBulk: len(requests) > 1}
+	meter := WorkMeterOf(ctx)
 	for i, request := range requests {
 		if i > 0 && i%batch.Size == 0 {
-			b.Flush()
+			e.flushMetered(&b, meter)
 			pace.Step(ctx)
 		}
 		request.MaxSteps, outcomes[i].Err = cmp.Or(request.MaxSteps, hurriedSteps), ErrWaits
 		b.Start(snapshot, &request, all, i)
 	}
-	b.Flush()
+	e.flushMetered(&b, meter)
 	defer time.AfterFunc(patience, abandon).Stop()
 	defer all.blameLong(outcomes)
 	for range requests {

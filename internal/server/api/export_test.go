@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -82,4 +83,19 @@ func (s *Server) MakeWatchedChecksCostly() {
 		}
 		return outcomes, err
 	}
+}
+
+// HoldUpAWatchedRound pauses the nth step of watched checks. It counts the steps whose checks have a limit.
+func (s *Server) HoldUpAWatchedRound(nth int64, delay time.Duration) (limited *atomic.Int64) {
+	checkAll, steps, limited := s.watched.checkAll, new(atomic.Int64), new(atomic.Int64)
+	s.watched.checkAll = func(ctx context.Context, at *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
+		if steps.Add(1) == nth {
+			time.Sleep(delay)
+		}
+		if requests[0].MaxSteps != 0 {
+			limited.Add(1)
+		}
+		return checkAll(ctx, at, requests)
+	}
+	return limited
 }

@@ -83,9 +83,9 @@ type watchStream struct {
 	// vouched is the time of the last checkpoint, or of the first round until hasVouched is set.
 	vouched    time.Time
 	hasVouched bool
-	// isStrained is set once the quick checks alone have taken the promised second, and until a
-	// whole round keeps its interval. Fewer checks then count as quick.
-	isStrained bool
+	// strainedUntil is set when the work of the quick checks alone has taken the promised second.
+	// Until then, fewer checks count as quick.
+	strainedUntil time.Time
 	// work is that of the slow checks since the last checkpoint.
 	work check.WorkMeter
 	// trouble is why the last round had no checkpoint, if that is known.
@@ -246,7 +246,6 @@ func (w *watchStream) lookAhead(ctx context.Context, slow *watchRound) (*watchRo
 // conclude sends the checkpoint of a round that has made every check, unless a check lacks an answer.
 func (w *watchStream) conclude(r *watchRound, due int) error {
 	w.schedule(0)
-	w.isStrained = w.isStrained && (r.isBusy() || time.Since(r.began) > roundInterval)
 	if w.due = 0; w.applied < due {
 		w.due = due
 		return w.checkSilence(cmp.Or(r.passing, errRequestWaits))

@@ -96,3 +96,22 @@ func TestTheWorkOfAQuickPassIsMetered(t *testing.T) {
 		t.Errorf("it worked for %v", meter.Total())
 	}
 }
+
+func TestAStreamThatWasOnlyHeldUpKeepsItsQuickChecks(t *testing.T) {
+	simulate(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster, c *testcluster.Client) {
+		api := cluster.Nodes[0].Node.API
+		api.MakeWatchedChecksCostly()
+		limited := api.HoldUpAWatchedRound(3, 2*time.Second)
+		slight := slices.Repeat([]string{"doc:slight#view@user:bo"}, 60)
+		f := follow(t, watchChecks(t.Context(), c, append(slight, anaMayView)...))
+		f.listen(5 * time.Second)
+		before := f.checkpoints
+		for i := range 30 {
+			c.MustWrite([]func(...string) []tuple.Update{testcluster.Touch, testcluster.Delete}[i%2](anaViews))
+			f.listen(300 * time.Millisecond)
+		}
+		if f.checkpoints < before+6 || limited.Load() > 0 {
+			t.Errorf("9 s brought %d checkpoints, and %d tries had fewer steps", f.checkpoints-before, limited.Load())
+		}
+	})
+}

@@ -31,6 +31,8 @@ const (
 	waitingAtOnce = 256
 	// strainedSteps is all that a quick check of a strained stream may take. A plain one takes tens.
 	strainedSteps = 256
+	// A stream is strained for strainFactor times as long as its late round, so few rounds are late.
+	strainFactor = 20
 	// changesBytes is where a message of changes is cut.
 	changesBytes = 256 << 10
 )
@@ -79,7 +81,7 @@ func (w *watchStream) newRound(ctx context.Context) (*watchRound, error) {
 	snap = w.prefer(snap, w.least)
 	w.least, w.rounds = snap.Revision, w.rounds+1
 	r := &watchRound{watchStream: w, number: w.rounds, began: time.Now(), snap: snap, at: w.token(snap.Revision), ended: make(chan slowOutcome)}
-	if w.isStrained {
+	if r.began.Before(w.strainedUntil) {
 		r.quickSteps = strainedSteps
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -149,9 +151,10 @@ func (r *watchRound) makeBeside(earlier *watchRound) error {
 // makeQuick makes the quick checks from one position on. Unless it is nil, between is called between their steps.
 func (r *watchRound) makeQuick(from int, between func() error) error {
 	isQuick := func(c *watchedCheck) bool { return c.speed == quickCheck && r.lacks(c) }
-	defer func(began time.Time) { r.isStrained = r.isStrained || time.Since(began) > 2*roundInterval }(time.Now())
-	for some := range slices.Chunk(r.positions(from, isQuick), checksPerStep*min(stepsAtOnce, runtime.GOMAXPROCS(0))) {
-		if err := r.hurry(some); err != nil {
+	var work check.WorkMeter
+	positions, threads := r.positions(from, isQuick), min(stepsAtOnce, runtime.GOMAXPROCS(0))
+	for some := range slices.Chunk(positions, checksPerStep*threads) {
+		if err := r.hurry(work.In(r.ctx), some); err != nil {
 			return err
 		}
 		if between != nil {
@@ -160,11 +163,14 @@ func (r *watchRound) makeQuick(from int, between func() error) error {
 			}
 		}
 	}
+	if took := work.Total() / time.Duration(min(threads, 1+len(positions)/checksPerStep)); took > 2*roundInterval {
+		r.strainedUntil = time.Now().Add(strainFactor * took)
+	}
 	return nil
 }
 
 // hurry makes the checks at some positions, except for those that turn out to be slow.
-func (r *watchRound) hurry(positions []int32) error {
+func (r *watchRound) hurry(ctx context.Context, positions []int32) error {
 	var outcomes [stepsAtOnce][]check.Outcome
 	step := func(n int) (err error) {
 		defer fault.Contain(&err)
@@ -173,7 +179,7 @@ func (r *watchRound) hurry(positions []int32) error {
 		for i, position := range some {
 			requests[i] = r.hurried(r.checks[position].Request)
 		}
-		outcomes[n], err = r.checkAll(r.ctx, r.snap, requests)
+		outcomes[n], err = r.checkAll(ctx, r.snap, requests)
 		return err
 	}
 	var others errgroup.Group
