@@ -14,6 +14,6 @@ To track each name's changes would spare an unrelated edit the second minute. We
 
 **Cost.** Any edit of a key file or start of a node during the wait, or a node that is silent at its end, adds a minute. A node of version 7 says only whether it accepts the key now.
 
-At first a start did not count as an edit. A second tester restarted a node with the key and again without it, and the command succeeded (`confirm-revoked-misses-restart`). `TestAKeyringVouchesForNoTimeBeforeItsStart` failed for that.
+At first a start did not count as an edit. A second tester restarted a node with the key and again without it, and the command succeeded (`confirm-revoked-misses-restart`). `TestAKeyringVouchesForNoTimeBeforeItsStart` failed for that. It also put a `jwks` file back after the node's last read of it (`confirm-revoked-misses-restored-jwks`). A node now reads that file as it answers, which `TestTheTermsInForceHaveTheKeysThatAFileWillGiveAtItsNextRead` showed to be lacking.
 
 **Test.** Both cases of `TestAKeyThatComesBackDuringAConfirmationHoldsItBack` failed without their parts of the fix.

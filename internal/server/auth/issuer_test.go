@@ -15,6 +15,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -259,6 +260,21 @@ func TestAKeyringVouchesForNoTimeBeforeItsStart(t *testing.T) {
 		r := must.Get(NewKeyring("secret", ""))
 		if time.Sleep(time.Minute); r.EditedWithin(time.Minute) || !r.EditedWithin(time.Minute+time.Second) {
 			t.Error("its start does not count as an edit")
+		}
+	})
+}
+
+func TestTheTermsInForceHaveTheKeysThatAFileWillGiveAtItsNextRead(t *testing.T) {
+	withKeysInFile(t, issuerURL, func(t *testing.T, r *Keyring, put func(string, string)) {
+		sound := testissuer.NewKey("1")
+		put("jwks", string(testissuer.Publish(sound)))
+		time.Sleep(refreshInterval / 2)
+		kept, _, err := r.WrittenTerms("web", nil)
+		must.Do(err)
+		put("jwks", string(testissuer.Publish(sound, testissuer.NewKey("leaked"))))
+		grants, _, doubt := r.TermsInForce("web", nil, time.Hour)
+		if doubt != nil || !slices.ContainsFunc(grants, func(g [32]byte) bool { return !slices.Contains(kept, g) }) {
+			t.Errorf("the node has only the grants that were to be kept, and the doubt %v", doubt)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto"
 	"crypto/sha256"
 	"errors"
@@ -124,8 +125,10 @@ func (i *issuer) signersInForce(maxAge time.Duration) ([]string, error) {
 		return nil, fmt.Errorf("it has yet to fetch the signing keys of %s again", i.URL)
 	case signing != i.remembered.Load():
 		return nil, fmt.Errorf("it has yet to save the signing keys of %s, and would start with older ones", i.URL)
-	case i.hasKeysInFile():
-		return signing.thumbprints()
+	case i.hasKeysInFile(): // The file may have gained a key since its last read.
+		inForce, err := signing.thumbprints()
+		written, readErr := i.writtenSigners()
+		return append(inForce, written...), cmp.Or(err, readErr)
 	}
 	return []string{last.source}, nil
 }
