@@ -231,6 +231,7 @@ func (r *recap) since(ctx context.Context, from *replica.Snapshot) map[tuple.Key
 	wanted := tuple.NewFilterSet(r.filters)
 	note := func(u tuple.Update) bool {
 		if wanted.Matches(&u.Key) {
+			u.Tuple = detached(u.Tuple)
 			r.changed[u.Key] = u
 		}
 		return len(r.changed) <= MaxDeleteCount
@@ -275,7 +276,7 @@ func (m *matches) add(t tuple.Tuple) error {
 	return nil
 }
 
-// detached copies what a deletion needs of a match, whose strings are parts of a page or a record with all its contexts.
+// detached copies what a write needs of a match, whose strings are parts of a page or a record with all its contexts.
 func detached(t tuple.Tuple) tuple.Tuple {
 	copied := tuple.NewDecoder(string(tuple.AppendKey(nil, t.Key)))
 	return tuple.Tuple{Key: copied.Key(), Payload: tuple.Payload{Expires: t.Expires}}

@@ -42,7 +42,7 @@ func (w *Writer) require(ctx context.Context, a *attempt, preconditions []Precon
 		group.Go(func() (err error) {
 			defer fault.Contain(&err)
 			err = w.each(reading, a.snap, p.Filter, 1, func(t tuple.Tuple) error {
-				witnesses[i] = &t
+				witnesses[i] = new(detached(t))
 				return errStop
 			})
 			if err == nil && p.MustMatch && witnesses[i] != nil {

@@ -6,27 +6,50 @@ import (
 
 	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/tuple"
+	"quillhouse.example/pemba/internal/platform/budget"
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// pageRows is how many relationships a long scan asks for at a time.
-const pageRows = 4096
+const (
+	// pageRows is the most relationships that a long scan asks for at a time. It begins with
+	// firstPageRows, which is enough for most, and far cheaper to make room for.
+	pageRows, firstPageRows = 4096, 32
+	// A row of a page takes rowBytes beside its text, which is at most maxTextBytes.
+	rowBytes     = 512
+	maxTextBytes = tuple.MaxContextBytes + tuple.MaxCaveatBytes + 2*(tuple.MaxTypeBytes+tuple.MaxIDBytes+tuple.MaxRelationBytes)
+)
 
 // errStop ends a scan or a replay early, without failing it.
 var errStop = errors.New("stop")
 
-// each visits the relationships that match a filter, reading page of them at a time.
+// each visits the relationships that match a filter, reading up to page of them at a time.
 func (w *Writer) each(ctx context.Context, snap *replica.Snapshot, f tuple.Filter, page int, visit func(tuple.Tuple) error) error {
 	return w.eachAfter(ctx, snap, f, "", page, visit)
 }
 
+// eachAfter pays for the most that a page can take before it reads that. Whatever visit keeps must be detached.
 func (w *Writer) eachAfter(ctx context.Context, snap *replica.Snapshot, f tuple.Filter, after replica.Cursor, page int, visit func(tuple.Tuple) error) error {
 	defer w.graph.Pin(snap.Revision)()
-	for {
-		tuples, next, err := w.graph.Scan(ctx, snap, f, after, page)
+	held := budget.Part{Grant: budget.FromContext(ctx)}
+	defer held.Release()
+	for rows := min(page, firstPageRows); ; {
+		held.Release() // Scans that each held a page and waited for the next could fill the account.
+		if err := held.Resize(ctx, rows*rowBytes+min(rows*maxTextBytes, replica.MaxPageBytes+maxTextBytes)); err != nil {
+			return err
+		}
+		tuples, next, err := w.graph.Scan(ctx, snap, f, after, rows)
 		if err != nil {
 			return err
 		}
+		textBytes := 0
+		for i := range tuples {
+			textBytes += tuples[i].SizeBytes() + len(tuples[i].Caveat) + len(tuples[i].Context)
+		}
+		if err := held.Resize(ctx, len(tuples)*rowBytes+textBytes); err != nil {
+			return err
+		}
+		// Each holder of some slots may send a full page, so ask for only as many such rows as fill one.
+		rows = min(page, max(len(tuples)*replica.MaxPageBytes/max(textBytes, 1), firstPageRows))
 		for _, t := range tuples {
 			if err := visit(t); errors.Is(err, errStop) {
 				return nil

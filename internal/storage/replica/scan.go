@@ -18,8 +18,8 @@ import (
 
 const (
 	scanMethod = "replica.scan"
-	// maxPageBytes ends a page early, so that large contexts cannot outgrow a frame or the caller's memory.
-	maxPageBytes = 4 << 20
+	// MaxPageBytes ends a page early, so that large contexts cannot outgrow a frame or the caller's memory.
+	MaxPageBytes = 4 << 20
 	// busyPageBytes does so on a node that has checks. To encode, send and decode a page are single steps, which those wait for.
 	busyPageBytes = 256 << 10
 	// mergedRowsPerPace take some tens of microseconds to merge.
@@ -97,7 +97,7 @@ func (r *Replica) ScanSlots(ctx context.Context, snapshot *Snapshot, filter tupl
 		if len(tuples)%mergedRowsPerPace == mergedRowsPerPace-1 {
 			step()
 		}
-		if len(tuples) >= limit || sizeBytes >= maxPageBytes {
+		if len(tuples) >= limit || sizeBytes >= MaxPageBytes {
 			return tuples, Cursor(last), nil
 		}
 		// The least position is known only when every source has a row in hand.
@@ -225,7 +225,7 @@ func (r *Replica) serveScan(ctx context.Context, request scanRequest) (scanPage,
 func (r *Replica) scanLocal(ctx context.Context, request scanRequest) (scanPage, error) {
 	var page scanPage
 	var positions []byte
-	sizeBytes, pageBytes := 0, maxPageBytes
+	sizeBytes, pageBytes := 0, MaxPageBytes
 	if r.store.Governor().Busy() {
 		pageBytes = busyPageBytes
 	}
