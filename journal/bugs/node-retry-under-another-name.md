@@ -10,6 +10,8 @@ State: fixed.
 
 **Fix.** All tries of a write use the secret that the first had. By reading, nothing else has this fault: the Go client keeps a write on the router of its first key, the proxy passes on each call's own key, and a command reads its key once.
 
-**Cost.** If that secret is withdrawn, or that OIDC token expires, between two tries, the write fails as one that may be saved, as it does in the Go client.
+**A regression.** An independent tester (a model) showed that a write which spanned an outage then failed if its OIDC token expired, though the file had the next. A later try now takes a token that differs only in `exp`, `iat`, `nbf` and `jti`, since a node gives that the same name. Two more tests show which token is sent.
+
+**Cost.** If the secret is withdrawn between two tries, or a token expires whose successor differs in other claims, the write fails as one that may be saved, as it does in the Go client.
 
 **Test.** "a write is applied once though its key file changes to another name between tries" fails without the fix.

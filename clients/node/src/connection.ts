@@ -1,6 +1,7 @@
 import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
 import * as grpc from "@grpc/grpc-js";
 import type { IMessageType, PartialMessage } from "@protobuf-ts/runtime";
 import { Channels } from "./channels.js";
@@ -46,6 +47,22 @@ function keyReader({ key, keyFile }: Options): () => string {
     }
     return secret;
   };
+}
+
+/** Returns the claims that say whose an OIDC token is, or undefined for any other secret. */
+function bearerOf(secret: string): object | undefined {
+  try {
+    const claims = JSON.parse(Buffer.from(/^[\w-]+\.([\w-]+)\.[\w-]+$/.exec(secret)![1], "base64url").toString());
+    return claims.iss ? { ...claims, exp: 0, iat: 0, nbf: 0, jti: 0 } : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/** Whether two secrets are tokens that differ only in when they were issued, so that a node gives both one name. */
+function isRenewal(secret: string, next: string): boolean {
+  const bearer = bearerOf(secret);
+  return bearer !== undefined && isDeepStrictEqual(bearer, bearerOf(next));
 }
 
 /** Connection makes calls with the key, and tries them again where that is safe. */
@@ -120,7 +137,7 @@ export class Connection {
     key ??= randomUUID();
     if (!isPrintable(key) || !key.trim()) throw invalid("an idempotency key must be a string of printable ASCII, and not blank");
     this.#requireOpen();
-    const secret = this.#key(); // A later one may be of another name, under which the idempotency key is unknown.
+    let secret = this.#key(); // A later one may be of another name, under which the idempotency key is unknown.
     for (let tries = 1, end = performance.now() + writeMs; ; tries++) {
       try {
         const headers = { "idempotency-key": key, "pemba-not-after": `+${(Date.now() + writeMs) * 1000}`, [requestID]: randomUUID() };
@@ -133,6 +150,8 @@ export class Connection {
           throw failure(grpc.status.UNAVAILABLE, `the write may or may not be saved; its last try got: ${(error as Error).message}`, error);
         }
         await pause(tries);
+        const next = this.#key();
+        if (isRenewal(secret, next)) secret = next;
       }
     }
   }

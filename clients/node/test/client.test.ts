@@ -184,6 +184,27 @@ test("a write is applied once though its key file changes to another name betwee
   assert.equal((await pemba.check({ ...mayView("renamed", "cy"), fullyConsistent: true })).allowed, false);
 });
 
+for (const [subjectName, renews] of [["web", true], ["job", false]] as const) {
+  test(`a write's later tries ${renews ? "take" : "do not take"} a new OIDC token of ${renews ? "the same" : "another"} subject`, async () => {
+    const tokenOf = (claims: object) => `e30.${Buffer.from(JSON.stringify({ iss: "acme", ...claims })).toString("base64url")}.c2ln`;
+    const [first, next] = [tokenOf({ sub: "web", exp: 1, jti: "a" }), tokenOf({ sub: subjectName, exp: 2, jti: "b" })];
+    writeFileSync("token", first);
+    const seen: unknown[] = [];
+    const server = createHTTP2Server().on("stream", async (stream, headers) => {
+      if (seen.push(headers.authorization) === 1) {
+        writeFileSync("token", next);
+        await sleep(1100);
+      }
+      stream.respond({ ":status": seen.length === 1 ? 503 : 403 }, { endStream: true });
+    });
+    await once(server.listen(0, "127.0.0.1").unref(), "listening");
+    const client = new Client({ endpoint: `127.0.0.1:${(server.address() as AddressInfo).port}`, keyFile: "token", timeoutMs: 30_000 });
+    await assert.rejects(client.write({ updates: [touch(doc("renewed"), "viewer", user("bo"))] }), { code: 14 });
+    client.close();
+    assert.deepEqual(seen, [`Bearer ${first}`, `Bearer ${renews ? next : first}`]);
+  });
+}
+
 /** Starts a server, and returns a plaintext client of it. */
 async function plainClientOf(server: ReturnType<typeof createServer>): Promise<Client> {
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
