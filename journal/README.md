@@ -350,6 +350,7 @@ These entries decide nothing by themselves, so they have no status. [Performance
 - [A check of buckets, OIDC tokens, the proxy's resends and the watermark's limits](checking-buckets-tokens-and-resends.md)
 - [Checks of version 8 and of its later fixes](checking-the-later-fixes.md)
 - [The scripts of independent testers, run against version 7](bug-scripts.md)
+- [The same, against version 8](scripts-at-version-8.md)
 - [A check of evaluation, with random schemas over large graphs](checking-evaluation-with-random-schemas.md)
 - [A check of erasure, the override's wait, rejoining and the Node package](checking-erasure-overrides-and-rejoins.md)
 - [A check of hubs, regions, stripes and the batch's gates](checking-hubs-regions-and-stripes.md)

@@ -1,19 +1,21 @@
-# Many slightly costly watched checks delayed a revocation by 3 s
+# Many slightly costly watched checks delay a revocation by 3 s
 
-State: fixed, but for about a twentieth of the time.
+State: open. A fix was built, and taken out.
 
 **Found by** an independent tester (a model), as a third trigger of [watched-revocation-waits-for-round](watched-revocation-waits-for-round.md).
 
-**How it showed.** About 45,000 checks of 0.2 ms each delayed the news of a plain one by 3.3 s. The same work in a tenth as many checks delayed nothing.
+**How it shows.** About 45,000 checks of 0.2 ms each delay the news of a plain one by 3.3 s, and keep three of the node's four threads busy. The same work in a tenth as many checks delays nothing. Each checkpoint is right for its snapshot.
 
-**Cause.** Each counted as quick, and nothing bounded their sum.
+**Cause.** Each counts as quick, and nothing bounds their sum.
 
-**Fix.** Once the work of a stream's quick checks has taken a second, a check is quick only if it ends within 256 steps. That lasts twenty times as long as the late round, and the next round may be late again. The script's denial now comes after 0.3 to 0.4 s.
+**What we tried.** Once a stream's quick checks had taken a second, a check was quick only if it ended within 256 steps. The script's denial then came after 0.2 to 0.4 s.
 
-Our first try ended the stream. The demoted checks could not all be made in time, and were not blamed, since only long passes were metered and these need none. A slow check's quick passes now count too.
+| Try | What went wrong |
+|---|---|
+| Demote the checks | The stream ended. They could not all be made in time, and were not blamed, since only long passes are metered |
+| Meter quick passes too, begin by the clock, and end after a short round | Another tester paused a node for 1.1 s, and a sound stream then got errors for good (`pause-strains-watch-for-good`) |
+| Begin by metered work, and end after twenty times the late round | Both scripts passed. But that tester had also shown, on the second try, the cost of demotion itself: 25,000 checks with caveats that had been right and 1.5 s late got errors, and 70,000 ended their stream |
 
-Our second try went by the clock, and ended only after a short round. Another tester paused a node for 1.1 s, and a sound stream then got errors for good (`pause-strains-watch-for-good`). Work is now metered in steps of at most 25 ms, and the state always ends. `TestAStreamThatWasOnlyHeldUpKeepsItsQuickChecks` failed for that.
+A stream of like checks has no plain one to protect, and loses all its answers for being somewhat late. That is likelier than the bug, and worse, so we took the fix out. [The last try](../unshipped/strained-streams.patch) is kept.
 
-**Cost.** Such a stream's demoted checks can get `RESOURCE_EXHAUSTED`, as any costly ones can, where they used to be answered late.
-
-**Tests.** `TestManySlightlyCostlyChecksDelayNoOthersNewsForLong` and `TestAHurriedCheckMayBeGivenFewerStepsThanAQuickPassHas` failed without the fix. `TestTheWorkOfAQuickPassIsMetered` was not run without it, but the script was.
+**Test.** `TestManySlightlyCostlyChecksDelayNoOthersNewsForLong` is an expected failure.

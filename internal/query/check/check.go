@@ -40,7 +40,6 @@ type Request struct {
 	// InBulk says that the check's call has others, so it is no part of a Backlog. CheckAll knows that by itself.
 	InBulk bool
 	// MaxSteps, unless it is zero, lowers the limit on a long pass. A check that would take more fails with eval.ErrTooLong.
-	// For a hurried check it limits every pass.
 	MaxSteps int32
 	// Known, unless it is nil, holds outcomes for this subject and context at the check's snapshot.
 	// A check may go on reading it after a CheckAll that has failed.

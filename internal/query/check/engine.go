@@ -225,7 +225,6 @@ func (e *Engine) CheckAll(ctx context.Context, snapshot *replica.Snapshot, reque
 func (e *Engine) checkTogether(ctx context.Context, snapshot *replica.Snapshot, requests []Request) ([]Outcome, error) {
 	all := &collector{ctx: ctx, outcomes: make([]Outcome, len(requests)), done: make(chan int, min(len(requests), maxWindow))}
 	b := Batch{engine: e, paced: true, inBulk: len(requests) > 1, key: pace.OwnerOf(ctx).Key}
-	meter := WorkMeterOf(ctx)
 	for w := newWindow(len(requests)); !w.isDone(); {
 		for i, end := w.advance(); i < end; i++ {
 			if i > 0 && i%batch.Size == 0 {
@@ -234,7 +233,7 @@ func (e *Engine) checkTogether(ctx context.Context, snapshot *replica.Snapshot, 
 			}
 			b.Start(snapshot, &requests[i], all, i)
 		}
-		e.flushMetered(&b, meter)
+		b.Flush()
 		select {
 		case i := <-all.done:
 			w.end(all.outcomes[i].Rounds)

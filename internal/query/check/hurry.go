@@ -1,7 +1,6 @@
 package check
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -47,16 +46,15 @@ func (e *Engine) hurry(ctx context.Context, snapshot *replica.Snapshot, requests
 		isLong:    make([]atomic.Bool, len(requests)),
 	}
 	b := Batch{engine: e, paced: true, inBulk: len(requests) > 1}
-	meter := WorkMeterOf(ctx)
 	for i, request := range requests {
 		if i > 0 && i%batch.Size == 0 {
-			e.flushMetered(&b, meter)
+			b.Flush()
 			pace.Step(ctx)
 		}
-		request.MaxSteps, outcomes[i].Err = cmp.Or(request.MaxSteps, hurriedSteps), ErrWaits
+		request.MaxSteps, outcomes[i].Err = hurriedSteps, ErrWaits
 		b.Start(snapshot, &request, all, i)
 	}
-	e.flushMetered(&b, meter)
+	b.Flush()
 	defer time.AfterFunc(patience, abandon).Stop()
 	defer all.blameLong(outcomes)
 	for range requests {

@@ -101,9 +101,6 @@ func (t *task) passQuickly(u *turn) bool {
 	if walks {
 		effort.Steps = e.walkSteps()
 	}
-	if t.request.Hurried {
-		effort.Steps = min(effort.Steps, int(t.request.MaxSteps))
-	}
 	enough := t.pass(effort, u)
 	if walks && !enough && effort.Steps == e.Thresholds.QuickSteps {
 		e.shortWalksUntil.Store(int64(e.clock() + shortWalkTime))

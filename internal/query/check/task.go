@@ -141,10 +141,6 @@ func (t *task) run(u *turn) {
 }
 
 func (t *task) goLong() {
-	if t.request.Hurried && int(t.request.MaxSteps) <= t.engine.Thresholds.QuickSteps {
-		t.finish(Outcome{Err: eval.ErrTooLong})
-		return
-	}
 	if err := t.mayWait(); err != nil {
 		t.finish(Outcome{Err: err})
 		return

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// WorkMeter sums the time of some checks' passes, less their waits for peers or the governor.
+// WorkMeter sums the time of some checks' long passes, less their waits for peers or the governor.
 type WorkMeter struct{ total atomic.Int64 }
 
 type workMeterKey struct{}
@@ -40,11 +40,3 @@ func (m *WorkMeter) Total() time.Duration { return time.Duration(m.total.Load())
 
 // Reset forgets the work so far.
 func (m *WorkMeter) Reset() { m.total.Store(0) }
-
-// flushMetered makes a batch's quick passes, and charges them to a meter unless that is nil.
-func (e *Engine) flushMetered(b *Batch, meter *WorkMeter) {
-	if meter != nil {
-		defer func(began time.Duration) { meter.addStep(e.clock() - began) }(e.clock())
-	}
-	b.Flush()
-}

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	v1 "github.com/authzed/authzed-go/proto/authzed/api/v1"
@@ -56,7 +55,7 @@ func (s *Server) StreamServer(ctx context.Context, authorization string) (func(m
 }
 
 // MakeWatchedChecksCostly has a watched check of a resource such as doc:costly300ms take one of two processors for that long.
-// One of doc:slight takes 10 ms, and can be hurried unless its steps are limited.
+// One of doc:slight takes 10 ms, and can be hurried.
 // No work takes any time on a simulated clock.
 func (s *Server) MakeWatchedChecksCostly() {
 	checkAll, processors := s.watched.checkAll, make(chan struct{}, 2)
@@ -69,7 +68,7 @@ func (s *Server) MakeWatchedChecksCostly() {
 				cost, isCostly = "10ms", true
 			}
 			switch {
-			case isCostly && requests[i].Hurried && (!isSlight || requests[i].MaxSteps != 0):
+			case isCostly && requests[i].Hurried && !isSlight:
 				outcomes[i] = check.Outcome{Err: check.ErrCostly}
 			case isCostly:
 				took, _ := time.ParseDuration(cost)
@@ -83,19 +82,4 @@ func (s *Server) MakeWatchedChecksCostly() {
 		}
 		return outcomes, err
 	}
-}
-
-// HoldUpAWatchedRound pauses the nth step of watched checks. It counts the steps whose checks have a limit.
-func (s *Server) HoldUpAWatchedRound(nth int64, delay time.Duration) (limited *atomic.Int64) {
-	checkAll, steps, limited := s.watched.checkAll, new(atomic.Int64), new(atomic.Int64)
-	s.watched.checkAll = func(ctx context.Context, at *replica.Snapshot, requests []check.Request) ([]check.Outcome, error) {
-		if steps.Add(1) == nth {
-			time.Sleep(delay)
-		}
-		if requests[0].MaxSteps != 0 {
-			limited.Add(1)
-		}
-		return checkAll(ctx, at, requests)
-	}
-	return limited
 }

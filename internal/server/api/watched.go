@@ -83,9 +83,6 @@ type watchStream struct {
 	// vouched is the time of the last checkpoint, or of the first round until hasVouched is set.
 	vouched    time.Time
 	hasVouched bool
-	// strainedUntil is set when the work of the quick checks alone has taken the promised second.
-	// Until then, fewer checks count as quick.
-	strainedUntil time.Time
 	// work is that of the slow checks since the last checkpoint.
 	work check.WorkMeter
 	// trouble is why the last round had no checkpoint, if that is known.

@@ -29,10 +29,6 @@ const (
 	checksPerStep, stepsAtOnce = 1024, 4
 	// waitingAtOnce bounds a stream's slow checks that are under way, and wait for a peer or a disk.
 	waitingAtOnce = 256
-	// strainedSteps is all that a quick check of a strained stream may take. A plain one takes tens.
-	strainedSteps = 256
-	// A stream is strained for strainFactor times as long as its late round, so few rounds are late.
-	strainFactor = 20
 	// changesBytes is where a message of changes is cut.
 	changesBytes = 256 << 10
 )
@@ -46,8 +42,6 @@ type watchRound struct {
 	began  time.Time
 	snap   *replica.Snapshot
 	at     *v1.ZedToken
-	// quickSteps, unless it is zero, limits its hurried checks.
-	quickSteps int32
 	// close abandons the slow checks.
 	close func()
 
@@ -81,9 +75,6 @@ func (w *watchStream) newRound(ctx context.Context) (*watchRound, error) {
 	snap = w.prefer(snap, w.least)
 	w.least, w.rounds = snap.Revision, w.rounds+1
 	r := &watchRound{watchStream: w, number: w.rounds, began: time.Now(), snap: snap, at: w.token(snap.Revision), ended: make(chan slowOutcome)}
-	if r.began.Before(w.strainedUntil) {
-		r.quickSteps = strainedSteps
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	unpin := w.Replica.Pin(snap.Revision)
 	r.ctx, r.close = ctx, func() {
@@ -151,10 +142,8 @@ func (r *watchRound) makeBeside(earlier *watchRound) error {
 // makeQuick makes the quick checks from one position on. Unless it is nil, between is called between their steps.
 func (r *watchRound) makeQuick(from int, between func() error) error {
 	isQuick := func(c *watchedCheck) bool { return c.speed == quickCheck && r.lacks(c) }
-	var work check.WorkMeter
-	positions, threads := r.positions(from, isQuick), min(stepsAtOnce, runtime.GOMAXPROCS(0))
-	for some := range slices.Chunk(positions, checksPerStep*threads) {
-		if err := r.hurry(work.In(r.ctx), some); err != nil {
+	for some := range slices.Chunk(r.positions(from, isQuick), checksPerStep*min(stepsAtOnce, runtime.GOMAXPROCS(0))) {
+		if err := r.hurry(some); err != nil {
 			return err
 		}
 		if between != nil {
@@ -163,23 +152,21 @@ func (r *watchRound) makeQuick(from int, between func() error) error {
 			}
 		}
 	}
-	if took := work.Total() / time.Duration(min(threads, 1+len(positions)/checksPerStep)); took > 2*roundInterval {
-		r.strainedUntil = time.Now().Add(strainFactor * took)
-	}
 	return nil
 }
 
 // hurry makes the checks at some positions, except for those that turn out to be slow.
-func (r *watchRound) hurry(ctx context.Context, positions []int32) error {
+func (r *watchRound) hurry(positions []int32) error {
 	var outcomes [stepsAtOnce][]check.Outcome
 	step := func(n int) (err error) {
 		defer fault.Contain(&err)
 		some := positions[n*checksPerStep : min((n+1)*checksPerStep, len(positions))]
 		requests := make([]check.Request, len(some))
 		for i, position := range some {
-			requests[i] = r.hurried(r.checks[position].Request)
+			requests[i] = r.checks[position].Request
+			requests[i].Hurried = true
 		}
-		outcomes[n], err = r.checkAll(ctx, r.snap, requests)
+		outcomes[n], err = r.checkAll(r.ctx, r.snap, requests)
 		return err
 	}
 	var others errgroup.Group
@@ -199,11 +186,6 @@ func (r *watchRound) hurry(ctx context.Context, positions []int32) error {
 		}
 	}
 	return r.flush()
-}
-
-func (r *watchRound) hurried(request check.Request) check.Request {
-	request.Hurried, request.MaxSteps = true, r.quickSteps
-	return request
 }
 
 func speedOf(hurried *check.Outcome) checkSpeed {
@@ -245,8 +227,10 @@ func (r *watchRound) beginQueued() {
 // makeSlow hurries a check first, to learn whether it is still slow.
 func (r *watchRound) makeSlow(request check.Request, o slowOutcome) {
 	pace.Yield(r.ctx)
-	o.Outcome = r.makeOne(r.hurried(request))
+	request.Hurried = true
+	o.Outcome = r.makeOne(request)
 	if o.is = speedOf(&o.Outcome); o.is != quickCheck {
+		request.Hurried = false
 		o.Outcome = r.makeOne(request)
 	}
 	select {
