@@ -19,3 +19,11 @@ func (e *Engine) OccupyLongPasses(client string) {
 
 // WalkSteps returns those that a quick pass ahead of the skeleton may take now.
 func (e *Engine) WalkSteps() int { return e.walkSteps() }
+
+// VacateLongPasses undoes OccupyLongPasses for a client's checks, but not for its lookups.
+func (e *Engine) VacateLongPasses(client string) {
+	l := e.laneOf(client)
+	for range cap(l.begun) {
+		<-l.begun
+	}
+}

@@ -16,6 +16,9 @@ const (
 	// has ended within patience: a longer queue would only be slower. Otherwise the budget bounds them.
 	crowd    = 1 << 10
 	patience = 100 * time.Millisecond
+	// Once it has refused wastedRun checks that ran out of their first pass, and none has ended in one meanwhile,
+	// only one in probedShare gets a whole first pass. The rest get a curtailedShare of its steps.
+	wastedRun, probedShare, curtailedShare = 32, 128, 32
 )
 
 // lane counts one client's checks that could not be answered at once.
@@ -31,6 +34,9 @@ type lane struct {
 	grant *budget.Grant
 	// prompt is when one of them last ended within patience, by the engine's clock.
 	prompt atomic.Int64
+	// wasted counts the checks that it has refused a long pass, since a whole first pass was last enough.
+	// tries counts the first passes since that reached wastedRun.
+	wasted, tries atomic.Uint32
 	// begun has room for the long passes that take turns.
 	begun chan struct{}
 }
@@ -72,6 +78,26 @@ func (l *lane) enter(now time.Duration, paced bool) error {
 		return errOverloaded
 	}
 	return nil
+}
+
+// curtails reports whether a check's first pass is to be short. The passes of checks that are then
+// refused would otherwise take all the time from those that have been admitted.
+func (l *lane) curtails() bool {
+	if l.wasted.Load() < wastedRun {
+		return false
+	}
+	if l.waiting.Load() <= crowd/2 {
+		l.wasted.Store(0)
+		return false
+	}
+	return l.tries.Add(1)%probedShare != 0
+}
+
+// noteEnough follows a whole first pass that needed no long one.
+func (l *lane) noteEnough() {
+	if l.wasted.Load() != 0 {
+		l.wasted.Store(0)
+	}
 }
 
 var errOverloaded error = fault.Overload("this node is overloaded: too many checks from this client are waiting; try another")

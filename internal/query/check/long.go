@@ -43,6 +43,10 @@ func (t *task) runLong() {
 		t.finish(Outcome{Err: fault.Unavailable("too many costly checks from this client are waiting")})
 		return
 	}
+	if t.hasQueuedTooLong(ctx) {
+		t.finish(Outcome{Err: errOverloaded})
+		return
+	}
 	step := pace.Pacer(e.Replica.Store().Governor().Begin(ctx, t.owner(ctx)))
 	u := &turn{spare: spareWork}
 	defer e.endTurn(u)
@@ -59,6 +63,13 @@ func (t *task) runLong() {
 		metered = e.clock()
 		return t.overdue(metered)
 	}}, u)
+}
+
+// hasQueuedTooLong reports whether a check has spent half of its time in a crowd of long passes.
+// If such checks began, each pass in turn would begin later, until all ended past their deadlines.
+func (t *task) hasQueuedTooLong(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return ok && !t.paced && t.lane.long.Load() > crowd/2 && t.engine.clock()-t.since > time.Until(deadline)
 }
 
 // awaitSkeleton waits for a skeleton that is behind the check's snapshot, and reports whether a quick pass was then enough.
@@ -85,21 +96,21 @@ func (t *task) owner(ctx context.Context) pace.Owner {
 func (t *task) passAgain() bool {
 	u := &turn{spare: spareWork}
 	defer t.engine.endTurn(u)
-	return t.passQuickly(u)
+	return t.passQuickly(u, t.engine.Thresholds.QuickSteps)
 }
 
-// passQuickly makes a quick pass, and reports whether that was enough.
+// passQuickly makes a quick pass of so many steps, and reports whether that was enough.
 //
 // While the skeleton reads an import, a pass walks lists. One through deep groups then runs out, having cost as much as
 // fifty checks, and waits for the skeleton after all. So after each of those, others give up sooner for a while.
-func (t *task) passQuickly(u *turn) bool {
+func (t *task) passQuickly(u *turn, steps int) bool {
 	e, walks := t.engine, t.isAheadOfSkeleton()
 	if t.request.Hurried {
 		u.spare = max(u.spare, hurriedWork)
 	}
-	effort := eval.Effort{Steps: e.Thresholds.QuickSteps, Spare: &u.spare}
+	effort := eval.Effort{Steps: steps, Spare: &u.spare}
 	if walks {
-		effort.Steps = e.walkSteps()
+		effort.Steps = min(steps, e.walkSteps())
 	}
 	enough := t.pass(effort, u)
 	if walks && !enough && effort.Steps == e.Thresholds.QuickSteps {

@@ -134,14 +134,34 @@ func (t *task) run(u *turn) {
 		t.finish(Outcome{Err: t.roundErr})
 		return
 	}
-	if t.ahead.pass == nil && t.passQuickly(u) {
+	if t.ahead.pass == nil && t.passUnlessInVain(u) {
 		return
 	}
 	t.goLong()
 }
 
+// passUnlessInVain is passQuickly, with fewer steps for a new check of a client whose checks all run out and are refused.
+func (t *task) passUnlessInVain(u *turn) bool {
+	steps := t.engine.Thresholds.QuickSteps
+	if t.lane != nil || t.paced || t.request.Hurried || t.request.Client == "" {
+		return t.passQuickly(u, steps)
+	}
+	l := t.engine.laneOf(t.request.Client)
+	if l.curtails() {
+		return t.passQuickly(u, max(steps/curtailedShare, 1))
+	}
+	enough := t.passQuickly(u, steps)
+	if enough {
+		l.noteEnough()
+	}
+	return enough
+}
+
 func (t *task) goLong() {
 	if err := t.mayWait(); err != nil {
+		if errors.Is(err, errOverloaded) {
+			t.lane.wasted.Add(1)
+		}
 		t.finish(Outcome{Err: err})
 		return
 	}
