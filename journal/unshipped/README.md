@@ -20,3 +20,4 @@ Where a fix was brought over from it, the bug's file in [../bugs](../bugs) says 
 These patches are of later work, and [the entry on upkeep](../upkeep.md#what-failed) has their figures: [folds in pieces](folds-in-pieces.patch) and [early folds](early-folds.patch).
 [The lease](lease.patch) would fence a voter that ran alone through an override, and [the entry on lapses](../lapses.md#a-replaced-voter-that-runs) says what it costs.
 Two small patches each end a wait and lose writes: [renewing a watermark while stopping](../bugs/slow-stop-loses-watermark.md), and [a refill from the newest mark](../bugs/emptied-voter-copies-whole-log.md).
+Another [spares a voter that is short of room its marks](../bugs/idle-voter-copies-schema.md), and was hardly tested.

@@ -1,15 +1,21 @@
 package voter
 
 import (
+	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/must"
 	"quillhouse.example/pemba/internal/lab/netem"
+	"quillhouse.example/pemba/internal/lab/storefault"
+	"quillhouse.example/pemba/internal/model/change"
 	"quillhouse.example/pemba/internal/model/format"
 )
 
@@ -187,4 +193,30 @@ func TestVotersThatWereGivenUpBesideADemotedOneDoNotGoOnWhenTheyWake(t *testing.
 			g.mustNotWrite(pair...)
 		})
 	})
+}
+
+// idleWithASchema leaves a voter with a small disk alone for five minutes, with a schema of so many random bytes.
+func idleWithASchema(t *testing.T, sizeBytes int) {
+	withHosts(t, 1, func(g *group) {
+		var overfull atomic.Bool
+		h := g.hosts[0]
+		h.wrap = func(fs vfs.FS) vfs.FS { return storefault.Sized{FS: fs, TotalBytes: 12 << 20, Overfull: &overfull} }
+		g.start(h)
+		g.awaitServing(h)
+		noise := make([]byte, sizeBytes)
+		must.Get(rand.NewChaCha8([32]byte{}).Read(noise))
+		schema := change.Body{Kind: change.Schema, Text: "// " + base64.StdEncoding.EncodeToString(noise)}
+		must.Get(h.Propose(g.within(time.Minute), change.Proposal{ReadAt: h.Checkpoint().Revision, Body: schema}))
+		for range 30 {
+			if time.Sleep(10 * time.Second); overfull.Load() {
+				g.Fatal("the disk was full")
+			}
+		}
+	})
+}
+
+func TestAnIdleVoterWithASmallSchemaKeepsItsReserve(t *testing.T) { idleWithASchema(t, 1<<10) }
+
+func TestAnIdleVoterWithALargeSchemaKeepsItsReserve(t *testing.T) {
+	knownbug.Expect(t, "idle-voter-copies-schema", "the disk was full", func(t *testing.T) { idleWithASchema(t, 512<<10) })
 }
