@@ -21,3 +21,4 @@ These patches are of later work, and [the entry on upkeep](../upkeep.md#what-fai
 [The lease](lease.patch) would fence a voter that ran alone through an override, and [the entry on lapses](../lapses.md#a-replaced-voter-that-runs) says what it costs.
 Two small patches each end a wait and lose writes: [renewing a watermark while stopping](../bugs/slow-stop-loses-watermark.md), and [a refill from the newest mark](../bugs/emptied-voter-copies-whole-log.md).
 Another [spares a voter that is short of room its marks](../bugs/idle-voter-copies-schema.md), and was hardly tested.
+[Strained streams](strained-streams.patch) kept a watcher's news prompt, and [failed sound checks](../bugs/slightly-costly-checks-delay-revocation.md).
