@@ -26,6 +26,8 @@ func (p *Proposal) Need() Need {
 	switch {
 	case p.Kind == Placement:
 		return Essential
+	case p.IsRenewal(): // It may be a revocation's, and the proposal that it is for is judged by itself.
+		return Revoking
 	case p.Kind == Import, slices.ContainsFunc(p.Updates, func(u tuple.Update) bool { return !u.Delete }):
 		return Adding
 	case len(p.Updates) > 0 && p.Filter != nil: // Its updates are the filter's matches.

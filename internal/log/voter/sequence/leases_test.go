@@ -85,3 +85,33 @@ func TestNoRenewalRevivesAWriteThatWasRejected(t *testing.T) {
 		l.sequencer = NewSequencer(l.machine)
 	}
 }
+
+func TestALeaseThatRunsOutRejectsNoOtherWrite(t *testing.T) {
+	l := newLeasing(t, false)
+	l.passSeconds(3)
+	other := *l.write
+	other.ID, other.Lease = change.RequestID{15: 7}, l.lease()
+	if l.propose(l.write); len(l.propose(&other).Verdicts) > 0 || !l.accepts(1) {
+		t.Error("a write with the same snapshot is rejected")
+	}
+	if l.passSeconds(300); len(l.sequencer.leases.lapsed) > 0 {
+		t.Error("the rejection is remembered after its snapshot has become too old")
+	}
+}
+
+func TestNoLeaderRevivesAWriteThatWasRejectedAtTheNewestRevision(t *testing.T) {
+	l := newLeasing(t, false)
+	l.write.ReadAt, l.write.Lease.Until = l.sequencer.Revision(), 1
+	l.propose(l.write)
+	l.applyAllBut(0)
+	l.sequencer = NewSequencer(l.machine)
+	if l.renew(l.write.ID); len(l.propose(l.write).Verdicts) == 0 {
+		t.Error("the next leader has committed a copy")
+	}
+}
+
+func TestARenewalIsTakenWhereverItsRevocationIs(t *testing.T) {
+	if renewal := change.Renewal(change.RequestID{1}, change.Lease{From: 1, Until: 1}); renewal.Need() != change.Revoking {
+		t.Errorf("its need is %d", renewal.Need())
+	}
+}

@@ -59,7 +59,7 @@ func NewSequencer(m *Machine) *Sequencer {
 	return &Sequencer{
 		machine: m, state: m.State, ages: slices.Clone(m.ages), resolver: resolver{floor: m.Revision, fewerSpans: m.fewerSpans},
 		reserved: reservations{lapsed: map[uint64]*reservation{}}, schemaChanged: m.SchemaRevision,
-		unappliedKeys: map[change.IdempotencyKey]Keyed{}, leases: leases{renewed: map[change.RequestID]change.Lease{}},
+		unappliedKeys: map[change.IdempotencyKey]Keyed{}, leases: newLeases(m.Revision),
 	}
 }
 
@@ -189,8 +189,9 @@ func (s *Sequencer) resolve(p waiting) {
 		verdict.Refusal = change.ErrConflict
 	case s.mayHavePassed(p.ReadAt, p.Until): // The horizon makes the refusal hold for its later copies too.
 		verdict.Refusal, s.state.Horizon = change.ErrTooOld, p.ReadAt+1
-	case s.hasLapsed(p.Proposal): // So it does here, where a renewal may still be on its way.
-		verdict.Refusal, s.state.Horizon = change.ErrConflict, p.ReadAt+1
+	case s.hasLapsed(p.Proposal):
+		verdict.Refusal = change.ErrConflict
+		s.noteLapsed(p.Proposal)
 	case p.Keyed() && s.machine.keys.count+len(s.keyOrder) >= maxKeys:
 		verdict.Refusal = change.ErrKeysFull
 	default:
