@@ -31,7 +31,7 @@ Three voters, a node and `pemba bench` shared four cores of a busy machine, on l
 | 4 million | 3.94 s, 3.66 s | 2.70 s, 2.65 s | 569 MiB, 512 MiB |
 | 12 million, which is ten minutes | | 2.86 s, 3.03 s | 553 MiB, 537 MiB |
 
-The issue asked for an hour, which needs over 30 GB of disk, and was not run. `pemba serve` took a write 2.0 s after its start, with 1.2 million writes at 8,000 a second behind it. The earlier version was not run at these sizes.
+The hour that the issue asked for was [run later](aged-voter.md). `pemba serve` took a write 2.0 s after its start, with 1.2 million writes at 8,000 a second behind it. The earlier version was not run at these sizes.
 
 The bound alone left 2 million records to replay, in 1.26 to 1.32 s: about a third each to read, to decode and to add the keys. Doing the three at once, and growing the table's small buckets in larger steps, made that 0.43 to 0.57 s.
 On one core it still takes 1.2 s, so the steps gain little by themselves. Opening the index of keys takes another 0.3 s, which its memory bounds.

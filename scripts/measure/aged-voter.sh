@@ -1,7 +1,7 @@
 #!/bin/bash
 # A voter's restart beside a dead voter, after MINUTES of keyed writes. Three voters and two nodes run on loopback. One voter is killed
 # for good, and each of the others is then killed and started in turn, with the writes still coming. It prints the voters' memory,
-# and the time from each start to the next saved keyed write. An hour at 20,000 a second needs six cores and 45 GB of disk.
+# and the time from each start to the next saved keyed write. An hour at 20,000 a second needs six cores and 35 GB of disk.
 #
 #   [MINUTES=60] [CORES=0-5] scripts/measure/aged-voter.sh WRITE_RATE
 : "${TUPLES:=100000}"
