@@ -372,9 +372,7 @@ func (c *cursor) takeVersions(historyBytes int) (completeTo tuple.Revision) {
 	// They come newest first, and several sources may have the same one.
 	for s := c.first(c.position); s != nil && s.Revision >= completeTo; s = c.first(c.position) {
 		if s.Revision <= c.at {
-			start := len(c.value)
-			c.value = append(c.value, s.Value...)
-			c.versions = append(c.versions, rankedVersion{row.Version{Revision: s.Revision, Value: c.value[start:]}, s.rank, s.layer == nil})
+			c.versions = append(c.versions, rankedVersion{row.Version{Revision: s.Revision, Value: c.keepValue(s.Value)}, s.rank, s.layer == nil})
 			if s.isHistory() {
 				historyBytes -= len(s.position) + len(s.Value)
 			}
@@ -392,6 +390,19 @@ func (c *cursor) takeVersions(historyBytes int) (completeTo tuple.Revision) {
 		c.versions = newestFirst(c.versions)
 	}
 	return completeTo
+}
+
+// mostValuesBytes is the size at which the buffers for a row's versions stop growing.
+const mostValuesBytes = 1 << 20
+
+// keepValue copies one version's value. Earlier ones keep their buffer alive, so a full one is left
+// as it is: growing it would hold them again at each step.
+func (c *cursor) keepValue(value []byte) []byte {
+	if len(value) > cap(c.value)-len(c.value) {
+		c.value = make([]byte, 0, max(len(value), min(2*cap(c.value), mostValuesBytes)))
+	}
+	c.value = append(c.value, value...)
+	return c.value[len(c.value)-len(value):]
 }
 
 // newestFirst sorts versions, and keeps one for each revision.
