@@ -27,7 +27,7 @@ This list comes from reading the code. The rows in bold were wrong.
 | Numbered and hot lists | Vertices | The `Numbering`, which is the graph, where they are read |
 | An import that was read ahead | Vertices and lanes | It lies in one follower. `takeAhead` compares its tracks |
 | An overlay, and a fold under way | Subjects' lanes | The subjects' epoch, which rises before they are dropped |
-| The saved skeleton | Vertices, lanes, labels | Lanes go by the names of kinds. It has no set index and no hub. Labels are tested against every edge when it is read |
+| The saved skeleton | Vertices, lanes, labels | Lanes go by the names of kinds. Its hubs' centres and sets go with the plan's fingerprint, and the hubs are made again. Labels are tested against every edge when it is read |
 | **`halo.Reader`, a search and an excerpt** | Halo numbers | The table and its epoch, in `IsExact` and `Reader.Excerpt`. `table.enter` raises it, and `visitExcerpted` asserts it |
 | A sweep's marks, and a home's guests | Halo numbers | Only a sweep frees, and it keeps whatever is named meanwhile |
 | A survey's readings | IDs alone | The plan and the stamps, in `adoptInto` |

@@ -84,5 +84,5 @@ A cell of two such nodes had 6 million relationships, halos, and 22 MiB each, so
 ## What still stands in the way
 
 - **A copy of slots is paced by its link, and a saturated node answers echoes late.** With fourteen busy processes on four cores, 4 million relationships were copied in 1.6 s with neither those nor checks, and in 5 to 7 s with the processes alone. With 100,000 checks a second as well, the copy took 59 s before and 55 s after, which is about the link's least rate. With the link's later rules it took 27 s. Those are single runs on a crowded machine.
-- **Hubs are still not saved.** On `mesh-linked` with 5 million relationships, checks failed for about 2.5 s after a restarted node was healthy. Hubs never waited for the governor, so the class changes nothing there. Their centres are only hints, and could be saved as IDs.
+- **Hubs were not saved**, [as they now are](bugs/hubs-are-not-saved.md). On `mesh-linked` with 5 million relationships, checks failed for about 2.5 s after a restarted node was healthy. Hubs never waited for the governor, so the class changes nothing there. Their centres are only hints, and could be saved as IDs.
 - An emptied node of two cells, an import, and a running node that loses its skeleton have been timed only in the simulation, or in single short runs.

@@ -38,3 +38,36 @@ Programs are dropped at random, so that an evaluation writes nothing shared. The
 
 A node that is silent, or runs version 7, has not said that it has room, so the write is refused. A region that is cut off might otherwise lose all its nodes as it returned.
 But a schema can be a revocation, and a dead node must not hold that up. So a schema that needs no more than the present one is written without asking.
+
+## Schemas that are already stored
+
+WriteSchema asks only the nodes of that moment. This is the live heap of `pemba serve` after a restart, in single runs, for schemas near the limits on parts or on text.
+
+| Shape | Heap, MB | Its largest holder |
+|---|--:|---|
+| 290,000 allowed subjects, in 290 relations | 88 | The plan's kinds |
+| 70,000 permissions in a chain | 165 | The skeleton's sets |
+| 145,000 relations | 195 | The same |
+| 160,000 bare types | 217 | The same |
+| 59,000 nested types | 254 | The same |
+
+So a part takes from 300 to 1,400 bytes, and the parts of an arrow take next to nothing.
+
+| Option | Outcome |
+|---|---|
+| Stop when WriteSchema's estimate does not fit | Not built. It allows 1,700 bytes for every part, so it would stop a node for a stored schema of arrows that runs in 149 MB |
+| Leave a note before preparing, and stop if a start finds it | Not built. Any other kill in those seconds would look the same |
+| Shrink the caches whenever a schema arrives | Not built. The skeleton's budget is fixed while it runs |
+| A second estimate that follows the shape | Built. Five shapes take from 0.75 to 1.1 times what it says |
+
+The node stops only if that estimate, with the schema that it replaces and 40 MiB, is over all that the process may hold. It never stops for a schema that it would itself accept, so no write that it acknowledges can stop it.
+
+These are restarts under `GOMEMLIMIT`, with a script that kills the process at its limit. Each cell is one run, and gives the peak in MiB.
+
+| Limit, MiB | Nested types, before | After | Relations, before | After |
+|---|---|---|---|---|
+| 200 and 250 | Killed | Stops, and says 277 | Killed | Stops, and says 256 |
+| 300 | 295 | Stops, and says 277 | Killed | 241 |
+| 350 | 332 | 302 | 338 | 246 |
+
+We had expected the plan to be the largest part. It is under half.

@@ -21,6 +21,6 @@ Found by an independent tester (a model), trying the fixes for [deleted objects]
 
 The tester's script now passes with groups and with users: 75 s after the last grant the skeleton has everything again, in 10 MiB in two runs and 24 MiB in a third. While it makes 15,000 grants a second to new groups, the graph is still replaced every 25 s and is absent for 3 to 5 s. At that rate the live links and their edits take nearly half of the budget, which is [another bug](half-full-skeleton-is-absent.md).
 
-**Cost.** Opening a segment takes up to eight more reads for each table that has expiries. A growing graph is passed over some dozens of times before it is full. Neither was measured. Lists still hold expired entries until those leave the history, so they may leave memory sooner.
+**Cost.** Opening a segment takes up to eight more reads for each table that has expiries. A growing graph is passed over some dozens of times before it is full. Neither was measured. Lists still hold expired entries until those leave the history, so [they may leave memory sooner](expired-rows-stay-in-lists.md).
 
 **Test.** `TestExpiredLinksAreReclaimedBeforeTheyCostTheSubjects` and `TestWhatDidNotFitInTheSkeletonComesBackOnceItsGrantsHaveExpired` fail without the fix. `TestLiveSharesFollowTheTime` covers the tables' samples.
