@@ -8,16 +8,13 @@ State: fixed. It was a second trigger of [deletion-memory](deletion-memory.md).
 
 **Cause.** Each read a page of up to 4 MiB that nothing charged for. Changes, preconditions and the checks of a new schema read by the same function.
 
-**Fix.** That function pays for the most that a page can take before it reads it, and gives back what the page did not need. Its first page has only 32 rows, so a small deletion holds under 1 MiB. Later pages ask for only as many rows like the last as fill 4 MiB. By reading, a precondition's witness and the updates that a later attempt replays also kept their contexts, and now do not.
-The tester's script then peaked at 220 and 235 MiB, and all 250 deletions succeeded.
+**Fix.** That function reads a first page of 32 rows, and pays beforehand for each later page by the rows of the last. If a page is larger than was paid for, and there is no room, it drops the page, waits, and reads it again. By reading, a precondition's witness and the updates that a later attempt replays also kept their contexts, and now do not.
+The tester's script then peaked at 239 and 255 MiB, on a crowded machine. Of its 250 deletions, 63 and 11 were refused as overloaded.
 
-| Considered | Why not |
-|---|---|
-| Charge by the last page's mean row, as reads do | The first page has none to go by, and long rows may follow short ones |
-| Charge 4 MiB for the first page too | On the smallest node, ten small deletions that waited for a peer would fill their key's account |
+**The first fix was worse.** It paid for the most that any page could take, which is 0.9 MiB for the first and 6 MiB for the rest. All 250 deletions succeeded, but another tester sent 300 plain ones of 2,000 rows, and up to 184 were refused where none had been (`deletions-crowd-each-other-out`). Both forms of that script now have none refused.
 
-**Cost.** A deletion of over 32 rows makes one more scan. On the smallest node a key reads about ten large pages at a time, and its other deletions wait. Speed was not measured.
+**Cost.** A deletion of over 32 rows makes one more scan. The 300 plain deletions take 2.5 s, as before.
 
-**What is left.** A filter that spans many nodes gets a page from each. If very long rows suddenly follow short ones, that one round can take more than was charged. No run has shown that.
+**What is left.** A page is not charged for while it is being read, if it is the first or far larger than the last. A filter that spans many nodes gets such a page from each. No run has shown that to matter.
 
-**Test.** `TestAScanPaysForEachPageBeforeItReadsIt` fails without the fix.
+**Tests.** `TestAScanPaysForItsPagesByWhatTheyHold` and `TestAScanWaitsForRoomWithoutItsPage` failed on the first fix. They replace that fix's test, which asked for the worst case to be paid.

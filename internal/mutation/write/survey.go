@@ -10,14 +10,9 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-const (
-	// pageRows is the most relationships that a long scan asks for at a time. It begins with
-	// firstPageRows, which is enough for most, and far cheaper to make room for.
-	pageRows, firstPageRows = 4096, 32
-	// A row of a page takes rowBytes beside its text, which is at most maxTextBytes.
-	rowBytes     = 512
-	maxTextBytes = tuple.MaxContextBytes + tuple.MaxCaveatBytes + 2*(tuple.MaxTypeBytes+tuple.MaxIDBytes+tuple.MaxRelationBytes)
-)
+// pageRows is the most relationships that a long scan asks for at a time. It begins with
+// firstPageRows, which is enough for most, and shows how long the rows are.
+const pageRows, firstPageRows = 4096, 32
 
 // errStop ends a scan or a replay early, without failing it.
 var errStop = errors.New("stop")
@@ -27,14 +22,15 @@ func (w *Writer) each(ctx context.Context, snap *replica.Snapshot, f tuple.Filte
 	return w.eachAfter(ctx, snap, f, "", page, visit)
 }
 
-// eachAfter pays for the most that a page can take before it reads that. Whatever visit keeps must be detached.
+// eachAfter pays beforehand for a page of rows like the last. If one is larger, and there is no
+// room for it, it drops that page while it waits. Whatever visit keeps must be detached.
 func (w *Writer) eachAfter(ctx context.Context, snap *replica.Snapshot, f tuple.Filter, after replica.Cursor, page int, visit func(tuple.Tuple) error) error {
 	defer w.graph.Pin(snap.Revision)()
 	held := budget.Part{Grant: budget.FromContext(ctx)}
 	defer held.Release()
-	for rows := min(page, firstPageRows); ; {
+	for rows, expectedBytes := min(page, firstPageRows), 0; ; {
 		held.Release() // Scans that each held a page and waited for the next could fill the account.
-		if err := held.Resize(ctx, rows*rowBytes+min(rows*maxTextBytes, replica.MaxPageBytes+maxTextBytes)); err != nil {
+		if err := held.Resize(ctx, expectedBytes); err != nil {
 			return err
 		}
 		tuples, next, err := w.graph.Scan(ctx, snap, f, after, rows)
@@ -45,11 +41,14 @@ func (w *Writer) eachAfter(ctx context.Context, snap *replica.Snapshot, f tuple.
 		for i := range tuples {
 			textBytes += tuples[i].SizeBytes() + len(tuples[i].Caveat) + len(tuples[i].Context)
 		}
-		if err := held.Resize(ctx, len(tuples)*rowBytes+textBytes); err != nil {
-			return err
+		if textBytes > expectedBytes && !held.TryGrow(textBytes) {
+			expectedBytes = textBytes
+			continue
 		}
 		// Each holder of some slots may send a full page, so ask for only as many such rows as fill one.
-		rows = min(page, max(len(tuples)*replica.MaxPageBytes/max(textBytes, 1), firstPageRows))
+		meanBytes := textBytes/max(len(tuples), 1) + 1
+		rows = min(page, max(replica.MaxPageBytes/meanBytes, firstPageRows))
+		expectedBytes = rows * meanBytes
 		for _, t := range tuples {
 			if err := visit(t); errors.Is(err, errStop) {
 				return nil
