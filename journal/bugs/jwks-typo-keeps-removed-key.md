@@ -10,7 +10,7 @@ State: fixed.
 
 **Fix.** A `jwks`, `ca` or `token` file that cannot be used is a mistake, since the node would never hear of a withdrawal. Two reads in a row that find one end all of that issuer's keys, and status then names the cause. One read is not enough, as it may have met the file's writer. Keys from a file are no longer recalled at a start.
 
-A second tester found two faults in that. A shortage of descriptors passed for a mistake, and ended sound keys (`no-descriptors-drop-sound-jwks`). And an empty token, or the wrong authority, still passed for an outage (`empty-token-file-keeps-removed-key`). A token that is not one word is now a mistake. A refused token or an untrusted certificate may be the issuer's fault, so the keys stay, and status names it. `TestAShortageOfDescriptorsIsNoMistakeInAFile` and `TestAnIssuerThatTheNodesFilesCannotReachIsAnErrorOfTheKeyFile` failed for those.
+A second tester found two faults in that. A shortage of descriptors passed for a mistake, and ended sound keys (`no-descriptors-drop-sound-jwks`). And an empty token, or the wrong authority, still passed for an outage (`empty-token-file-keeps-removed-key`). A token that is not one word is now a mistake, and so is a file of zero bytes, which a third tester tried (`zeroed-token-file-keeps-removed-key`). A refused token or an untrusted certificate may be the issuer's fault, so the keys stay, and status names it. `TestAShortageOfDescriptorsIsNoMistakeInAFile` and `TestAnIssuerThatTheNodesFilesCannotReachIsAnErrorOfTheKeyFile` failed for those.
 
 **Cost.** Such a mistake now refuses the issuer's sound tokens too, until it is mended. The key file has the same rule.
 

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unicode"
 
 	"github.com/go-jose/go-jose/v4"
 
@@ -284,7 +285,7 @@ func (i *issuer) get(ctx context.Context, address string) (string, error) {
 		if err != nil {
 			return "", mistake{err}
 		}
-		if len(strings.Fields(string(token))) != 1 {
+		if len(strings.Fields(string(token))) != 1 || strings.ContainsFunc(strings.TrimSpace(string(token)), unicode.IsControl) {
 			return "", mistake{fmt.Errorf("%s must hold a token, as one word", i.Token)}
 		}
 		request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))

@@ -228,6 +228,7 @@ func TestAnIssuerThatTheNodesFilesCannotReachIsAnErrorOfTheKeyFile(t *testing.T)
 	save(t, filepath.Join(dir, "ca"), string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
 	for _, c := range []struct{ settings, token, want string }{
 		{"ca=ca", "sound", ""}, {"ca=ca", "stale", "401"}, {"", "sound", "certificate"}, {"ca=ca", "", "one word"}, {"ca=ca", "an\nerror", "one word"},
+		{"ca=ca", "\x00\x00", "one word"},
 	} {
 		save(t, filepath.Join(dir, "token"), c.token)
 		lines := fmt.Sprintf("issuer %s token=token %s\nweb check oidc %[1]s aud=pemba sub=web\n", server.URL, c.settings)
