@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 
+	"quillhouse.example/pemba/internal/lab/knownbug"
 	"quillhouse.example/pemba/internal/lab/testcluster"
 	"quillhouse.example/pemba/internal/model/fault"
 	"quillhouse.example/pemba/internal/model/tuple"
@@ -118,4 +119,20 @@ func TestACrowdOfLongPassesIsThinnedOnceHalfOfItsTimeHasGone(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAFloodOfLongChecksRefusesNoCheckThatAQuickPassWouldAnswer(t *testing.T) {
+	testcluster.SkipOnRealClock(t)
+	knownbug.Expect(t, "mixed-flood-starves-checks", "short checks were refused", func(t *testing.T) {
+		withShelves(t, func(s shelves) {
+			queued := s.start("long", 1100)
+			time.Sleep(200 * time.Millisecond)
+			s.refused(s.start("long", 40))
+			if refused := s.refused(s.start("short", 10)); refused > 0 {
+				s.Errorf("%d short checks were refused", refused)
+			}
+			s.node.Engine.VacateLongPasses("app")
+			s.refused(queued)
+		})
+	})
 }
