@@ -58,12 +58,14 @@ func proposal(body Body) *Proposal {
 	if body.Author == "billing" {
 		p.Ticket, p.OldKey, p.OnlyDeadline = 1<<63, IdempotencyKey{3}, true
 	}
-	if body.Author == "billing" || body.Kind == Tick {
-		p.Lease, p.Renews = Lease{From: 300, Until: 1 << 50}, RequestID{15: 8}
-	}
 	if body.Author == "sessions" {
 		p.Expiries = []tuple.Time{1 << 50, 12}
 	}
+	return p
+}
+
+func leased(p *Proposal) *Proposal {
+	p.Lease, p.Renews = Lease{From: 300, Until: 1 << 50}, RequestID{15: 8}
 	return p
 }
 
@@ -90,15 +92,16 @@ func TestRoundTrips(t *testing.T) {
 	}
 	var decoder ProposalDecoder
 	for _, body := range bodies() {
-		want := proposal(body)
-		if got, err := decoder.Decode(AppendProposal(nil, want)); err != nil || !reflect.DeepEqual(got, want) {
-			t.Fatalf("got %+v (%v), want %+v", got, err, want)
+		for _, want := range []*Proposal{proposal(body), leased(proposal(body))} {
+			if got, err := decoder.Decode(AppendProposal(nil, want)); err != nil || !reflect.DeepEqual(got, want) {
+				t.Fatalf("got %+v (%v), want %+v", got, err, want)
+			}
 		}
 	}
 }
 
 func TestALeaseIsReplacedInPlace(t *testing.T) {
-	want := proposal(Body{Kind: Tick})
+	want := leased(proposal(Body{Kind: Tick}))
 	encoded := AppendProposal(nil, want)
 	want.Lease = Lease{From: 1 << 40, Until: 3}
 	ReplaceLease(encoded, want.Lease)
@@ -146,6 +149,7 @@ func FuzzDecodeRecords(f *testing.F) {
 func FuzzDecodeProposal(f *testing.F) {
 	for _, body := range bodies() {
 		f.Add(AppendProposal(nil, proposal(body)))
+		f.Add(AppendProposal(nil, leased(proposal(body))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p, err := new(ProposalDecoder).Decode(data)
