@@ -123,3 +123,24 @@ A reader (a model) that wrote none of these changes read every changed line of t
 The reader ran 114 new or changed tests about 2,000 times in all, on three crowded cores, and none failed. Of those, 15 also ran with the race detector, and 34 under `.ci/slow`.
 The slow ones ran only two to a dozen times each, which cannot exclude a rare failure. The tests of real upgrades and of the Node.js client were only read.
 `TestTheTimeoutOfAWriteOverHTTPRunsWhileItWaitsInTheSocket` is the likeliest to fail: it allows the kernel's count of ticks to be only 10 ms late. It passed 19 runs.
+
+## The tests that changed after `213abcee`
+
+A reader (a model) that wrote none of these changes read every changed line of the tests. No test of `213abcee` was deleted.
+
+| Test | Verdict |
+|---|---|
+| `TestRoundTrips` in `change` | Its one proposal with `OnlyDeadline` had gained a lease, so the form without one was no longer tried. **Restored**: every proposal is now tried with a lease and without |
+| The fingerprint of the searches of `life` | As strict. It only tells more states apart |
+| `TestACopyIsKeptThoughItMissesEveryImport`, `TestAHubsCentreDoesNotOutliveItsPlan`, and the key file of the tests for Node.js | As strict. Set-up moved unchanged into helpers, and the file gained a key |
+| `MakeWatchedChecksCostly` | As strict. It gained a kind of resource that no earlier test names |
+| The new-enemy check of `pemba chaos`, the OIDC tests' move to an issuer on HTTP, the expected failures that now pass, the mocks in `write`, `unprovedUses`, `TestARegionRulesOutOnlyThoseWhomItDoesNotLeadTo` and `TestARestoredSkeletonHasTheHubsThatItsSearchesHadEarned` | As strict. Another reader (a model) judged these first, by reading |
+| `TestAScanPaysForEachPageBeforeItReadsIt`, which was itself new | **Its two successors are weaker in one way, as [the product](bugs/deletions-pages-pass-limit.md) is**: three pages may be read before they are paid for, and any page may be twice its charge as it is read. They add that no row is visited before its page is paid for, that rows come in order, that short rows cost little, and that a scan which had to wait reads its page again |
+
+### Looking for rare failures
+
+The reader ran 72 new or changed Go tests on three crowded cores, with `-cpu` 1, 4 and 32: about 20,500 runs in all, 7,400 more with the race detector, and 1,600 under `.ci/slow`. None failed.
+Most of those runs were of quick tests. Seven slow ones had only 6 to 52 plain runs each, and most simulated clusters had 3 to 15 with the race detector, which cannot exclude a rare failure.
+The three new tests for Node.js passed 31 runs. The new case of `TestRollbacksKeepEveryZoneReady`, which CI skips, was only read, and of the searches of `life` only the short ones were run, once.
+
+Two new measures of the heap have room. Stored schemas took 0.76 to 1.09 of their estimates, where 0.5 to 1.25 passes. A row's versions took 7,226 to 7,231 KiB in 120 runs, where the two tests need 3,200 to 12,800.

@@ -32,7 +32,7 @@ The ten races passed at least twice each. `fold-revives-shed-memberships` left n
 
 ## Adapted copies
 
-Each original exits with 2. Another tester wrote the first row's copies, and this one read them and found them as strict. **Nobody else has read the other rows' copies**, and none was run on a version that had its bug.
+Each original exits with 2. Another tester wrote the first row's copies, and this one read them and found them as strict. A further reader [judged the other rows' copies](#a-second-reading-of-the-copies).
 
 | Script | What was altered, and why |
 |---|---|
@@ -50,6 +50,19 @@ The nine new forms are triggers that the scripts' texts name, or other deploymen
 - `FLOW_CONTROL_ERROR` in each client, and `http_proxy` and `grpc_proxy` in Node.js.
 - A token that expires between the tries of a schema write, and an idle proxy whose secret was replaced.
 - The manual's example of `pemba token --at`, in place of the command's own.
+
+### A second reading of the copies
+
+A reader (a model) that wrote none of these six copies compared each with its original, and ran five of them once on de224f49, which had their bugs.
+
+| Copy | Verdict | On de224f49 |
+|---|---|---|
+| `restart-hides-unfinished-trail` | As strict. It still requires that there is a trail | Shows the bug |
+| `stray-and-old-disk` | As strict. The original, too, checks only that the revoked user is never allowed | Shows the bug |
+| `voter-swaps-drop-audit-trail` | Stricter, since the undo must succeed. Any second problem still keeps the status from counting as clean | Shows the bug |
+| `can-stop-miscounts-in-swap` | Its verdict is the same, but it no longer insists on four votes. **So its pass does not show that a second vote in a region is counted.** `TestARegionsSecondVoteCounts` holds that | Shows the bug |
+| `outbox-stalled-server` | As strict, by reading. The faults, the control and the limit of 100 s are the same | Exits with 2, since that example has no claims to wait for |
+| `short-voter-strands-swap`, `ALONE=1` | As strict, by reading. The changed write only shows that writes work before the cut, and the revocation that is judged is of another user | Not run |
 
 ## Not run
 
