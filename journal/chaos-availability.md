@@ -49,6 +49,7 @@ The judge was left as it is. To wait out every probation, of up to eight minutes
 | Seed 4417, 7 minutes, 27 chosen faults, with that fixed and [calm handovers](bugs/handover-falls-into-a-flood.md) | Nothing. It was too short for the subjects to outgrow their room |
 | Seed 222883, an hour, 255 faults, with most of the later fixes, on eight cores of a machine that was otherwise full | No wrong answer among 1.2 million compared, no lost write, and no node that stopped serving. It failed for five checks that were refused with no excuse: two during `lossy-voter`, and one each at 1,537, 2,667 and 3,089 s. They fit [a fault of the load generator](bugs/chaos-counted-unsent-checks.md), which was then reproduced and fixed |
 | Seed 178186, an hour, 260 faults, with only that fixed, on the same cores. The seed was drawn at random among those that send single checks, as the last did | **It failed**, for one [change of leader in `flood`](bugs/leader-waits-for-calm.md), whose cause was then fixed. No wrong answer among 1.2 million compared, no lost write, no node that stopped serving, and no refusal without an excuse. No hour has been run since |
+| Seed 178186 again, 25 minutes, 107 faults, with that fix and others | Nothing. It reached the same flood, but other voters led before it, so it does not show that the fix was what helped |
 
 The first hour's refusals could not be read until its end. A run now prints each one that no fault excuses after the fault in which it came, and its report lists them all. A run that ends with an error also keeps its logs and its report. No rule changed.
 

@@ -22,5 +22,6 @@ State: fixed. [Lapses](../lapses.md) brought it, so no release has it.
 **Cost.** Not measured. The list is compared only when the members change.
 
 **Tests.** `TestALapseDoesNotGoByAConfigThatTheLogHasSinceChanged` fails without the fix, in each of its three cases. `TestALapseStillHeedsAConfigThatIsAheadOfTheLog` passes before and after.
+The script passes in both of its forms, in which writes resumed after 1.8 and 1.6 s.
 The search now tells states apart by these lists. Four further searches of a lapse and an old disk found no loss: with a copy and a new address among two voters, a removal, two changes of members, and a swap. They had 4.8 million states.
 A fifth, of three voters with a demotion and a copy, did not end in 200 s. With instant news it finds a loss even without a lapse, but that mode skips the greeting in which a replaced voter is refused.
