@@ -349,6 +349,7 @@ These entries decide nothing by themselves, so they have no status. [Performance
 - [A check of deadlines, watermarks, climbs and three new features](checking-deadlines-watermarks-and-climbs.md)
 - [A check of buckets, OIDC tokens, the proxy's resends and the watermark's limits](checking-buckets-tokens-and-resends.md)
 - [Checks of version 8 and of its later fixes](checking-the-later-fixes.md)
+- [The last checks of version 8](checking-the-last-fixes.md)
 - [The scripts of independent testers, run against version 7](bug-scripts.md)
 - [The same, against version 8](scripts-at-version-8.md)
 - [A check of evaluation, with random schemas over large graphs](checking-evaluation-with-random-schemas.md)
