@@ -139,8 +139,8 @@ A reader (a model) that wrote none of these changes read every changed line of t
 
 ### Looking for rare failures
 
-The reader ran 72 new or changed Go tests on three crowded cores, with `-cpu` 1, 4 and 32: about 20,500 runs in all, 7,400 more with the race detector, and 1,600 under `.ci/slow`. None failed.
-Most of those runs were of quick tests. Seven slow ones had only 6 to 52 plain runs each, and most simulated clusters had 3 to 15 with the race detector, which cannot exclude a rare failure.
+The reader ran 72 new or changed Go tests on three crowded cores, with `-cpu` 1, 4 and 32: about 21,000 runs in all, 7,400 more with the race detector, and 1,600 under `.ci/slow`. None failed.
+Most of those runs were of quick tests. A few slow ones had only 6 to 60 plain runs each, and most simulated clusters had 3 to 15 with the race detector, which cannot exclude a rare failure.
 The three new tests for Node.js passed 31 runs. The new case of `TestRollbacksKeepEveryZoneReady`, which CI skips, was only read, and of the searches of `life` only the short ones were run, once.
 
 Two new measures of the heap have room. Stored schemas took 0.76 to 1.09 of their estimates, where 0.5 to 1.25 passes. A row's versions took 7,226 to 7,231 KiB in 120 runs, where the two tests need 3,200 to 12,800.
