@@ -8,13 +8,17 @@ State: fixed. It was a second trigger of [deletion-memory](deletion-memory.md).
 
 **Cause.** Each read a page of up to 4 MiB that nothing charged for. Changes, preconditions and the checks of a new schema read by the same function.
 
-**Fix.** That function reads a first page of 32 rows, and pays beforehand for each later page by the rows of the last. If a page is larger than was paid for, and there is no room, it drops the page, waits, and reads it again. By reading, a precondition's witness and the updates that a later attempt replays also kept their contexts, and now do not.
-The tester's script then peaked at 239 and 255 MiB, on a crowded machine. Of its 250 deletions, 63 and 11 were refused as overloaded.
+**Fix.** That function's pages end at 512 KiB, and each is paid for once it has been read. If there is no room, the page is dropped, and read again after the wait. By reading, a precondition's witness and the updates that a later attempt replays also kept their contexts, and now do not.
 
-**The first fix was worse.** It paid for the most that any page could take, which is 0.9 MiB for the first and 6 MiB for the rest. All 250 deletions succeeded, but another tester sent 300 plain ones of 2,000 rows, and up to 184 were refused where none had been (`deletions-crowd-each-other-out`). Both forms of that script now have none refused.
+| Try | What became of it |
+|---|---|
+| Pay beforehand for the most that a page can take | The script passed. But another tester sent 300 plain deletions of 2,000 rows, and up to 184 were refused where none had been (`deletions-crowd-each-other-out`) |
+| Pay beforehand for a page of rows like the last | Both passed. A third tester gave each deletion 32 short rows and then long ones, which killed the node again (`short-rows-hide-long-pages`) |
+| The same, with twice the margin, and end the page at that size | 230 of the 300 plain deletions were refused in one run, probably since they filled their account again |
+| **Small pages, and no guess** | All three scripts pass |
 
-**Cost.** A deletion of over 32 rows makes one more scan. The 300 plain deletions take 2.5 s, as before.
+**Cost.** A deletion of rows with long contexts makes up to eight times as many scans. In a burst of those, some may be refused as overloaded.
 
-**What is left.** A page is not charged for while it is being read, if it is the first or far larger than the last. A filter that spans many nodes gets such a page from each. No run has shown that to matter.
+**What is left.** A page is not charged for while it is being read, and a filter that spans many nodes gets one from each. A node of version 7 sends pages of 4 MiB.
 
-**Tests.** `TestAScanPaysForItsPagesByWhatTheyHold` and `TestAScanWaitsForRoomWithoutItsPage` failed on the first fix. They replace that fix's test, which asked for the worst case to be paid.
+**Tests.** `TestAScanPaysForItsPagesByWhatTheyHold` failed on the second try, as an earlier form of it did on the first, and `TestAScanWaitsForRoomWithoutItsPage` on the first. They replace the first try's test, which asked for the worst case to be paid. `TestAScanOfSmallPagesFindsEveryRowOnce` holds the new limit on a cell.

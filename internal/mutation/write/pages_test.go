@@ -21,8 +21,7 @@ type paddedGraph struct {
 	firstLarge int
 	// pageBytes is the text of the last page, and mostHeld the greatest charge at a read.
 	pageBytes, mostHeld int
-	// unpaid counts the pages whose text was far more than had been charged beforehand.
-	reads, unpaid int
+	reads, largestBytes int
 }
 
 const paddedRows = 2000
@@ -31,19 +30,17 @@ func (*paddedGraph) Pin(tuple.Revision) func() { return func() {} }
 
 func (g *paddedGraph) held() int { return g.memory.Usage().HeldBytes[budget.Writes] }
 
-func (g *paddedGraph) Scan(_ context.Context, _ *replica.Snapshot, _ tuple.Filter, after replica.Cursor, limit int) (page []tuple.Tuple, next replica.Cursor, _ error) {
+func (g *paddedGraph) Scan(ctx context.Context, _ *replica.Snapshot, _ tuple.Filter, after replica.Cursor, limit int) (page []tuple.Tuple, next replica.Cursor, _ error) {
 	padding := strings.Repeat("x", tuple.MaxContextBytes)
 	row, _ := strconv.Atoi(string(after))
-	for g.pageBytes = 0; row < paddedRows && len(page) < limit && g.pageBytes < replica.MaxPageBytes; row++ {
+	for g.pageBytes = 0; row < paddedRows && len(page) < limit && g.pageBytes < replica.PageBytesOf(ctx); row++ {
 		t := tuple.MustParse(fmt.Sprintf("doc:d%d#viewer@user:ana[padded]", row))
 		if row >= g.firstLarge {
 			t.Context = padding
 		}
 		page, g.pageBytes = append(page, t), g.pageBytes+t.SizeBytes()+len(t.Context)
 	}
-	if g.reads, g.mostHeld = g.reads+1, max(g.mostHeld, g.held()); budget.Excess(g.pageBytes) > 2*g.held() {
-		g.unpaid++
-	}
+	g.reads, g.mostHeld, g.largestBytes = g.reads+1, max(g.mostHeld, g.held()), max(g.largestBytes, g.pageBytes)
 	if row < paddedRows {
 		next = replica.Cursor(strconv.Itoa(row))
 	}
@@ -66,12 +63,12 @@ func (g *paddedGraph) scan(t *testing.T) {
 }
 
 func TestAScanPaysForItsPagesByWhatTheyHold(t *testing.T) {
-	for _, firstLarge := range []int{0, 1000, paddedRows} {
+	for _, firstLarge := range []int{0, 32, 1000, paddedRows} {
 		g := &paddedGraph{memory: budget.New(1<<30, 0), firstLarge: firstLarge}
-		if g.scan(t); g.held() != 0 || g.unpaid > 3 {
-			t.Errorf("%d bytes are still charged, and %d of %d pages were not paid for beforehand", g.held(), g.unpaid, g.reads)
+		if g.scan(t); g.held() != 0 || g.largestBytes > 1<<20 {
+			t.Errorf("%d bytes are still charged, and a page had %d", g.held(), g.largestBytes)
 		}
-		if firstLarge == paddedRows && g.mostHeld > 256<<10 {
+		if firstLarge == paddedRows && g.mostHeld > 64<<10 {
 			t.Errorf("a scan of short rows took %d bytes", g.mostHeld)
 		}
 	}

@@ -10,9 +10,8 @@ import (
 	"quillhouse.example/pemba/internal/storage/replica"
 )
 
-// pageRows is the most relationships that a long scan asks for at a time. It begins with
-// firstPageRows, which is enough for most, and shows how long the rows are.
-const pageRows, firstPageRows = 4096, 32
+// A long scan asks for pageRows relationships at a time, or for as many as fill pageBytes.
+const pageRows, pageBytes = 4096, 512 << 10
 
 // errStop ends a scan or a replay early, without failing it.
 var errStop = errors.New("stop")
@@ -22,18 +21,14 @@ func (w *Writer) each(ctx context.Context, snap *replica.Snapshot, f tuple.Filte
 	return w.eachAfter(ctx, snap, f, "", page, visit)
 }
 
-// eachAfter pays beforehand for a page of rows like the last. If one is larger, and there is no
-// room for it, it drops that page while it waits. Whatever visit keeps must be detached.
+// eachAfter pays for each page once it has read it. If there is no room, it drops that page while
+// it waits. Whatever visit keeps must be detached.
 func (w *Writer) eachAfter(ctx context.Context, snap *replica.Snapshot, f tuple.Filter, after replica.Cursor, page int, visit func(tuple.Tuple) error) error {
 	defer w.graph.Pin(snap.Revision)()
-	held := budget.Part{Grant: budget.FromContext(ctx)}
+	held, reading := budget.Part{Grant: budget.FromContext(ctx)}, replica.WithPageBytes(ctx, pageBytes)
 	defer held.Release()
-	for rows, expectedBytes := min(page, firstPageRows), 0; ; {
-		held.Release() // Scans that each held a page and waited for the next could fill the account.
-		if err := held.Resize(ctx, expectedBytes); err != nil {
-			return err
-		}
-		tuples, next, err := w.graph.Scan(ctx, snap, f, after, rows)
+	for {
+		tuples, next, err := w.graph.Scan(reading, snap, f, after, page)
 		if err != nil {
 			return err
 		}
@@ -41,14 +36,13 @@ func (w *Writer) eachAfter(ctx context.Context, snap *replica.Snapshot, f tuple.
 		for i := range tuples {
 			textBytes += tuples[i].SizeBytes() + len(tuples[i].Caveat) + len(tuples[i].Context)
 		}
-		if textBytes > expectedBytes && !held.TryGrow(textBytes) {
-			expectedBytes = textBytes
+		if !held.TryGrow(textBytes) {
+			held.Release() // Scans that each held a page and waited for the next could fill the account.
+			if err := held.Resize(ctx, textBytes); err != nil {
+				return err
+			}
 			continue
 		}
-		// Each holder of some slots may send a full page, so ask for only as many such rows as fill one.
-		meanBytes := textBytes/max(len(tuples), 1) + 1
-		rows = min(page, max(replica.MaxPageBytes/meanBytes, firstPageRows))
-		expectedBytes = rows * meanBytes
 		for _, t := range tuples {
 			if err := visit(t); errors.Is(err, errStop) {
 				return nil
@@ -59,6 +53,7 @@ func (w *Writer) eachAfter(ctx context.Context, snap *replica.Snapshot, f tuple.
 		if after = next; after == "" {
 			return nil
 		}
+		held.Release()
 	}
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,8 +19,8 @@ import (
 
 const (
 	scanMethod = "replica.scan"
-	// MaxPageBytes ends a page early, so that large contexts cannot outgrow a frame or the caller's memory.
-	MaxPageBytes = 4 << 20
+	// maxPageBytes ends a page early, so that large contexts cannot outgrow a frame or the caller's memory.
+	maxPageBytes = 4 << 20
 	// busyPageBytes does so on a node that has checks. To encode, send and decode a page are single steps, which those wait for.
 	busyPageBytes = 256 << 10
 	// mergedRowsPerPace take some tens of microseconds to merge.
@@ -30,6 +31,19 @@ const (
 	// those at once. A flood makes its own pages late, and their hedges would otherwise carry all of it to every region.
 	bulkRows, farPages = 1024, 4
 )
+
+type pageBytesKey struct{}
+
+// WithPageBytes returns a context whose scans end a page at the row that brings it to a size.
+func WithPageBytes(ctx context.Context, sizeBytes int) context.Context {
+	return context.WithValue(ctx, pageBytesKey{}, min(sizeBytes, maxPageBytes))
+}
+
+// PageBytesOf returns the size at which a context's scans end a page.
+func PageBytesOf(ctx context.Context) int {
+	sizeBytes, _ := ctx.Value(pageBytesKey{}).(int)
+	return cmp.Or(sizeBytes, maxPageBytes)
+}
 
 // Cursor is a place in the scan of one filter, valid on any node. The empty cursor is the start or, as a result, the end.
 type Cursor string
@@ -75,6 +89,7 @@ func (r *Replica) ScanSlots(ctx context.Context, snapshot *Snapshot, filter tupl
 		return nil, "", err
 	}
 	request := scanRequest{At: snapshot.Revision, Now: snapshot.Time, Filter: filter, After: []byte(after), Limit: max(limit, 1), Owner: pace.OwnerOf(ctx)}
+	request.PageBytes = PageBytesOf(ctx)
 	if slot, single := store.ScanSlot(r.Cluster(), filter); single {
 		request.Slots.Add(slot)
 	} else {
@@ -97,7 +112,7 @@ func (r *Replica) ScanSlots(ctx context.Context, snapshot *Snapshot, filter tupl
 		if len(tuples)%mergedRowsPerPace == mergedRowsPerPace-1 {
 			step()
 		}
-		if len(tuples) >= limit || sizeBytes >= MaxPageBytes {
+		if len(tuples) >= limit || sizeBytes >= request.PageBytes {
 			return tuples, Cursor(last), nil
 		}
 		// The least position is known only when every source has a row in hand.
@@ -192,7 +207,9 @@ type scanRequest struct {
 	Slots  ident.SlotSet
 	After  row.Position
 	Limit  int
-	Owner  pace.Owner
+	// PageBytes is zero from a node of version 7.
+	PageBytes int
+	Owner     pace.Owner
 	// bulk is not sent. See bulkRows.
 	bulk bool
 }
@@ -225,9 +242,9 @@ func (r *Replica) serveScan(ctx context.Context, request scanRequest) (scanPage,
 func (r *Replica) scanLocal(ctx context.Context, request scanRequest) (scanPage, error) {
 	var page scanPage
 	var positions []byte
-	sizeBytes, pageBytes := 0, MaxPageBytes
+	sizeBytes, pageBytes := 0, cmp.Or(request.PageBytes, maxPageBytes)
 	if r.store.Governor().Busy() {
-		pageBytes = busyPageBytes
+		pageBytes = min(pageBytes, busyPageBytes)
 	}
 	err := r.awaitSlots(ctx, request.Slots, request.At, func() error {
 		return r.store.Scan(ctx, request.Filter, request.Slots, request.At, request.After, func(position row.Position, t tuple.Tuple) bool {
