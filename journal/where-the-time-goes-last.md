@@ -9,3 +9,5 @@ These were written before any machine was started. [The last run](where-the-time
 3. Does a check fail, or is an acknowledged write lost, when a node, the leader or a region is killed under that load?
 
 The smallest cluster that answers them is still the headline's own, of 65 machines and one to verify. Spares are held only until every host has been measured.
+
+A fourth came from the direct run, in which every node sent its clients away: do fewer checks fail on the same machines if none does?
