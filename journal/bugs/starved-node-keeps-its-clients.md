@@ -30,3 +30,4 @@ Three one-core nodes had 150,000 checks a second for 7 s, and one was stopped fo
 **Tests.** `TestAStarvedNodeSendsOrdinaryClientsToItsPeersForAWhile` fails without the fix. `TestClientsMoveOnlyToPeersThatDoAsMuchAndHaveRoom` holds the other side.
 
 **On real machines it did not suffice.** In [one run](../where-the-time-goes-again.md#why-checks-failed), with several nodes of a region starved at once, 2.2% of direct checks failed. The cause has not been found.
+In [a later run](../where-the-time-goes-last.md#why-direct-checks-failed) 0.2% failed, and healthy nodes sent their clients away too.
