@@ -388,3 +388,4 @@ These entries decide nothing by themselves, so they have no status. [Performance
 - [The second run at 30 billion](thirty-billion-again.md)
 - [Twice the peak on the same cores](twice-the-peak.md)
 - [Where the time goes, after version 8's work on speed](where-the-time-goes-again.md)
+- [Where the time goes, on version 8's last code](where-the-time-goes-last.md)

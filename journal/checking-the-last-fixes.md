@@ -11,10 +11,11 @@ Three independent testers (models) tried 213abcee, and others then tried the fix
 | The fixes of the log | Three regressions from leases | 5,320 writes and imports under 224 faults |
 | The fixes of the node | Deletions that refused each other; a mixed flood | 5.4 million checks of deep meshes across 50 restarts |
 | The second fixes of tools | A token file of zero bytes | 17 forms of `--ignore-columns` |
+| The second fix of deletions | Short rows that hid long ones | See [below](#the-record-after-the-last-fixes) |
 
-Of the first sixteen finds, three are open: [the schema's copies](bugs/idle-voter-copies-schema.md), [the rollback](bugs/later-rollback-undoes-autoscaling.md), and [slightly costly watched checks](bugs/slightly-costly-checks-delay-revocation.md), whose fix we took out. Several others leave a remainder, which their files give. Of the thirteen later ones, [the mixed flood](bugs/mixed-flood-starves-checks.md) is open.
+Of the first sixteen finds, three are open: [the schema's copies](bugs/idle-voter-copies-schema.md), [the rollback](bugs/later-rollback-undoes-autoscaling.md), and [slightly costly watched checks](bugs/slightly-costly-checks-delay-revocation.md), whose fix we took out. Several others leave a remainder, which their files give. Of the fourteen later ones, [the mixed flood](bugs/mixed-flood-starves-checks.md) is open.
 
-**What we learnt.** Eight of those thirteen were regressions, in fixes that had passed their own tests and the script of their bug. Most of those fixes refused or charged for a worst case, and so harmed an ordinary one that no test had. The testers found them by running the same plain load on the builds before and after.
+**What we learnt.** Eight of those fourteen were regressions, in fixes that had passed their own tests and the script of their bug. Most of those fixes refused or charged for a worst case, and so harmed an ordinary one that no test had. The testers found them by running the same plain load on the builds before and after.
 
 The first tester's two rolling upgrades under the judge failed, and were not run again. One missed the time for recovery, on four cores that five other clusters shared. The other broke a promise before any process had been upgraded, as a known bug of version 7 does.
 

@@ -135,7 +135,7 @@ A reader (a model) that wrote none of these changes read every changed line of t
 | `TestACopyIsKeptThoughItMissesEveryImport`, `TestAHubsCentreDoesNotOutliveItsPlan`, and the key file of the tests for Node.js | As strict. Set-up moved unchanged into helpers, and the file gained a key |
 | `MakeWatchedChecksCostly` | As strict. It gained a kind of resource that no earlier test names |
 | The new-enemy check of `pemba chaos`, the OIDC tests' move to an issuer on HTTP, the expected failures that now pass, the mocks in `write`, `unprovedUses`, `TestARegionRulesOutOnlyThoseWhomItDoesNotLeadTo` and `TestARestoredSkeletonHasTheHubsThatItsSearchesHadEarned` | As strict. Another reader (a model) judged these first, by reading |
-| `TestAScanPaysForEachPageBeforeItReadsIt`, which was itself new | **Its two successors are weaker in one way, as [the product](bugs/deletions-pages-pass-limit.md) is**: three pages may be read before they are paid for, and any page may be twice its charge as it is read. They add that no row is visited before its page is paid for, that rows come in order, that short rows cost little, and that a scan which had to wait reads its page again |
+| `TestAScanPaysForEachPageBeforeItReadsIt`, which was itself new. This verdict is from before the fix's last try, whose test bounds every page at 1 MiB, and pays for none beforehand | **Its two successors are weaker in one way, as [the product](bugs/deletions-pages-pass-limit.md) is**: three pages may be read before they are paid for, and any page may be twice its charge as it is read. They add that no row is visited before its page is paid for, that rows come in order, that short rows cost little, and that a scan which had to wait reads its page again |
 
 ### Looking for rare failures
 
