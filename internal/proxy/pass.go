@@ -138,14 +138,20 @@ func (p *Proxy) passStream(caller grpc.ServerStream, method string, shape *grpc.
 	if methods.Of(method).Has(methods.Endless) {
 		defer context.AfterFunc(p.stopping, func() { cancel(fault.Unavailable("the proxy is stopping")) })()
 	}
+	orStopping := func(err error) error {
+		if ctx.Err() != nil && caller.Context().Err() == nil {
+			return context.Cause(ctx)
+		}
+		return err
+	}
 	onward, k, err := p.onward(ctx)
 	if err != nil {
-		return err
+		return orStopping(err)
 	}
 	defer k.release()
 	node, err := k.NewStream(onward, shape, method)
 	if err != nil {
-		return err
+		return orStopping(err)
 	}
 	if shape == bothWays {
 		go func() {
@@ -154,7 +160,7 @@ func (p *Proxy) passStream(caller grpc.ServerStream, method string, shape *grpc.
 			}
 		}()
 	} else if err := passRequest(caller, node); err != nil {
-		return err
+		return orStopping(err)
 	}
 	backlog := chargeBacklog(caller, func() {
 		cancel(nil)

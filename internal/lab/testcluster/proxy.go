@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"strings"
+	"sync"
 
 	"google.golang.org/grpc"
 
@@ -16,6 +17,8 @@ import (
 type Proxy struct {
 	// Name is its host's on the cluster's Network, and API its address.
 	Name, API string
+	// Stop stops it sooner.
+	Stop func()
 
 	cluster *Cluster
 }
@@ -46,7 +49,8 @@ func (c *Cluster) StartProxyOf(name string, nodes router.Config) *Proxy {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	c.t.Cleanup(func() { running.Stop(c.t.Context()) })
+	stop := sync.OnceFunc(func() { running.Stop(c.t.Context()) })
+	c.t.Cleanup(stop)
 	listener, err := open(listen)
 	if err != nil {
 		c.t.Fatal(err)
@@ -55,7 +59,7 @@ func (c *Cluster) StartProxyOf(name string, nodes router.Config) *Proxy {
 	if c.options.Loopback {
 		listen = listener.Addr().String()
 	}
-	return &Proxy{Name: name, API: listen, cluster: c}
+	return &Proxy{Name: name, API: listen, Stop: stop, cluster: c}
 }
 
 // Client returns a new client of the proxy, with the given key.
