@@ -11,13 +11,27 @@ Three independent testers (models) tried 213abcee, and others then tried the fix
 | The fixes of the log | Three regressions from leases | 5,320 writes and imports under 224 faults |
 | The fixes of the node | Deletions that refused each other; a mixed flood | 5.4 million checks of deep meshes across 50 restarts |
 | The second fixes of tools | A token file of zero bytes | 17 forms of `--ignore-columns` |
-| The second fix of deletions | Short rows that hid long ones | See [below](#the-record-after-the-last-fixes) |
+| The second fix of deletions | Short rows that hid long ones; a Watch that a stopping proxy cancelled | 12,000 assertions on deletions, and 27,600 reads across merges |
 
-Of the first sixteen finds, three are open: [the schema's copies](bugs/idle-voter-copies-schema.md), [the rollback](bugs/later-rollback-undoes-autoscaling.md), and [slightly costly watched checks](bugs/slightly-costly-checks-delay-revocation.md), whose fix we took out. Several others leave a remainder, which their files give. Of the fourteen later ones, [the mixed flood](bugs/mixed-flood-starves-checks.md) is open.
+Of the first sixteen finds, three are open: [the schema's copies](bugs/idle-voter-copies-schema.md), [the rollback](bugs/later-rollback-undoes-autoscaling.md), and [slightly costly watched checks](bugs/slightly-costly-checks-delay-revocation.md), whose fix we took out. Several others leave a remainder, which their files give. Of the fifteen later ones, [the mixed flood](bugs/mixed-flood-starves-checks.md) is open.
 
-**What we learnt.** Eight of those fourteen were regressions, in fixes that had passed their own tests and the script of their bug. Most of those fixes refused or charged for a worst case, and so harmed an ordinary one that no test had. The testers found them by running the same plain load on the builds before and after.
+**What we learnt.** Eight of those fifteen were regressions, in fixes that had passed their own tests and the script of their bug. Most of those fixes refused or charged for a worst case, and so harmed an ordinary one that no test had. The testers found them by running the same plain load on the builds before and after.
 
 The first tester's two rolling upgrades under the judge failed, and were not run again. One missed the time for recovery, on four cores that five other clusters shared. The other broke a promise before any process had been upgraded, as a known bug of version 7 does.
+
+## The record after the last fixes
+
+The last tester ran the judge on a crowded machine, with seeds that it had fixed beforehand. The builds lacked the fixes of [the proxy's Watch](bugs/stopping-proxy-cancels-waiting-watch.md) and of [a new leader's verdict](bugs/new-leader-leaves-write-in-doubt.md), and all but the last lacked the last try at a deletion's pages. No run had a loss or a wrong answer.
+
+| Mode, and seed | Faults | Checks | Verdict |
+|---|--:|--:|---|
+| Default, 912001 | 43 | 60,477 | Passed |
+| Restarts, 912004 | 31 | 89,586 | Failed: a paused proxy got SIGHUP from the tester's own shell. It passed when we ran it again, after the fix of the proxy |
+| Tight, 912015 | 60 | 16,052 | Passed |
+| Fast, 23 | 61 | 52,170 | Failed, for that Watch. Our run after its fix was ended by our own limit of 400 s, and has no verdict |
+| A rolling upgrade, 912027 | 102 | 157,079 | Passed |
+| A rolling upgrade, 912020 | 66 | 149,289 | No verdict: it ran out of time with 12 of 15 members upgraded |
+| Default, 912037 | 36 | 74,337 | Passed |
 
 ## Leads that nobody followed
 

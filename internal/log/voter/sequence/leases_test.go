@@ -115,3 +115,17 @@ func TestARenewalIsTakenWhereverItsRevocationIs(t *testing.T) {
 		t.Errorf("its need is %d", renewal.Need())
 	}
 }
+
+// A node that has sent two copies believes only a conflict.
+func TestAWriteWhoseLimitMayHavePassedIsRejectedForCertain(t *testing.T) {
+	l := newLeasing(t, true)
+	l.write.Until, l.write.Lease = l.write.Lease.Until, change.Lease{}
+	l.passSeconds(3)
+	if b := l.propose(l.write); len(b.Verdicts) != 1 || b.Verdicts[0].Refusal != change.ErrConflict {
+		t.Errorf("the verdicts are %+v", b.Verdicts)
+	}
+	l.applyAllBut(0)
+	if l.sequencer = NewSequencer(l.machine); len(l.propose(l.write).Verdicts) == 0 {
+		t.Error("the next leader has committed a copy")
+	}
+}

@@ -187,8 +187,8 @@ func (s *Sequencer) resolve(p waiting) {
 		verdict.Refusal = change.ErrTooOld
 	case p.IsInquiry() || s.conflicts(p.Prepared):
 		verdict.Refusal = change.ErrConflict
-	case s.mayHavePassed(p.ReadAt, p.Until): // The horizon makes the refusal hold for its later copies too.
-		verdict.Refusal, s.state.Horizon = change.ErrTooOld, p.ReadAt+1
+	case s.mayHavePassed(p.ReadAt, p.Until): // No copy has been committed, and the horizon stops later ones.
+		verdict.Refusal, s.state.Horizon = change.ErrConflict, p.ReadAt+1
 	case s.hasLapsed(p.Proposal):
 		verdict.Refusal = change.ErrConflict
 		s.noteLapsed(p.Proposal)
